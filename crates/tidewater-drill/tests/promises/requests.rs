@@ -4,7 +4,11 @@ use tidewater_core::{
     GroupId,
     api::{Content, Error, Happening, Standing},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{secs, settled};
 
@@ -401,4 +405,54 @@ fn a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written() {
 #[should_panic(expected = "it has left")]
 fn known_issue_nor_one_in_which_they_have_only_read() {
     blocks_after_a_wipe(false);
+}
+
+/// While node 1 is off, node 0 invites node 3, who invites node 4. It goes, and erases the
+/// group. Then for a time it reaches only node 1. Says who is left.
+fn meets_the_absent_after_deleting(
+    members: NodeIndex,
+    (remover, is_heard): (NodeIndex, bool),
+    split_s: u64,
+) -> NodeSet {
+    let (mut mesh, group) = settled(5, members);
+    mesh.inflict(1, NodeFault::Kill);
+    for (inviter, guest) in [(0, 3), (3, 4)] {
+        mesh.add(inviter, group, guest);
+        mesh.run_for(secs(10));
+    }
+    if !is_heard {
+        mesh.partition([0..2, 2..5]);
+    }
+    mesh.remove(remover, group, 0);
+    mesh.run_for(secs(10));
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(1200), |mesh| is_erased(mesh, 0, group));
+    mesh.partition([0..2, 2..5]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(split_s));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(mesh.group(0, group), None);
+    mesh.roster(1, group)
+}
+
+#[test]
+fn a_deleted_group_that_is_brought_back_is_not_left_a_second_time() {
+    for (remover, split_s) in [(0, 20), (2, 20), (0, 5000)] {
+        assert_eq!(meets_the_absent_after_deleting(3, (remover, true), split_s), (1..5).into());
+    }
+    assert_eq!(meets_the_absent_after_deleting(2, (0, true), 20), [1, 3, 4].into());
+}
+
+#[test]
+fn a_leave_that_was_erased_unheard_is_signed_again_when_all_have_answered() {
+    assert_eq!(meets_the_absent_after_deleting(3, (0, false), 60), (1..5).into());
+}
+
+#[test]
+#[should_panic(expected = "its guests are out")]
+fn known_issue_and_puts_out_no_guest_of_whom_only_guests_know() {
+    let left = meets_the_absent_after_deleting(2, (0, false), 60);
+    assert_eq!(left, [1, 3, 4].into(), "its guests are out");
 }
