@@ -280,28 +280,7 @@ impl Replay<'_> {
     /// An honest member may have been `misled_by` an officer's thief.
     fn take(&mut self, at: u64, deed: &Deed, is_recent: bool, misled_by: Option<PersonId>) {
         match deed {
-            Deed::Invited { by, guests } => {
-                let thief = self.thief_behind(*by, at);
-                for &guest in guests {
-                    // A record says nothing of a join that comes after it, on a branch that lacks it.
-                    let stays = |key| {
-                        self.is_overruled(&self.settled, key, at)
-                            && !self.saw_it_first(key, at)
-                            && !self.is_overruled(&self.witnessed, key, at)
-                            && self.is_left_seated(key, guest.0)
-                    };
-                    let thief = thief.filter(|&key| is_recent && !stays(key));
-                    if thief.is_some_and(|key| self.saw_it_first(key, at)) {
-                        self.found.seen_to_come.insert(guest.0);
-                    }
-                    let status = self.status(guest);
-                    *status = match (thief, *status) {
-                        (None, _) => Status::Rightful,
-                        (Some(key), Status::Gone) => Status::Puppet(key),
-                        (Some(_), unchanged) => unchanged,
-                    };
-                }
-            }
+            Deed::Invited { by, guests } => self.take_join(at, *by, guests, is_recent),
             &Deed::Removed { by, whom } => {
                 let was_lost = self.lost.get(&whom.0).is_some_and(|it| it.since <= at);
                 if was_lost && *self.status(whom) == Status::Rightful {
@@ -328,6 +307,8 @@ impl Replay<'_> {
                 self.striker = is_taken_back.then_some(officer).or(self.thief_behind(by, at));
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, true);
+                // A record from an old ledger overturns rightful guests too, whom nobody meant to put out.
+                self.striker = self.striker.or(lost.map(|_| whom.0));
             }
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
             Deed::Renamed { by, from } => {
@@ -337,7 +318,8 @@ impl Replay<'_> {
             }
             &Deed::Retimed { by, from } => {
                 let earliest = self.found.keep.take().unwrap_or(Setting::Keep(from));
-                self.found.keep = (misled_by.is_some() || self.is_void(by, at)).then_some(earliest);
+                let is_void = self.is_void(by, at) && !self.would_erase(by, at, &earliest);
+                self.found.keep = (misled_by.is_some() || is_void).then_some(earliest);
             }
             &Deed::Appointed { by } => self.found.is_usurped = self.is_void(by, at),
             // A warrant gives back only what a thief took. A member who came after the loss may
@@ -353,6 +335,37 @@ impl Replay<'_> {
                 }
             }
         }
+    }
+
+    fn take_join(&mut self, at: u64, by: PersonId, guests: &[Subject], is_recent: bool) {
+        let thief = self.thief_behind(by, at);
+        for &guest in guests {
+            // A record says nothing of a join that comes after it, on a branch that lacks it.
+            let stays = |key| {
+                self.is_overruled(&self.settled, key, at)
+                    && !self.saw_it_first(key, at)
+                    && !self.is_overruled(&self.witnessed, key, at)
+                    && self.is_left_seated(key, guest.0)
+            };
+            let thief = thief.filter(|&key| is_recent && !stays(key));
+            if thief.is_some_and(|key| self.saw_it_first(key, at)) {
+                self.found.seen_to_come.insert(guest.0);
+            }
+            let status = self.status(guest);
+            *status = match (thief, *status) {
+                (None, _) => Status::Rightful,
+                (Some(key), Status::Gone) => Status::Puppet(key),
+                (Some(_), unchanged) => unchanged,
+            };
+        }
+    }
+
+    /// Whether to put this time back would have messages erased sooner, against the word of a witness,
+    /// however unsure.
+    fn would_erase(&self, author: PersonId, at: u64, earlier: &Setting) -> bool {
+        let now = self.ledger.settings().keep_s();
+        matches!(*earlier, Setting::Keep(Some(then)) if now.is_none_or(|now| then < now))
+            && self.thief_behind(author, at).is_some_and(|key| self.settled.contains_key(&key))
     }
 
     fn is_left_seated(&self, key: PersonId, guest: PersonId) -> bool {

@@ -656,6 +656,60 @@ fn nor_does_it_put_out_that_guests_own_guests_when_that_one_leaves() {
     goes_on(&mut mesh, group, [1, 2, 4, 5], &[0, 3]);
 }
 
+#[test]
+fn a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered() {
+    let (mut mesh, group) = organised(5, 3);
+    mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2, 4])]);
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.revoke(4, 0, 10);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    goes_on(&mut mesh, group, 1..3, &[3]);
+    assert_eq!(wronged(&mesh, 1, group), NodeSet::from([3]));
+    bring_all_back(&mut mesh, 1, group);
+    mesh.run_for(secs(30));
+    goes_on(&mut mesh, group, 1..4, &[]);
+}
+
+/// Node 2 runs, and is cut off while node 0 acts. It is back between the loss and its report.
+fn back_before_the_report(
+    act: impl FnOnce(&mut Script, GroupId),
+    restarts: bool,
+) -> (Script, GroupId) {
+    let (mut mesh, group) = organised(5, 3);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(3600))));
+    mesh.run_for(secs(60));
+    mesh.partition([NodeSet::from([0, 1, 3, 4]), NodeSet::from([2])]);
+    act(&mut mesh, group);
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(5));
+    restarts.then(|| mesh.restart(1, NodeFault::Kill));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness() {
+    let (mesh, group) = back_before_the_report(
+        |mesh, group| mesh.command(0, |node, now| node.set(now, group, Setting::Keep(None))),
+        true,
+    );
+    assert_eq!(mesh.group(1, group).unwrap().keep_s, None);
+}
+
+#[test]
+#[should_panic(expected = "the guest is put out")]
+fn known_issue_nor_does_it_put_out_a_guest() {
+    let (mesh, group) = back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false);
+    assert!(mesh.roster(1, group).contains(3), "the guest is put out");
+}
+
 /// Node 2 takes the join of node 3 only after the loss, and can't tell it from a puppet's.
 #[test]
 fn a_member_who_was_away_puts_out_nobody_whom_another_held_before_the_loss() {

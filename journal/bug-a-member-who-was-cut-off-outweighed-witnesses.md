@@ -1,0 +1,31 @@
+# A member who was back between a loss and its report undid what the lost device had rightly done
+
+**Partly fixed.** Loss. Found by a tester of the operator's tools.
+
+## How it showed
+
+With right clocks, and witnesses in reach. A member had been running, and cut off. It removed the guests whom the lost device had invited meanwhile. If the witnesses had restarted, it also turned expiry on again, so new messages were erased.
+A member who had been off removed such a guest too, once its only witness was lost as well, or was off when the loss was reported again.
+
+## Cause
+
+A member that has run steadily trusts its own dates over a witness's, [since a witness's clock may be slow](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md). But they are the dates of its fetching.
+
+## Fix
+
+It puts back no shorter time to keep messages once any witness has recorded the loss.
+
+**What is left:** the guests. A thief who works through one member, while the other is cut off, looks the same to that other if the first one's clock is slow. Between the two the guest goes, since an invitation mends that and nothing mends a leak.
+To ask the user instead was not tried.
+
+## Cost
+
+A thief's longer time stays if a witness takes it for the owner's.
+
+## Tests
+
+`lost_devices::a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness`. What is left: `lost_devices::known_issue_nor_does_it_put_out_a_guest`.
+
+## Attempts to break it
+
+None yet.

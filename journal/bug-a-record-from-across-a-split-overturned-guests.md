@@ -1,0 +1,27 @@
+# A revocation that was recorded on an old ledger put out the lost device's rightful guests, and nobody was offered them
+
+**Fixed.** Wrong answer. Found by a tester of the operator's tools.
+
+## How it showed
+
+A member was cut off while a guest was invited. It heard of the inviter's revocation before it had the ledger, as it does if the officer is on its side. After the heal that guest was overturned for everyone, and on no list.
+
+## Cause
+
+A record is a removal, and so overturns the joins that it has not seen. That is what stops a thief's guests, so it stays. But those who fell by an honest record passed for rightly gone.
+
+## Fix
+
+Each member who knows such a guest to be rightful is offered them, like a victim of the thief.
+
+## Cost
+
+A tap. The guest lacks what is written until then.
+
+## Tests
+
+`lost_devices::a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered`
+
+## Attempts to break it
+
+None yet.
