@@ -18,6 +18,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [53993a9f](#53993a9f) | 701 | 24 | 20 | 3, one by the judge's own error | 1 |
 | [03c35f61](#03c35f61) | 801 | 24 | 22 | 2 | 0 |
 | [3e502de3](#3e502de3) | 901 | 24 | 22 | 2 | 0 |
+| [e140cfbb](#e140cfbb) | 1001 to 1003 | 72 | 64 | 7, one by the judge's own error | 1 |
 
 ## cd740aa
 
@@ -229,3 +230,27 @@ No run was unusable, and none was repeated. No promise about the loss, secrecy o
 | the reader's key was revoked | 596 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 8 steps | 4; 8 |
 | everyone in the group was out | 1 |
+
+## e140cfbb
+
+Every profile ran on seeds 1001, 1002 and 1003, in 42 minutes on ten cores, and none was repeated. They had 65,529 messages, 26,853 updates, 2,550 kills, 664 restores and 553 wipes.
+No promise about the loss, secrecy or order of messages broke, beyond the excuses below and the judge's error.
+
+| profile | held | broke | what broke |
+|---|---|---|---|
+| `schism` | 2 | **1** | Promise 15, on seed 1001, after a split of 113 s. [Two settled removals fell](bug-a-settled-removal-fell-in-a-schism.md) when twelve members went over to the other side's ledger, in which both people had seats. Those who had held them had a question. Ten others had none, and **nobody was given `removal_fell` or `removal_missed` for them** |
+| | | | Promises 7 and 14, in the same run. Both groups [ended as two](bug-a-long-split-ends-in-a-schism.md). In one the larger side still lists four of the smaller, and five removals by members of the smaller are called applied and do not hold in the larger |
+| `harsh` | 0 | **3** | Promise 7. At 35% loss, seed 1001 was late three times: 14.0, over 28.9 and 38.1 s. In the last, **one member of 42 said `schism` for 24 s though there was none**, and was a commit behind for 27 s. The record does not show why. At 25% loss, 1002 was late twice (11.7 and 11.4 s) and 1003 once (12.8 s) |
+| `thread` | 2 | **1** | Promise 7, on seed 1002. After a split of 60 s, nothing crossed [the single pair](bug-one-pair-takes-a-minute.md) for 13.8 s, and agreement took 18.0 s. No node waited for a core. **It had held in every pass since the first fixes** |
+| `thin` | 2 | **1** | Promise 7. Seed 1002 drew 256 kbit/s and a queue of 0.5 s. [The channel jammed](bug-small-groups-jam-on-short-queues.md), and agreement took 20.7, 41.1 and 62.7 s. The other two drew 1,000 kbit/s |
+| `dense` | 2 | **1** | Promise 9, on seed 1001, **by an error of the judge**: `sealed_for_removed_witness_away` twice. No disk held the wiped sender's removal, and the judge [took a later one for it](bug-the-check-took-a-later-removal-for-a-lost-one.md). With that mended, the same record holds |
+| `disk` | 2 | 0 | Seed 1003 was **unusable**. The check itself failed when it filled a disk: there was less room than it had just measured |
+| `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `single`, `absence`, `turnover`, `stale`, `leave`, `crash`, `expiry`, `revocation` | 3 each | 0 | The slowest agreement took 7.3 s, in `storm`, where nodes waited up to 4.1 s for cores in a heal. The slowest catch-up took 4.9 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 29,591 |
+| the reader's key was revoked | 1,766 |
+| sealed for someone whose removal no disk held, all in `dense`, seed 1001. The mended judge counts 8 | 6 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 24 steps | 12; 24 |
+| everyone in the group was out. The three groups of the unusable run are not counted | 3 |
