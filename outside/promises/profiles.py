@@ -543,6 +543,18 @@ async def crash(w):
         await w.calm()
 
 
+def fill(path, spare):
+    """Leaves so many bytes free. The node may write between the measuring and the filling."""
+    for tries_left in range(100, -1, -1):
+        with open(path, "wb") as filler:
+            free = os.statvfs(path)
+            try:
+                return os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize - spare)
+            except OSError:
+                if not tries_left:
+                    raise
+
+
 @profile(14, mounts=True)
 async def disk(w):
     """Disks of 400 MB run down to their reserve, and to their last byte, under talk, updates and restarts."""
@@ -562,10 +574,8 @@ async def disk(w):
         churn, victims = w.churn(0.3, groups[:1]), rng.sample(small_disks, 3)
         await sleep(3)
         for node in victims:
-            free = os.statvfs(node.data)
             node.note("room", is_short=True)
-            with open(node.data.parent / "filler", "wb") as filler:
-                os.posix_fallocate(filler.fileno(), 0, free.f_bavail * free.f_frsize - rng.choice([0, 0, 20_000, 4 << 20]))
+            fill(node.data.parent / "filler", rng.choice([0, 0, 20_000, 4 << 20]))
         await sleep(10)
         await victims[0].kill()
         await victims[0].start(may_fail=True)

@@ -844,6 +844,21 @@ fn a_thief_who_makes_its_puppet_the_admin_and_messages_expire_has_both_undone() 
 }
 
 #[test]
+#[should_panic(expected = "the group has no admins")]
+fn known_issue_the_admins_whom_a_thief_has_unmade_are_put_back() {
+    let (mut mesh, group) = organised(5, 4);
+    let admins = [0, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(120));
+    mesh.command(1, |node, now| node.choose_admins(now, group, &[]));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(60));
+    let now = mesh.group(2, group).unwrap().authority.admins;
+    assert_eq!(now, admins[..1], "the group has no admins");
+}
+
+#[test]
 fn admins_who_were_chosen_before_the_loss_stay_and_the_puppets_go_whoever_is_left() {
     for chosen in [0..1, 0..2] {
         let (mut mesh, group) = organised(6, 4);
