@@ -27,4 +27,4 @@ That test and its two neighbours, whose assertions are unchanged. Nothing forces
 None yet.
 
 Later `technician::people_from_a_csv_file_find_themselves_in_their_groups` failed once on a very busy machine, and then passed 60 times. Its output was not kept. It lets a reserved port go for a node, which a child that another test has just forked can still hold.
-So those tests now start a node again while its port is taken. That this was the cause is a guess.
+So those tests now start a node again while its port is taken, for up to 10 s. That this was the cause is a guess.

@@ -555,4 +555,15 @@ Two helpers take one more argument, and the old cases pass what they had.
 Two known issues have lost their marks, with the same workloads and limits, and demand more: `app::nor_does_it_give_its_events` and `catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`.
 
 `requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` demanded that a repeated block give up a seat in which the user had written, which is [a bug](bug-a-block-after-a-wipe-left-old-groups.md).
-It now demands that of a seat in which they have only read, and the opposite of the other. All before the repeat is as it was, for both.
+It now demands that of a seat in which they have not written, and the opposite of the other. All before the repeat is as it was, for both.
+
+## A second reading of the changes since 89409feb
+
+Someone who wrote none of them read each old test and helper that was changed.
+
+| what | found |
+|---|---|
+| The six known issues that lost their marks | As strict. Seeds, workloads and limits are the same, and three demand more. |
+| `requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` | Its last demand is reversed for a seat in which the user has written, which keeps data. But both cases had gained a step, in which the user accepts the group, so neither was the old story, and one demanded that an accepted group be left. That step is gone, and it passes. |
+| The harness of real nodes, which starts one again while its port is taken | It waited 90 s, and so would have hidden a node that can't take its own port again for a minute. It now waits 10 s. The tests of a taken port don't use it, and any other failure to start still ends a test at once. |
+| `shim.c`, `ahead.test.js` and the test of a CSV file's quotes | They only gained a fault, a demand and a case. |

@@ -89,7 +89,6 @@ fn block_in_a_backup(has_written: bool) -> bool {
     mesh.inflict(1, NodeFault::Backup);
     set_blocked(&mut mesh, 1, 0, false);
     let group = invite(&mut mesh, 0, 1);
-    mesh.command(1, |node, now| node.accept(now, group));
     has_written.then(|| mesh.send(1, group, "my report"));
     mesh.run_for(secs(5));
     for fault in [NodeFault::Restore, NodeFault::Kill] {
