@@ -1,0 +1,56 @@
+//! The people whom the user has reported lost.
+//!
+//! A report removes them from the groups that are there. After a lost disk more may come back, at any
+//! time. Nothing shows whether a seat in one of those is older than the report, so the user is asked.
+
+use std::collections::BTreeSet;
+
+use super::{common::Common, reports::Reports};
+use crate::{
+    context::Context,
+    ids::PersonId,
+    records::{Key, Records, Table},
+};
+
+/// Keeps a report.
+pub fn note(records: &mut Records, person: PersonId) {
+    let mut all = all(records);
+    if all.insert(person) {
+        records.put(&key(), &all);
+    }
+}
+
+/// Drops those of some people, whom the user has invited since.
+pub fn forget(records: &mut Records, is_meant: impl Fn(&PersonId) -> bool) {
+    let (meant, rest): (Vec<_>, Vec<_>) = all(records).into_iter().partition(is_meant);
+    if !meant.is_empty() {
+        records.put(&key(), &rest);
+    }
+}
+
+/// Makes a question of each of their seats in a group that is in doubt, once, unless its removal waits.
+pub(super) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
+    if !(common.is_in_doubt() && common.seats(cx.me)) {
+        return;
+    }
+    for person in all(&cx.records) {
+        let Some(seat) = common.keys.book.seats().standing_seat(person) else { continue };
+        let asked = Key::of(Table::Told, common.id).and("reported").and(person.0);
+        let generation = u64::from(seat.generation);
+        if person != cx.me
+            && cx.records.get(&asked) < Some(generation)
+            && reports.unsigned().iter().all(|it| it.person != person)
+        {
+            cx.records.put(&asked, &generation);
+            common.keys.book.ask(&mut cx.records, [(person, seat.generation)].into_iter());
+        }
+    }
+}
+
+fn all(records: &Records) -> BTreeSet<PersonId> {
+    records.get(&key()).unwrap_or_default()
+}
+
+fn key() -> Key {
+    Key::own(Table::Own).and("reported lost")
+}
