@@ -31,4 +31,4 @@ What is left: `requests::known_issue_and_puts_out_no_guest_of_whom_only_guests_k
 
 ## Attempts to break it
 
-None yet.
+None yet. The tester's four cases with a deleted group were run again on real processes, and the guests stayed in each.
