@@ -37,6 +37,8 @@ No frame or stored type has changed. An earlier release tells its user of these 
 `out::it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of` failed before. `removed::a_removal_in_one_group_is_not_tied_to_another_by_its_own_joins` holds that the joins open no way for a replay.
 `out::known_issue_whoever_is_told_of_it_is_asked_before_writing_to_that_person` is what is left.
 
+Seed 901 was run again on real processes, which never repeat a history. Promise 15 held, and one group still ended as two. The groups were told of 28 people, where the first run had 12. One node had 54 such notices of 16 people, which was not traced. On the new seed 2311 every promise held.
+
 ## Attempts to break it
 
 None yet.
