@@ -24,4 +24,5 @@ The user has to copy them.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again. After a restore and after a wipe the page told the user to copy what waited, and after a plain restart it sent the message and kept the draft.
+When another node had the port for a moment, the page said that the message "will not be sent from here", and then sent it once the right node was back (2 of 2).

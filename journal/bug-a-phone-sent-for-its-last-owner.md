@@ -24,4 +24,5 @@ One more request for a message that has waited. Whoever has the phone can still 
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again, and three more with the page left open. Nothing was sent in the other's name, and the other node got no draft. Back with its own node, the phone gave that the draft.
+But a message whose answer had been lost was called "Not sent" though a member had read it (2 of 2). And back with its own node the phone still refused the message, as written for another device (1 of 1).

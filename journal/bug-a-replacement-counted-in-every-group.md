@@ -25,4 +25,6 @@ The index is built again once, from the log. Drafts and read marks are kept, and
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first cases again. The stranger silenced nothing in 3 of 3, and in 3 of 3 an order for the lost key had no pin where the new one was not confirmed.
+Four folders of the earlier program were then opened by this one: after a stop, after a kill, as a copy, and with six kills during the first request.
+All 456 entries of each, with their unread marks, 200 pins and three drafts, were as before.

@@ -24,4 +24,5 @@ The end of `organisation::a_direct_conversation_stays_one_when_a_device_in_it_is
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again, with and without an organisation of the victims' own. Both times `direct` made a new group, and the stranger read nothing.
+Two colleagues' devices were then replaced, in each of two runs. All four conversations stayed the direct ones, and the page named them by the colleague.

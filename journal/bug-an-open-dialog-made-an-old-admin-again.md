@@ -24,4 +24,6 @@ The last in `web/tests/admins.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again: Carl stayed unmade, and his removal of Base was refused.
+The tester then made six changes while the last question was open: an admin unmade, another made, the same one made, the user unmade, the chosen one removed, and the group opened to anyone. The admins were right each time.
+The refusal for one who had been removed says, wrongly, that they were never in the group.

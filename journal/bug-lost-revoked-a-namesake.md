@@ -25,4 +25,5 @@ An officer needs the ID to revoke a guest who was never enrolled.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again. The officer was refused and given both IDs, also for someone enrolled after the kit (2 of 2), and a device that had not been renamed was revoked by its name (2 of 2).
+The name still put out the thief's guest and left the thief in, once without an organisation, and once for a colleague who is no officer and whose kit did not list the owner. Both times the command gave the ID and its warning.

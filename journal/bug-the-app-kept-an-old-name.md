@@ -24,4 +24,5 @@ The last in `web/tests/chat.test.js`.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again, once: two members swapped names while another group was open.
+The bar and the list gave the new name, and "Add people" added the right person.

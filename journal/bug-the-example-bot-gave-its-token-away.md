@@ -24,4 +24,5 @@ None.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again, and the listener got nothing.
+The node was then killed and started eight times, with a listener on its old port. That got no connection, the node started each time, and each of eight pings had one answer.
