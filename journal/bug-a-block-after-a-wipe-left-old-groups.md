@@ -26,4 +26,5 @@ One row for each such group.
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester ran the first case again, and the group stayed in 2 runs of 2. With the block repeated before the group was back, it stayed in 5 runs of 5 on quick links.
+On links of 0.2 s it was shown, took a message, and was then left by the waiting leave when an absent member came back, in 2 runs of 2. That came with this fix.

@@ -27,3 +27,4 @@ One row for each such group.
 ## Attempts to break it
 
 With the first fix, on real processes, a tester had a client follow the stream while a hidden group fetched saved messages and was then brought back. It never got those, in 4 runs of 14, and random load hit that too.
+With the present fix a tester deleted a group of 700 messages, and read the log in pages of 1, 7 and 500, and as a stream after a restart. Each gave the same 365 events, with none of those texts and both of another group's.

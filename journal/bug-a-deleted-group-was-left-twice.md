@@ -31,4 +31,5 @@ What is left: `requests::known_issue_and_puts_out_no_guest_of_whom_only_guests_k
 
 ## Attempts to break it
 
-None yet. The tester's four cases with a deleted group were run again on real processes, and the guests stayed in each.
+A tester ran the four cases with a deleted group again on real processes, and the guests stayed in each. They did in three more, among them a restart and a new invitation while the group was back and hidden.
+But where an earlier seat of that generation or a higher one had fallen, a declined group was never left, in 4 runs of 4. That came with this fix.

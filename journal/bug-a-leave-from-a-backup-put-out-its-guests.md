@@ -31,4 +31,4 @@ What is left: `early_updates::known_issue_nor_if_it_lasts_for_over_an_hour`.
 
 ## Attempts to break it
 
-On real processes a tester found that after a wipe, when every group is a request, a plain leave still took one answer. That is mended. None yet on the hour.
+On real processes a tester found that after a wipe, when every group is a request, a plain leave still took one answer. That is mended. A tester then declined such a group while only a member who knew of no guest was in reach, once with a restart. The leave waited, and the guest stayed, in 2 runs of 2. In a third, a new invitation during the wait was heard. Nobody has waited out the hour.

@@ -29,4 +29,4 @@ Those that stay marked are fetched again from up to 8 members in each run. If no
 
 ## Attempts to break it
 
-A tester ran it 15 times on real processes, and with a second invitation and slow links. It held while a member was in reach. None yet on the taking off of marks.
+A tester ran it 15 times on real processes, and with a second invitation and slow links. It held while a member was in reach. Another had a reader take 30 or 400 messages from the leaver alone, also after a wipe and with a restart. Each was cleared once when members came in reach, in 4 runs of 4, and the traffic ended. The marks on what a removed member wrote afterwards stayed, in 5 of 5.

@@ -34,4 +34,4 @@ An update and a commit on the other side for each such removal. Someone who was 
 ## Attempts to break it
 
 On real processes a tester restarted a member who had been told who is with the other side, and removed that person at once. The names were not on the disk, so the removal was carried over. That came with the fix, and is fixed: the names are now kept, and count until that member has been judged anew or has lost its seat.
-`camps::nor_is_it_just_after_a_restart` failed before, and `camps::that_is_forgotten_with_their_seat` holds the limit. A disk that is wiped, or is from before the naming, has no names. Nobody has tried to break this yet.
+`camps::nor_is_it_just_after_a_restart` failed before, and `camps::that_is_forgotten_with_their_seat` holds the limit. A disk that is wiped, or is from before the naming, has no names. A tester then removed such a person at once after one restart, or three, and it was not carried over in 3 runs of 3.

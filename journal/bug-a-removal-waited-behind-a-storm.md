@@ -27,4 +27,4 @@ A member who makes costly updates on purpose is held back at about 20 MB of the 
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, once with 6,000 renames and twice with 7,200. The removal reached all in 1.8 to 6.6 s, and that person read nothing more. All agreed on the name, and nobody was blamed.

@@ -25,4 +25,5 @@ One row for each message with a retry key that comes back.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, after a wipe and after a restore. Both times another text was refused, and the true retry was taken, also after a removal.
+In one more run a removed node's retry ended `saved`, was shown to nobody twice, and did not keep the group from being erased.

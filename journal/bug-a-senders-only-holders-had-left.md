@@ -38,4 +38,4 @@ After a lost disk, a former member who is gone costs up to 20 s, and two cost on
 
 ## Attempts to break it
 
-A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here. None yet on the sign that needs no clock.
+A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here. Another set the sender's clock back an hour at its wipe or restore, with the single holder off. The old message was given as late in 5 runs of 5, and shown out of order in 5 of 5 by the program before the fix.

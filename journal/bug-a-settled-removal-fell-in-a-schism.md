@@ -41,4 +41,5 @@ Seed 901 was run again on real processes, which never repeat a history. Promise 
 
 ## Attempts to break it
 
-None yet.
+On real processes a tester had a side's removal fall in six ways, with seats counted differently and a starter whom no member knew. Each member was told once, in 8 runs of 8, and nobody in the one run where the other side had given later seats, as is said above.
+Where the fallen side had removed that person several times, the notice came again when a member later removed and invited them, in 5 runs of 5. It did so before the fix too.

@@ -24,4 +24,5 @@ It stays, hidden, for as long as that sender is away.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, and then with the sender wiped, the sender restored, and the giver restarted. The acknowledgement arrived in all four.
+The group was erased within 30 s, also when the sender had left or been removed. After the giver's restart it was still there two minutes later, as a hidden group then waits ten.

@@ -38,4 +38,5 @@ What is left: `early_updates::known_issue_a_guest_who_came_and_left_while_their_
 ## Attempts to break it
 
 With the attempt, a tester gave eight series of commands on real processes. In one, a removal that had been asked for first ended the new seat. An invitation that waits after a restore had that flaw too, and is mended:
-`early_updates::a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_removed`. None yet on the present fix.
+`early_updates::a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_removed`. A tester tried the present fix in ten runs. The guest was seated where only the lost life had removed them, once or twice, and stayed out after a leave, another's removal, the inviter's later removal of them, or the inviter's own removal.
+A restart before the heal left them out too. A member's removal of someone who was out already did not stop the new invitation.

@@ -25,4 +25,5 @@ That notice stays for as long as the user is alone in the group.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, and the removal was not called settled in 2 runs of 2. In two more, with the removed person off and on, a restart brought no lasting traffic.
+There it was settled once a new member held it, and the group could still be left and erased.

@@ -26,4 +26,5 @@ A message that was written out of reach, just after a start, goes out unmarked i
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, and the message was saved in 3 runs of 3. In four more, such messages went out in order and not to someone who had been removed meanwhile, and stayed unsent if their writer was out.
+If the node was restarted before it had heard anyone, they were still called unsent.
