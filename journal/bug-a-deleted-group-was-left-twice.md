@@ -33,3 +33,6 @@ What is left: `requests::known_issue_and_puts_out_no_guest_of_whom_only_guests_k
 
 A tester ran the four cases with a deleted group again on real processes, and the guests stayed in each. They did in three more, among them a restart and a new invitation while the group was back and hidden.
 But where an earlier seat of that generation or a higher one had fallen, a declined group was never left, in 4 runs of 4. That came with this fix.
+
+A tester ran the first four cases again on real processes, and the guests stayed in each; three groups that all their members deleted were erased, and no second erasure followed in twelve minutes.
+But a leave was lost for good when its only holder lost its disk (3 runs of 3), or left and deleted the group too while the last member was off (2 of 2). The leaver then stayed listed and could not be invited, which did not happen before this fix.

@@ -24,4 +24,5 @@ A tap in each such group. A disk that knows of a loss takes every group that it 
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case again on real processes, restored and wiped: both times the group came back with a question, and the lost device read nothing.
+It also read nothing unasked in seven variants, among them restarts, a group with admins, one that the backup had left or deleted, and a second report after an invitation. Each answer let the waiting message go, and a disk that had lost nothing was not asked.

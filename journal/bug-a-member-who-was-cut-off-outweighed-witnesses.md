@@ -28,4 +28,5 @@ A thief's longer time stays if a witness takes it for the owner's.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case ten times on real processes. Expiry stayed off in the eight in which a witness recorded the loss first, and was turned on again in the two in which the member who had been cut off did.
+A thief's "for good" also stayed on the record of a witness across a split, who had never seen it (2 of 2); before this fix it was undone.

@@ -24,4 +24,5 @@ A tap. The guest lacks what is written until then.
 
 ## Attempts to break it
 
-None yet.
+A tester ran the first case twice on real processes, and both witnesses were offered both guests.
+But a member who had joined or been wiped since the loss was offered the thief's own guest, who was let in and read (4 of 4). And if the recorder also removed a third person in the split, either nobody was offered (removed after the record, 2 of 2), or that person's guest was too (before it, 2 of 2).
