@@ -27,4 +27,4 @@ A deleted group that has had a removal stays on the disk until two members have 
 ## Attempts to break it
 
 A tester ran the first case twice on real processes: the removed person ended up out both times, and after the restore had read one message.
-In six runs where the others already held the removal, the group was erased within 25 s. In three where they were off it was kept, and erased within 45 s of their return, also when the remover had been wiped; in two more the deleter had been restarted, and it was still there by then.
+In six runs where the others already held the removal, the group was erased within 25 s. In three where they were off it was kept, and erased within 45 s of their return, also when the remover had been wiped; in two more the deleter had been restarted, and it was erased within eleven minutes.
