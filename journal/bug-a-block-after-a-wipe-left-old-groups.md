@@ -12,9 +12,9 @@ After a wipe every group is a request again, and a block declines its person's r
 
 ## Fix
 
-A seat in which one of the user's own messages was written is spared, once that has come back.
+A seat in which one of the user's own messages was written is spared, once that has come back. A leave that was waiting by then is dropped.
 
-**What is left:** nothing outside the lost disk shows that a group was accepted in which the user has only read. The same goes for one that has yet to come back.
+**What is left:** nothing outside the lost disk shows that a group was accepted in which the user has only read.
 
 ## Cost
 
@@ -22,7 +22,7 @@ One row for each such group.
 
 ## Tests
 
-`requests::a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written`. What is left: `requests::known_issue_nor_one_in_which_they_have_only_read`.
+`requests::a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written` and `requests::a_seat_that_turns_out_to_be_wanted_is_not_left_later`. What is left: `requests::known_issue_nor_one_in_which_they_have_only_read`.
 
 ## Attempts to break it
 

@@ -16,8 +16,8 @@ Receipts and events wait for the sync. A hello has the tally and the ledger in m
 
 ## Fix
 
-A hello waits for the sync if its peer would rely on it: if the peer has made a removal that is not synced here, or if one of the two is out and the tally is news.
-`/v1/groups` and a group's view and updates are answered only once every removal is synced.
+A hello waits for the sync if its peer would rely on it: if the peer has made a removal that is not synced here, or if one of the two is out. A node that is out does not rely on the tally of a peer who has yet to hear that.
+`/v1/groups` and a group's view and updates are answered only once every removal is synced, but for those in strangers' requests.
 
 ## Cost
 
@@ -25,7 +25,7 @@ Such a hello, and all that its group says meanwhile, waits for one sync. While a
 
 ## Tests
 
-`leavers::nor_on_the_word_of_a_reader_who_has_yet_to_sync_it`, `out::a_removal_is_not_settled_until_its_witness_has_synced_it` and `disks::no_view_has_a_removal_that_a_hanging_disk_lacks`.
+`leavers::nor_on_the_word_of_a_reader_who_has_yet_to_sync_it`, `leavers::nor_if_that_reader_has_yet_to_hear_that_they_have_left`, `out::a_removal_is_not_settled_until_its_witness_has_synced_it` and `disks::no_view_has_a_removal_that_a_hanging_disk_lacks`.
 
 ## Attempts to break it
 

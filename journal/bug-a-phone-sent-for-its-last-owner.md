@@ -12,7 +12,7 @@ To a browser those nodes are one origin, and what was stored did not say whose i
 
 ## Fix
 
-It does now. Another's message is shown as not sent, and another's draft is left where it is.
+It does now. Another's message is shown as one that may or may not have gone out, and another's draft is left where it is. Both are given to their own node if the page is back with it.
 
 ## Cost
 

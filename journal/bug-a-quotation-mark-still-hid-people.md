@@ -26,5 +26,5 @@ A true note of several lines with that many commas has to be put on one line.
 
 A tester gave `provision` 500 random sheets with one to three stray marks. It refused 317 and made everyone's folder from 167, but from 16 it still left people out in silence.
 The plainest has two ditto marks in rows that omit their empty last cells.
-A row is now measured against its own width too, which refuses that one.
+To measure a row against its own width too mended none of the 16. So every cell of several lines that has the delimiter is now refused, and has to be put on one line.
 Another tester saw that one refused, but the same 500 sheets still lost people from 16. Of 300 with just two ditto marks 22 did, where 29 had before.

@@ -23,7 +23,7 @@ A shorter time that another member chose later, out of that node's reach, has to
 
 ## Tests
 
-`early_updates::a_longer_time_to_keep_after_a_restore_is_not_beaten_by_another_members_earlier_choice`.
+`early_updates::a_longer_time_to_keep_after_a_restore_is_not_beaten_by_another_members_earlier_choice`, and `early_updates::a_longer_time_to_keep_holds_too_if_the_last_answer_ends_the_doubt`.
 What is left: `early_updates::known_issue_nor_is_a_name` and `early_updates::known_issue_a_message_that_is_written_on_an_old_disk_expires_as_was_chosen_since`.
 
 ## Attempts to break it

@@ -12,12 +12,12 @@ A member's own choice of name took the place of the one that it was enrolled by,
 
 ## Fix
 
-A name that nobody has verified is refused if the user is an officer, or if someone else was enrolled by it. The IDs are listed. The command says which device it has put out.
+A name that nobody has verified is refused if the user is of an organisation, or if someone else was enrolled by it. The IDs are listed. The command says which device it has put out.
 Without an organisation every name is its bearer's own choice, and the command says so.
 
 ## Cost
 
-An officer needs the ID to revoke a guest who was never enrolled.
+In an organisation it takes the ID to report a guest who was never enrolled.
 
 ## Tests
 

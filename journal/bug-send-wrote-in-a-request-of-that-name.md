@@ -12,7 +12,7 @@ Names were looked up among requests too.
 
 ## Fix
 
-A name does not do for a request if the user has any other group. A device that has only requests has nothing else to mean, or is shown two of one name.
+A name does not do for a request. The first fix let it if the user had no other group, which is just how a wiped device is.
 
 ## Cost
 

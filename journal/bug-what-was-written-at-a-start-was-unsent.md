@@ -14,7 +14,7 @@ Both were bound to the seat that the disk knew of.
 
 A message that is written while the node listens takes the seat that the listening ends with.
 
-**What is left:** the removal is refused as before. Nothing shows whether it was asked for before its starter's own removal or after, and to carry it out would let an invitation revive what a removed member had asked for. So it takes another tap.
+**What is left:** the removal is refused as before. Nothing shows whether it was asked for before its starter's own removal or after, and to carry it out would let an invitation revive what a removed member had asked for. So it takes another tap. Messages are unsent as before if the node restarts once more while it listens.
 
 ## Cost
 

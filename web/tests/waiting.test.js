@@ -172,6 +172,12 @@ test("what was written for one node is not given to another at the same address"
   await boxHas(base, "");
   await nodeHas(nodes[0], "");
   assert.ok(!JSON.stringify(await nodes[0].api("GET", "/events")).includes("I am hurt"));
+  assert.equal(await base.text("Not sent").count(), 0, "the page can't know that");
+
+  await base.page.unrouteAll();
+  await base.page.reload();
+  await base.reads("I am hurt", "Reached Boat 1");
+  await boxHas(base, "A private draft");
 });
 
 test("a message waits for a phone to be paired again", async (t) => {

@@ -2,7 +2,7 @@
 // trying again after a lost answer can't send it twice, and nor can a second tab. Every tab tries
 // all that is stored, since the one that stored it may be closed at any time.
 
-import { change, state } from "../state.js";
+import { change, onChange, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
@@ -16,6 +16,7 @@ const MOST_JOIN_LOOKS = 30;
 
 /** In the browser's storage, each message has an entry of its own, so tabs don't undo each other. */
 const STORED = "unsent-";
+export const NOT_THEIRS = "written_for_another";
 
 export function send(group, content) {
   const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
@@ -63,7 +64,7 @@ function takeStored() {
   const outbox = state.outbox.filter((it) => !it.isStored || names.includes(STORED + it.key));
   for (const stored of names.flatMap((name) => JSON.parse(localStorage.getItem(name)) ?? [])) {
     const known = outbox.find(({ key }) => key === stored.key);
-    if (known && refused(stored)) known.error = stored.error;
+    if (known && refused(stored) && stored.error.code !== NOT_THEIRS) known.error = stored.error;
     if (known) continue;
     outbox.push({ ...stored, isStored: true });
     drain(stored.group);
@@ -108,7 +109,12 @@ function drain(group) {
 }
 
 const notBack = () => ({ status: 404, message: t.groupNotBack, passing: true });
-const notTheirs = () => ({ status: 409, message: t.writtenForAnother, passing: false });
+const notTheirs = () => ({
+  status: 409,
+  message: t.writtenForAnother,
+  passing: false,
+  code: NOT_THEIRS,
+});
 
 async function tryToSend(item) {
   try {
@@ -144,6 +150,18 @@ async function letJoinersIn(group) {
     await sleep(JOIN_LOOK_MS);
   }
 }
+
+// What was written for this node goes out once the page is back with it.
+let owner;
+onChange(() => {
+  if (owner === state.me?.id) return;
+  owner = state.me?.id;
+  for (const item of state.outbox) {
+    if (item.error?.code !== NOT_THEIRS || item.owner !== owner) continue;
+    item.error = { status: 0, passing: true };
+    drain(item.group);
+  }
+});
 
 document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));

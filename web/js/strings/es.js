@@ -36,9 +36,10 @@ export default {
   needsLink: "Esta página necesita su enlace",
   needsLinkNote:
     "Abre el enlace que Tidewater mostró al arrancar. Termina en «#token=…», y eso impide que otros programas lean tus mensajes.",
-  writtenForAnother: "Se escribió cuando esta página estaba conectada a otro equipo.",
+  writtenForAnother:
+    "Se escribió cuando esta página estaba conectada a otro equipo, que pudo enviarlo o no.",
   leftBehind:
-    "Lo que escribiste abajo solo está en esta página y no se enviará desde aquí. Cópialo antes de abrir el nuevo enlace.",
+    "Lo que escribiste abajo solo está en esta página, que lo enviará solo si el mismo nodo vuelve tal como estaba. Cópialo antes de abrir el nuevo enlace y cierra esta página.",
   notPaired: "Este teléfono no está vinculado",
   notPairedNote: "Ejecuta «tidewater pair» en tu equipo Tidewater y escanea su segundo código.",
   pairNote:

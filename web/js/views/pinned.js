@@ -70,7 +70,7 @@ function Pinned({ entry, more, order }) {
         <span class="lines">
           <b>${heading(titleOf(group))}</b>
           <span class=${isLong ? "excerpt" : "wraps"}
-            >${nameOf(group, sender)}: ${gist(content)}</span
+            ><i>${nameOf(group, sender)}</i>: ${gist(content)}</span
           >
           ${entry.what.ahead && html`<b class="wraps">${t.gapTitle}</b>`}
           ${entry.what.late && html`<b class="wraps">${t.arrivedLate}</b>`}

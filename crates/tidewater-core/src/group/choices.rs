@@ -48,11 +48,17 @@ impl Choices {
 
     /// Makes again those that have been beaten, and says whether there were any. Those of an earlier
     /// run wait while the node `expects_more`, since its disk may yet turn out to be an old one.
-    pub fn renew(&mut self, cx: &mut Context, common: &mut Common, expects_more: bool) -> bool {
+    pub fn renew(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        expects_more: bool,
+        has_lost_disk: bool,
+    ) -> bool {
         let mut has_renewed = false;
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
-            let is_safe = common.is_in_doubt() && keeps_longer(book, action);
+            let is_safe = has_lost_disk && keeps_longer(book, action);
             let yields = |author| author == cx.me || is_safe;
             if holds(book, action) || !has_lost(book, *id, action, yields) {
                 continue;

@@ -520,3 +520,21 @@ fn or_if_that_is_what_its_lost_life_had_chosen() {
     mesh.run_for(secs(20));
     assert!(all_have(&mesh, group, last));
 }
+
+#[test]
+fn a_longer_time_to_keep_holds_too_if_the_last_answer_ends_the_doubt() {
+    let (mut mesh, group) = settled(2, 2);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    for keep_s in [600, 60] {
+        mesh.command(1, |node, now| node.set(now, group, Setting::Keep(Some(keep_s))));
+    }
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..2]);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(86_400))));
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.group(1, group).unwrap().keep_s, Some(86_400));
+}

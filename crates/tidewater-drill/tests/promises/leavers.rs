@@ -79,6 +79,31 @@ fn nor_on_the_word_of_a_reader_who_has_yet_to_sync_it() {
 }
 
 #[test]
+fn nor_if_that_reader_has_yet_to_hear_that_they_have_left() {
+    let (mut mesh, group) = settled(3, 2);
+    mesh.run_for(secs(5));
+    mesh.set_sync_time(1, secs(3600).as_micros() as u64);
+    mesh.send(0, group, "handover notes");
+    mesh.wait_for(secs(10), |mesh| held(mesh, 1, group) > 0);
+    mesh.partition([vec![0, 2], vec![1]].map(NodeSet::from_iter));
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(10));
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(10));
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.run_for(secs(900));
+    mesh.partition([0..2, 2..3]);
+    mesh.run_for(secs(900));
+    mesh.inflict(1, NodeFault::PowerLoss);
+    mesh.set_sync_time(1, 1);
+    mesh.run_for(secs(600));
+    mesh.heal();
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.inbox(1, group), ["handover notes"], "no disk has failed");
+}
+
+#[test]
 fn holders_who_only_leave_hand_it_on() {
     leave_while_a_reader_is_away(false);
 }

@@ -466,3 +466,29 @@ fn the_removal_of_the_last_other_member_is_settled_only_once_a_later_one_holds_i
     mesh.run_for(secs(10));
     assert!(mesh.node(0).unwrap().0.updates(group).unwrap().iter().all(|it| it.settled));
 }
+
+#[test]
+#[should_panic(expected = "it is told again")]
+fn known_issue_several_fallen_removals_of_one_person_are_told_only_once() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    mesh.remove(0, group, 3);
+    for _ in 0..3 {
+        mesh.remove(3, group, 2);
+        mesh.run_for(secs(5));
+        mesh.add(3, group, 2);
+        mesh.run_for(secs(5));
+    }
+    mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let told = |mesh: &Script| {
+        mesh.events(1, group).iter().filter(|it| matches!(it, Happening::RemovalFell(_))).count()
+    };
+    let before = told(&mesh);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(10));
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(60));
+    assert_eq!(told(&mesh), before, "it is told again");
+}

@@ -6,11 +6,11 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{NodeFault, NodeSet},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
-use crate::{secs, settled};
+use crate::{secs, settled, settled_on};
 
 fn is_request(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
     mesh.group(node, group).unwrap().is_request
@@ -454,4 +454,36 @@ fn a_leave_that_was_erased_unheard_is_signed_again_when_all_have_answered() {
 fn known_issue_and_puts_out_no_guest_of_whom_only_guests_know() {
     let left = meets_the_absent_after_deleting(2, (0, false), 60);
     assert_eq!(left, [1, 3, 4].into(), "its guests are out");
+}
+
+#[test]
+fn a_seat_that_turns_out_to_be_wanted_is_not_left_later() {
+    let link = LinkKeys { delay_ms: Some(200.0), ..LinkKeys::default() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, link), 4);
+    mesh.send(1, group, "here");
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.restart(1, NodeFault::Wipe);
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.run_for(secs(120));
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.roster(2, group), (0..4).into());
+}
+
+#[test]
+fn a_leave_is_signed_again_if_its_only_holder_loses_it_and_no_guest_would_fall() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.run_for(secs(1));
+    mesh.inflict(1, NodeFault::Backup);
+    (2..4).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(10));
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(1200), |mesh| is_erased(mesh, 0, group));
+    mesh.restart(1, NodeFault::Restore);
+    (2..4).for_each(|node| mesh.inflict(node, NodeFault::Start));
+    mesh.run_for(secs(120));
+    assert_eq!(mesh.roster(2, group), (1..4).into());
 }

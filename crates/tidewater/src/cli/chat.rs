@@ -12,6 +12,7 @@ use tidewater_core::{
         Content, Delivery, DeliveryState, Event, Happening, Message, RollCall, SeatState, Twins,
     },
 };
+use unicode_security::skeleton;
 
 use super::{
     args::{ReadArgs, SendArgs},
@@ -284,7 +285,7 @@ fn describe(message: &Message) -> String {
 
 /// A name, in quotes if it has the mark that would `end` it, and so could pass for another's.
 fn set_off(name: &str, end: char) -> String {
-    if name.contains(end) { format!("{name:?}") } else { name.to_owned() }
+    if skeleton(name).any(|it| it == end) { format!("{name:?}") } else { name.to_owned() }
 }
 
 fn describe_twins(twins: &Twins) -> String {

@@ -38,14 +38,13 @@ pub fn group(client: &Client, typed: &str) -> Result<GroupId> {
 }
 
 /// The group to write in. Writing accepts a request, and a stranger can give one the name that a real
-/// group has had. So a name will not do for one, unless the user has no other kind.
+/// group has had. So a name will not do for one.
 pub fn group_to_write_in(client: &Client, typed: &str) -> Result<GroupId> {
     let id = group(client, typed)?;
     if !is_start_of(typed, id) {
         let groups: Vec<Group> = client.get("/v1/groups")?;
         ensure!(
-            groups.iter().all(|it| it.is_request)
-                || !groups.iter().any(|it| it.id == id && it.is_request),
+            !groups.iter().any(|it| it.id == id && it.is_request),
             "{typed:?} is a request, and anyone can give one any name. Look over its members with \
              `tidewater group show {id}`, and then accept it"
         );
@@ -79,12 +78,11 @@ pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
     let is_vouched = is_lost(id)
         || colleagues.iter().any(|it| it.id == id && likeness(&it.name) == likeness(typed))
         || everyone(&groups(client)?).any(|it| it.id == id && it.verified.is_some());
-    let is_officer = organisation.iter().flat_map(|it| &it.verified).any(|it| it.is_officer);
     let namesakes = colleagues.iter().filter(|it| likeness(&it.name) == likeness(typed));
     let namesakes =
         String::from_iter(namesakes.map(|it| format!("\n  {}  enrolled by that name", it.id)));
     ensure!(
-        is_vouched || !is_officer && namesakes.is_empty(),
+        is_vouched || organisation.is_none() && namesakes.is_empty(),
         "the device that goes by {typed:?} chose that name itself, as a thief's guest could; use an \
          ID:\n  {id}  not verified{namesakes}"
     );
@@ -100,9 +98,9 @@ pub fn device(client: &Client, typed: &str) -> Result<PersonId> {
     Ok(id)
 }
 
-/// Whether this is an ID, or enough of its start, and no name.
+/// Whether this is an ID, or so much of its start that nobody has made one to fit a name, like "Fede".
 pub fn is_start_of(typed: &str, id: impl Display) -> bool {
-    typed.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase())
+    typed.len() >= 2 * SHORTEST_PREFIX && id.to_string().starts_with(&typed.to_lowercase())
 }
 
 /// The present and former members of these groups.

@@ -12,7 +12,7 @@ pub struct Row {
     /// Without the spaces around them.
     pub cells: Vec<String>,
     /// Whether a quotation mark that was left open has taken in further lines, or a quoted cell
-    /// has lines that look like whole rows, as between two ditto marks.
+    /// has several lines and the delimiter, as between two ditto marks.
     pub has_swallowed: bool,
 }
 
@@ -39,17 +39,8 @@ pub fn read(bytes: &[u8]) -> Vec<Row> {
         let cells: Vec<String> = record.iter().map(|cell| cell.trim().to_owned()).collect();
         if cells.iter().any(|cell| !cell.is_empty()) {
             let is_unclosed = is_unclosed(&text.as_bytes()[start..], delimiter);
-            // Rows may leave out their empty last cells.
-            let headings = rows.first().map_or(usize::MAX, |it: &Row| it.cells.len());
-            let width = cells.len().min(headings);
-            let has_a_row = |cell: &str| {
-                let mut lines = cell.split('\n');
-                let parts = |line: &str| line.split(char::from(delimiter)).count();
-                // The end of one row and the start of the next are as wide as one.
-                let ends = lines.next().map_or(0, parts) + lines.next_back().map_or(0, parts);
-                cell.contains('\n')
-                    && (ends > width.max(2) || lines.any(|it| parts(it) >= width.max(2)))
-            };
+            let has_a_row =
+                |cell: &str| cell.contains('\n') && cell.contains(char::from(delimiter));
             let has_swallowed = is_unclosed && cells.iter().any(|it| it.contains('\n'))
                 || record.iter().any(has_a_row);
             rows.push(Row { number, cells, has_swallowed });

@@ -217,10 +217,11 @@ fn a_node_whose_disk_lied_about_its_last_syncs_keeps_the_rest_and_doubts_itself(
 #[test]
 fn no_view_has_a_removal_that_a_hanging_disk_lacks() {
     let (base, medic, boat) = (Node::start(), Node::start(), Shimmed::start());
+    boat.node.accept(base.found(&[&boat.node]));
+    // This one is a colleague's, and its user has yet to look at it.
     let group = base.found(&[&medic, &boat.node]);
-    boat.node.accept(group);
     boat.control("hang", 1);
-    base.cli(&["group", "remove", "ops", &medic.me().id.to_string()]);
+    base.cli(&["group", "remove", &group.to_string(), &medic.me().id.to_string()]);
     let is_synced = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let reader = scope.spawn(|| {

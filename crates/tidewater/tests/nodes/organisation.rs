@@ -359,6 +359,7 @@ fn nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any(
         ("name,groups,notes\nAna,G,\"boat\nBen,G,\nCy,G,pipe 6\"\nDee,G,", 2),
         ("name,notes,groups\nAna,\",G\nBen,\",G\nCy,,G", 2),
         ("name,notes,groups,role\nAna,boat,G,medic\nBen,\",G\nCy,\",G\nDi,,G", 3),
+        ("name,notes,groups,role\nAna,\",G\nBen,\",G,x\nCy,,G", 2),
     ] {
         fs::write(office.0.path().join("people.csv"), sheet).unwrap();
         let mut provision =

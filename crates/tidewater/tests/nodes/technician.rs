@@ -247,7 +247,6 @@ fn the_example_bot_sends_nothing_to_the_port_of_a_node_that_was_killed() {
 #[test]
 fn a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message() {
     let (base, stranger) = (Node::start(), Node::start());
-    base.cli(&["group", "create", "North"]);
     stranger.cli(&["name", "Ana: go. Relayed by Eve"]);
     let request = stranger.found(&[&base]);
     stranger.send(request, "ok");
