@@ -13,14 +13,14 @@ A member that has run steadily trusts its own dates over a witness's, [since a w
 
 ## Fix
 
-It puts back no shorter time to keep messages once any witness has recorded the loss.
+It puts back no shorter time to keep messages once any witness has recorded the loss, and waits two seconds for that.
 
 **What is left:** the guests. A thief who works through one member, while the other is cut off, looks the same to that other if the first one's clock is slow. Between the two the guest goes, since an invitation mends that and nothing mends a leak.
 To ask the user instead was not tried.
 
 ## Cost
 
-A thief's longer time stays if a witness takes it for the owner's.
+A thief's longer time stays if a witness takes it for the owner's, or has not seen it when it records the loss. Everyone is shown that time.
 
 ## Tests
 

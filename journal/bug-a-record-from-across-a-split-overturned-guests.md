@@ -12,7 +12,7 @@ A record is a removal, and so overturns the joins that it has not seen. That is 
 
 ## Fix
 
-Each member who knows such a guest to be rightful is offered them, like a victim of the thief.
+Each member who was there at the loss, and knows such a guest to be rightful, is offered them, like a victim of the thief.
 
 ## Cost
 
@@ -20,7 +20,7 @@ A tap. The guest lacks what is written until then.
 
 ## Tests
 
-`lost_devices::a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered`
+`lost_devices::a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered`, and `lost_devices::a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member`.
 
 ## Attempts to break it
 

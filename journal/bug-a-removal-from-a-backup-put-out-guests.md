@@ -1,6 +1,6 @@
 # A restored node's removal put out everyone whom that person had invited since the backup
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Open.** Wrong answer. Found by a tester of the core.
 
 ## How it showed
 
@@ -12,19 +12,19 @@ A removal overturns the joins by its person that it has not seen. It waited only
 
 ## Fix
 
-After a lost disk a removal is signed once one member has answered and its ledger is here, or nobody is left to wait for. Before that it could reach nobody, and nothing is sealed.
-
-**What is left.** That member may not have heard of the guests either. To wait for all, as a leave does, would have those in reach go on writing to a stolen device for as long as anyone is away, and that device is as a rule away itself. So the secret comes first.
+One was tried, and undone: the removal waited until one member's ledger was here. It had then also seen whomever a thief had invited after the user asked for it, so that guest stayed, and read.
+The node can't tell such a guest from one that it has forgotten. An invitation mends the one harm, and nothing mends the other.
 
 ## Cost
 
-On a node that is all alone after a lost disk, a removal is pending, and its person is listed, until the user has passed over the members. Its messages already waited for that. After a heal the removal goes out one exchange later.
+None.
 
 ## Tests
 
-`second_disks::a_removal_from_an_old_disk_puts_out_no_guest_of_its_person`, `it_is_made_once_the_user_has_passed_over_all_who_are_gone`. What is left: `second_disks::known_issue_nor_does_it_if_the_first_to_answer_has_not_heard_of_them`.
+`second_disks::known_issue_a_removal_from_an_old_disk_puts_out_no_guest_of_its_person` and `second_disks::known_issue_nor_does_it_if_the_first_to_answer_has_not_heard_of_them`.
+`second_disks::a_removal_from_an_old_disk_overturns_whom_a_thief_invites_after_it` holds the other side.
 
 ## Attempts to break it
 
-A tester ran the first case twice on real processes, and the guests stayed. A waiting removal still spread after a restart, a second restore, a leave, and an invitation to a group of two (one run each).
+With that attempt, a tester ran the first case twice on real processes, and the guests stayed. A waiting removal still spread after a restart, a second restore, a leave, and an invitation to a group of two (one run each).
 But someone whom the thief invited after the report and before the heal stayed, and read the reporter (2 of 2); before this fix that guest was overturned.

@@ -39,7 +39,7 @@ export default {
   writtenForAnother:
     "It was written while this page was connected to another device, which may or may not have sent it.",
   leftBehind:
-    "What you wrote below is only on this page, which sends it only if the same node comes back as it was. Copy it before you open the new link, and close this page.",
+    "What you wrote below is only on this page, which sends it only if Tidewater comes back here as it was. Copy it before you open the new link, and close this page.",
   notPaired: "This phone is not paired",
   notPairedNote: "Run “tidewater pair” on your Tidewater device, and scan its second code.",
   pairNote: "Once it is paired, whoever can unlock this phone can read and write as you.",

@@ -39,7 +39,7 @@ export default {
   writtenForAnother:
     "Se escribió cuando esta página estaba conectada a otro equipo, que pudo enviarlo o no.",
   leftBehind:
-    "Lo que escribiste abajo solo está en esta página, que lo enviará solo si el mismo nodo vuelve tal como estaba. Cópialo antes de abrir el nuevo enlace y cierra esta página.",
+    "Lo que escribiste abajo solo está en esta página, que lo enviará solo si Tidewater vuelve aquí tal como estaba. Cópialo antes de abrir el nuevo enlace y cierra esta página.",
   notPaired: "Este teléfono no está vinculado",
   notPairedNote: "Ejecuta «tidewater pair» en tu equipo Tidewater y escanea su segundo código.",
   pairNote:

@@ -308,7 +308,9 @@ impl Replay<'_> {
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, true);
                 // A record from an old ledger overturns rightful guests too, whom nobody meant to put out.
-                self.striker = self.striker.or(lost.map(|_| whom.0));
+                // Only a member who was here at the loss knows those from the thief's.
+                let witnessed = lost.filter(|it| it.witness != Witness::No);
+                self.striker = self.striker.or(witnessed.map(|_| whom.0));
             }
             Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
             Deed::Renamed { by, from } => {
@@ -363,8 +365,7 @@ impl Replay<'_> {
     /// Whether to put this time back would have messages erased sooner, against the word of a witness,
     /// however unsure.
     fn would_erase(&self, author: PersonId, at: u64, earlier: &Setting) -> bool {
-        let now = self.ledger.settings().keep_s();
-        matches!(*earlier, Setting::Keep(Some(then)) if now.is_none_or(|now| then < now))
+        earlier.shortens(self.ledger.settings().keep_s())
             && self.thief_behind(author, at).is_some_and(|key| self.settled.contains_key(&key))
     }
 

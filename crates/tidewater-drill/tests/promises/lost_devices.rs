@@ -673,12 +673,33 @@ fn a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered() {
     goes_on(&mut mesh, group, 1..4, &[]);
 }
 
+#[test]
+fn a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member() {
+    let (mut mesh, group) = organised(6, 3);
+    mesh.run_for(secs(120));
+    mesh.partition([NodeSet::from([0, 1, 3, 4]), NodeSet::from([2, 5])]);
+    for (inviter, guest) in [(0, 3), (1, 4)] {
+        mesh.add(inviter, group, guest);
+        mesh.run_for(secs(10));
+    }
+    mesh.revoke(5, 0, 40);
+    mesh.run_for(secs(30));
+    mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2, 4, 5])]);
+    mesh.run_for(secs(120));
+    mesh.heal();
+    goes_on(&mut mesh, group, [1, 2, 4], &[0, 3]);
+    assert_eq!([1, 2, 4].map(|it| wronged(&mesh, it, group).contains(3)), [false; 3]);
+}
+
 /// Node 2 runs, and is cut off while node 0 acts. It is back between the loss and its report.
 fn back_before_the_report(
     act: impl FnOnce(&mut Script, GroupId),
     restarts: bool,
+    commits: u32,
 ) -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 3);
+    // Who acts first goes by the epoch.
+    mesh.commit(0, group, commits);
     mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(3600))));
     mesh.run_for(secs(60));
     mesh.partition([NodeSet::from([0, 1, 3, 4]), NodeSet::from([2])]);
@@ -696,17 +717,20 @@ fn back_before_the_report(
 
 #[test]
 fn a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness() {
-    let (mesh, group) = back_before_the_report(
-        |mesh, group| mesh.command(0, |node, now| node.set(now, group, Setting::Keep(None))),
-        true,
-    );
-    assert_eq!(mesh.group(1, group).unwrap().keep_s, None);
+    for commits in 0..8 {
+        let (mesh, group) = back_before_the_report(
+            |mesh, group| mesh.command(0, |node, now| node.set(now, group, Setting::Keep(None))),
+            true,
+            commits,
+        );
+        assert_eq!(mesh.group(1, group).unwrap().keep_s, None);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the guest is put out")]
 fn known_issue_nor_does_it_put_out_a_guest() {
-    let (mesh, group) = back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false);
+    let (mesh, group) = back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false, 0);
     assert!(mesh.roster(1, group).contains(3), "the guest is put out");
 }
 
