@@ -685,7 +685,8 @@ fn a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member() {
     mesh.revoke(5, 0, 40);
     mesh.run_for(secs(30));
     mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2, 4, 5])]);
-    mesh.run_for(secs(120));
+    mesh.wait_for(secs(120), |mesh| mesh.roster(4, group) == [1, 2, 4].into());
+    assert!(!wronged(&mesh, 4, group).contains(3));
     mesh.heal();
     goes_on(&mut mesh, group, [1, 2, 4], &[0, 3]);
     assert_eq!([1, 2, 4].map(|it| wronged(&mesh, it, group).contains(3)), [false; 3]);

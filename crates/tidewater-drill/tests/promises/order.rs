@@ -479,6 +479,14 @@ fn a_leftover_in_a_backup_is_late_after_what_another_disk_has_sent_since() {
     assert!(!mesh.events(0, group).iter().any(is_lifted), "its sender's app has it last");
 }
 
+#[test]
+fn nor_is_such_a_leftover_called_saved_when_its_backup_is_put_back_again() {
+    let (mut mesh, group, draft) = put_back_a_draft_after_a_wipe(0.0);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Sent);
+}
+
 /// Neither life knew of the other, so only their clocks say which came first.
 #[test]
 #[should_panic(expected = "the order of sending")]
