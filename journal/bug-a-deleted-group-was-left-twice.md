@@ -21,7 +21,7 @@ Two ways were not tried. To keep the group until its leave is held would keep de
 
 ## Cost
 
-Those guests' IDs stay on the disk. If the seat's end falls after the group was erased, and one of them has no seat, that person stays listed, and reads nothing, until a member removes them again. A leave that is made again can wait an hour for an absent member.
+Those guests' IDs stay on the disk. If the seat's end falls after the group was erased, and the group has never heard of one of them, that person stays listed, and reads nothing, until a member removes them again. A leave that is made again can wait an hour for an absent member.
 A group that was erased before this fix has no such rows, and is left as before.
 
 ## Tests

@@ -20,7 +20,8 @@ A tap. The guest lacks what is written until then.
 
 ## Tests
 
-`lost_devices::a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered`, and `lost_devices::a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member`.
+`lost_devices::a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered`, and `lost_devices::a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member`. That one passed with the first form of the fix too, so only a tester's script shows its case.
+`lost_devices::the_guest_of_someone_who_is_removed_in_the_same_split_is_not_offered_with_that_one` failed with that form, which went by the last removal and not by who had invited whom.
 
 ## Attempts to break it
 

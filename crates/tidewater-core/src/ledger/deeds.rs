@@ -307,12 +307,8 @@ impl Replay<'_> {
                 self.striker = is_taken_back.then_some(officer).or(self.thief_behind(by, at));
                 *self.removed.entry(whom.0).or_default() |= self.striker.is_none();
                 self.put_out(whom, true);
-                // A record from an old ledger overturns rightful guests too, whom nobody meant to put out.
-                // Only a member who was here at the loss knows those from the thief's.
-                let witnessed = lost.filter(|it| it.witness != Witness::No);
-                self.striker = self.striker.or(witnessed.map(|_| whom.0));
             }
-            Deed::Fell(people) => people.iter().for_each(|&it| self.put_out((it, true), true)),
+            Deed::Fell(people) => self.take_fall(people),
             Deed::Renamed { by, from } => {
                 let earliest = self.found.name.take().unwrap_or_else(|| from.clone());
                 self.found.name =
@@ -360,6 +356,22 @@ impl Replay<'_> {
                 (Some(_), unchanged) => unchanged,
             };
         }
+    }
+
+    /// A record from an old ledger overturns the lost key's rightful guests too, whom nobody meant to put
+    /// out. Only a member who was here at the loss knows those from the thief's.
+    fn take_fall(&mut self, people: &[PersonId]) {
+        let (striker, fallen) = (self.striker, BTreeSet::from_iter(people));
+        for &person in people {
+            let inviter = |it: &PersonId| Some(self.ledger.seats.get(*it)?.inviter);
+            let hosts = std::iter::successors(inviter(&person), inviter);
+            let host = hosts.take(people.len()).find(|it| !fallen.contains(it));
+            let is_witnessed =
+                |it: &PersonId| self.lost.get(it).is_some_and(|it| it.witness != Witness::No);
+            self.striker = striker.or(host.filter(is_witnessed));
+            self.put_out((person, true), true);
+        }
+        self.striker = striker;
     }
 
     /// Whether to put this time back would have messages erased sooner, against the word of a witness,

@@ -674,6 +674,26 @@ fn a_rightful_guest_who_falls_by_a_record_from_across_a_split_is_offered() {
 }
 
 #[test]
+fn the_guest_of_someone_who_is_removed_in_the_same_split_is_not_offered_with_that_one() {
+    for removes_first in [true, false] {
+        let (mut mesh, group) = organised(7, 4);
+        mesh.partition([NodeSet::from([0, 1, 3, 4, 5]), NodeSet::from([2, 6])]);
+        mesh.add(0, group, 4);
+        mesh.add(3, group, 5);
+        mesh.run_for(secs(120));
+        mesh.inflict(0, NodeFault::Destroy);
+        removes_first.then(|| mesh.remove(2, group, 3));
+        mesh.revoke(6, 0, 10);
+        mesh.run_for(secs(30));
+        (!removes_first).then(|| mesh.remove(2, group, 3));
+        mesh.run_for(secs(5));
+        mesh.heal();
+        goes_on(&mut mesh, group, 1..3, &[4, 5]);
+        assert_eq!(wronged(&mesh, 1, group), NodeSet::from([4]));
+    }
+}
+
+#[test]
 fn a_thiefs_guest_who_falls_so_is_not_offered_to_a_later_member() {
     let (mut mesh, group) = organised(6, 3);
     mesh.run_for(secs(120));
