@@ -26,3 +26,4 @@ The user has to copy them.
 
 A tester ran the first case again. After a restore and after a wipe the page told the user to copy what waited, and after a plain restart it sent the message and kept the draft.
 When another node had the port for a moment, the page said that the message "will not be sent from here", and then sent it once the right node was back (2 of 2).
+With the mended words it said that it sends the message only if Tidewater comes back as it was, and then did so, once (one run).

@@ -26,3 +26,4 @@ One more request for a message that has waited. Whoever has the phone can still 
 
 A tester ran the first case again, and three more with the page left open. Nothing was sent in the other's name, and the other node got no draft. Back with its own node, the phone gave that the draft.
 But a message whose answer had been lost was called "Not sent" though a member had read it (2 of 2). And back with its own node the phone still refused the message, as written for another device (1 of 1).
+With the mended code the page said that the first may or may not have been sent, and sent the second, once, when it was back with its own node (one run each).

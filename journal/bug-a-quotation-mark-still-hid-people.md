@@ -28,3 +28,4 @@ A tester gave `provision` 500 random sheets with one to three stray marks. It re
 The plainest has two ditto marks in rows that omit their empty last cells.
 To measure a row against its own width too mended none of the 16. So every cell of several lines that has the delimiter is now refused, and has to be put on one line.
 Another tester saw that one refused, but the same 500 sheets still lost people from 16. Of 300 with just two ditto marks 22 did, where 29 had before.
+With the last form all 300 were refused. Of the 500, 4 still lost one person each: there the marks join one row's end to the next row's start, with no delimiter between them.

@@ -27,3 +27,4 @@ A tap. The guest lacks what is written until then.
 
 A tester ran the first case twice on real processes, and both witnesses were offered both guests.
 But a member who had joined or been wiped since the loss was offered the thief's own guest, who was let in and read (4 of 4). And if the recorder also removed a third person in the split, either nobody was offered (removed after the record, 2 of 2), or that person's guest was too (before it, 2 of 2).
+With the mended code the thief's guest was offered to nobody in 7 runs of 7: with a member who had joined or been wiped since, was off or had restarted, and with a guest of that guest. With a third person removed, before the record or after it, both witnesses were offered the rightful guest and nobody else (4 of 4).

@@ -28,3 +28,4 @@ None.
 
 With that attempt, a tester ran the first case twice on real processes, and the guests stayed. A waiting removal still spread after a restart, a second restore, a leave, and an invitation to a group of two (one run each).
 But someone whom the thief invited after the report and before the heal stayed, and read the reporter (2 of 2); before this fix that guest was overturned.
+With it undone, that guest was overturned again, and read nothing (2 of 2).

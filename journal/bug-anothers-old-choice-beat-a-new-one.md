@@ -30,3 +30,4 @@ What is left: `early_updates::known_issue_nor_is_a_name` and `early_updates::kno
 
 On real processes a tester ran the first case again, and the longer time held in 5 runs of 6 with three or four members. In a group of two it lost in 3 of 3.
 By reading, the doubt had ended in the turn in which the last ledger came, before the choice was looked at.
+With the mended code the longer time held in 6 runs of 6, two each with two, three and four members.

@@ -38,3 +38,4 @@ None.
 
 A tester ran each first case again, once, and none showed: the expired message's row went, the pin had its mark, the removed member was only listed, the name was quoted, and 12,000 notices took 0.2 s.
 The fourth can still be had with a character that only looks like a colon (2 of 2), and with a real one in the page's bar of urgent messages.
+With the mended code `read` quoted the name for both such characters, and the bar set it in italics, apart from the text (one run each).

@@ -27,3 +27,4 @@ In an organisation it takes the ID to report a guest who was never enrolled.
 
 A tester ran the first case again. The officer was refused and given both IDs, also for someone enrolled after the kit (2 of 2), and a device that had not been renamed was revoked by its name (2 of 2).
 The name still put out the thief's guest and left the thief in, once without an organisation, and once for a colleague who is no officer and whose kit did not list the owner. Both times the command gave the ID and its warning.
+With the mended code that colleague was refused too, and so was the officer (one run each). The case without an organisation was not run again.

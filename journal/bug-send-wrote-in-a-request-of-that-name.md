@@ -26,3 +26,4 @@ Such a request has to be accepted first, or named by its ID.
 
 A tester ran the first case again, and once more after `group add` in that request. Both times the send was refused, and the request stayed one.
 But after a lost disk every group is a request, and the removed member read the message: twice while the real group was not back, and once when it was back under a new name.
+With the mended code both were refused, and the removed member read nothing (one run each).

@@ -567,3 +567,16 @@ Someone who wrote none of them read each old test and helper that was changed.
 | `requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` | Its last demand is reversed for a seat in which the user has written, which keeps data. But both cases had gained a step, in which the user accepts the group, so neither was the old story, and one demanded that an accepted group be left. That step is gone, and it passes. |
 | The harness of real nodes, which starts one again while its port is taken | It waited 90 s, and so would have hidden a node that can't take its own port again for a minute. It now waits 10 s. The tests of a taken port don't use it, and any other failure to start still ends a test at once. |
 | `shim.c`, `ahead.test.js` and the test of a CSV file's quotes | They only gained a fault, a demand and a case. |
+
+## A second reading of the mendings, 9831cb09 to 73ac10d9
+
+Someone who wrote none of them read each old test and helper that was changed.
+
+| what | found |
+|---|---|
+| `second_disks::known_issue_a_removal_from_an_old_disk_puts_out_no_guest_of_its_person` | It passed, and is now expected to fail, since [its fix was undone](bug-a-removal-from-a-backup-put-out-guests.md#fix). Its story and its demand are the same, and the README lists it. A new test holds the other side. |
+| `lost_devices::a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness` | Stricter. It runs after 0 to 7 commits, and 0 is the old case. The known issue that shares its helper passes 0. |
+| `disks::no_view_has_a_removal_that_a_hanging_disk_lacks` | Its group was accepted, and is now a colleague's that is not, which is the case that the first fix missed. The demand and the timing are the same. It no longer tries an accepted group. One condition serves both, and on real processes the view waited in both. |
+| `technician::a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message` | The user no longer has a group of their own, which is the case that the first fix missed. The demands are the same, and the code no longer asks about other groups. |
+| The test of a CSV file's quotes, and "what was written for one node…" in `waiting.test.js` | Stricter. They only gained a case and three demands. |
+| `fill` in `outside/promises/profiles.py` | As strict. It leaves the same number of bytes free, by the same one draw from the seed. If the node has written meanwhile it measures again, up to 100 times, and then fails as before. |
