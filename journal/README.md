@@ -79,11 +79,15 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 
 | kind | bug |
 |---|---|
-| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
-| security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
-| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
+| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
+| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
+| wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
+| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
+| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
+| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
+| hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
+| lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
-| lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
 | wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
@@ -94,21 +98,29 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | kind | bug |
 |---|---|
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
+| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
+| security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
+| wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
-| wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
 | wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
+| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
+| wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
+| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
+| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
 | hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
@@ -138,6 +150,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
 | security | [A node that had lost its disk passed for a newcomer on the other side of a split](bug-lost-life-passed-for-a-newcomer.md) |
 | security | [A node that lost its disk again while in doubt stopped waiting for its witness](bug-a-second-loss-forgot-the-first-doubt.md) |
+| security | [A phone that was paired with another node sent its last owner's messages in the new owner's name](bug-a-phone-sent-for-its-last-owner.md) |
 | security | [A removal slipped past a restored node between two answers](bug-removal-slipped-between-answers.md) |
 | security | [A removal was called applied, and its person stayed in and read on](bug-a-removal-missed-a-later-seat.md) |
 | security | [A removed member had an honest one sign other people's seats away](bug-repeat-signs-away-seats.md) |
@@ -145,7 +158,9 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
 | security | [A restored node wrote to a revoked device](bug-a-restored-node-forgot-a-revocation.md) |
 | security | [A revocation reached no group in the officer's own camp](bug-a-revocation-stopped-at-silent-contacts.md) |
+| security | [A stranger could silence a sender's alarms, since a replacement counted in every group](bug-a-replacement-counted-in-every-group.md) |
 | security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
+| security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
@@ -163,20 +178,26 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | security | [An invitation that waited after a restore undid a later leave](bug-a-waiting-invitation-undid-a-leave.md) |
 | security | [An officer who had been off revoked a person's old device by name, and the new one read on](bug-an-officer-who-was-off-revoked-the-old-device.md) |
 | security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
+| security | [Making one admin made another again, who had been unmade while the dialog was open](bug-an-open-dialog-made-an-old-admin-again.md) |
 | security | [One member could hold up everyone's messages again and again, and nobody could tell who](bug-a-member-silenced-a-group-unseen.md) |
 | security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
 | security | [People who were enrolled in the field heard of no revocation once their officer was gone](bug-a-field-team-hung-on-its-officer.md) |
 | security | [Someone who was blocked could put a user back in a group that they had left](bug-a-blocked-person-could-invite-again.md) |
+| security | [Someone who was reported lost stayed in the groups that came back later](bug-a-lost-device-stayed-in-groups-that-came-back.md) |
 | security | [The example bot accepted any group for its user, even a blocked person's](bug-a-bot-let-a-blocked-person-in.md) |
+| security | [The example bot gave the token to whoever took a killed node's port](bug-the-example-bot-gave-its-token-away.md) |
 | security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
 | security | [The question about a fallen removal lapsed, and its starter wrote to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
 | security | [The text of an unsent message never expired](bug-an-unsent-text-never-expired.md) |
 | security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
+| security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
+| security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
 | security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
 | security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
 | loss | [A colleague's group turned into a silent request, and a block then erased it](bug-a-colleagues-group-became-a-request.md) |
 | loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
+| loss | [A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost](bug-a-hello-spoke-of-what-was-not-synced.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
 | loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
@@ -188,6 +209,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
 | loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
 | loss | [A saved message was erased early, because its sender had been pushed an old epoch](bug-pushed-epoch-erases-early.md) |
+| loss | [An acknowledgement was lost when its giver left and deleted the group](bug-an-acknowledgement-went-with-a-deleted-group.md) |
 | loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
 | loss | [Drafts, read marks, dismissals and `discovery off` were answered before a sync](bug-answered-before-a-sync.md) |
 | loss | [Holders erased saved messages that a member lacked, once any message of the group had expired](bug-a-write-off-hid-what-a-reader-lacked.md) |
@@ -198,18 +220,22 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
 | loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
 | loss | [To block a colleague left and deleted a group that had been no request](bug-a-block-left-a-shared-group.md) |
+| loss | [What waited on the page vanished without a word when the node came back from a backup](bug-a-locked-page-hid-what-waited.md) |
 | loss | [What waited on the page was given up when its node came back without its store](bug-what-waited-on-the-page-was-lost-with-the-store.md) |
 | loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
+| wrong answer | [A draft that readers had been given as late was called saved when its backup was put back again](bug-a-late-draft-was-called-saved.md) |
 | wrong answer | [A draft that was called unsent came from an earlier life, and was shown after its successor](bug-an-unsent-draft-came-back-out-of-order.md) |
 | wrong answer | [A guest who had deleted an invitation that fell left again, unseen, when invited anew](bug-a-deleted-invitation-hid-the-next.md) |
 | wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
+| wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
 | wrong answer | [A message that had been called unsent, and had gone out, was never called saved](bug-an-unsent-message-that-had-gone-out-was-never-saved.md) |
 | wrong answer | [A message that landed out of view was marked read unseen](bug-a-late-message-was-read-unseen.md) |
+| wrong answer | [A message that was refused still accepted a stranger's group](bug-a-refused-message-accepted-a-request.md) |
 | wrong answer | [A message was called unsent before the log had that](bug-unsent-was-said-before-the-log-had-it.md) |
 | wrong answer | [A name or a certificate that fell with a seat was never given to the group again](bug-a-fallen-name-was-not-given-again.md) |
 | wrong answer | [A newcomer's first messages stood above all of the history](bug-a-newcomer-wrote-above-all-history.md) |
@@ -222,11 +248,13 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
 | wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
+| wrong answer | [A revocation that was recorded on an old ledger put out the lost device's rightful guests, and nobody was offered them](bug-a-record-from-across-a-split-overturned-guests.md) |
 | wrong answer | [A revoked device handed on a message that was then shown out of order](bug-a-revoked-device-handed-on-a-message-out-of-order.md) |
 | wrong answer | [A roll call said that a replacement could never read an order which it had been shown](bug-a-roll-call-left-out-a-replacement.md) |
 | wrong answer | [A second replacement, or one that was wiped after a summary, had the wrong orders pinned](bug-a-second-replacement-had-the-wrong-pins.md) |
 | wrong answer | [A wiped sender did not follow a message that its only holder was withholding](bug-a-wiped-sender-missed-a-withheld-message.md) |
 | wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
+| wrong answer | [After a lost disk, a retry key took another text and refused its own](bug-a-retry-key-was-forgotten-with-the-disk.md) |
 | wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
 | wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
@@ -242,6 +270,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [An order that was acknowledged while it was marked was pinned for good](bug-an-acknowledged-order-was-pinned-for-good.md) |
 | wrong answer | [At the end of a chain, a message that everyone had was never called saved](bug-never-saved-at-the-end-of-a-chain.md) |
 | wrong answer | [During a schism, nodes removed people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
+| wrong answer | [Five more small faults in the clients](bug-five-more-untruths-in-the-clients.md) |
 | wrong answer | [Four small untruths in the clients](bug-four-small-untruths-in-the-clients.md) |
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
 | wrong answer | [In an old group, a wiped member marked all messages of someone who had left long ago, and had no name for them](bug-a-wiped-member-marked-an-old-leaver.md) |
@@ -251,17 +280,20 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [Someone who had left was put back for good, and a new name was lost, if admins were chosen meanwhile](bug-a-leave-was-undone-by-admins.md) |
 | wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
 | wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
+| wrong answer | [The app gave a member's old name in every group that was not open](bug-the-app-kept-an-old-name.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
 | wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
 | wrong answer | [The page did not notice a paused node, and what was sent vanished from it](bug-the-page-missed-a-paused-node.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
 | wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |
+| wrong answer | [The removal of the last other member was called settled, though no other disk had it](bug-the-last-members-removal-was-called-settled.md) |
 | wrong answer | [Those who joined a side as it fell stayed in it for good, and their rosters and words were wrong](bug-a-removal-was-applied-and-still-listed.md) |
 | wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
 | wrong answer | [Turning expiry off left a sender *ahead* for ever](bug-turning-expiry-off-left-a-sender-ahead.md) |
 | wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
 | wrong answer | [Two who had been removed made a third side of their stale ledgers](bug-two-who-were-out-made-a-third-side.md) |
 | wrong answer | [What arrived behind a dialog was marked read](bug-what-arrived-behind-a-dialog-was-read.md) |
+| wrong answer | [When a lost device's rightful guest left, everyone whom that guest had invited was removed](bug-a-rightful-guests-leave-put-out-its-guests.md) |
 | wrong answer | [With admins, members stayed in different epochs for good, and all said "member"](bug-members-stayed-apart-with-admins.md) |
 | wrong answer | [`tidewater read` never took back its word that a message was not sent](bug-read-never-took-back-not-sent.md) |
 | wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
@@ -293,16 +325,19 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | hang | [Strangers' groups took gigabytes, and kept out colleagues' invitations](bug-strangers-groups-escape-their-bounds.md) |
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
+| hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
 | lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
+| lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
 | lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
 | other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
 | other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
 | other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
 | other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |
+| other | [The check of the promises lost a race to fill a disk](bug-the-check-lost-a-race-to-fill-a-disk.md) |
 | other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
@@ -311,6 +346,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
 | wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
 | wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
+| wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
 | wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
 | wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
 | wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |

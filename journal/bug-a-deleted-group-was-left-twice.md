@@ -14,7 +14,7 @@ The absent member's hello said that the leaver had a seat, so it fetched the gro
 ## Fix
 
 When a deleted group is erased, the node keeps its seat's generation, and whether another member was known to hold that seat's end. If so, it keeps who its guests were, and does not leave that seat again on a ledger that lacks one. The group stays hidden until the news comes.
-If not, the leave has to be made again, and [waits for all members](bug-a-leave-from-a-backup-put-out-its-guests.md), or for an hour. The three new rows are of a type that their table had.
+If not, the leave has to be made again, and [waits for all members](bug-a-leave-from-a-backup-put-out-its-guests.md), or for an hour. That takes three new rows.
 
 **What is left.** If the first leave reached nobody before the group was erased, the second still puts out a guest of whom none of those that answer has heard. The node has forgotten that guest, so it looks like a group that never had one.
 Two ways were not tried. To keep the group until its leave is held would keep deleted messages for good where the others are gone. To wait until the ledger has this node's last join would keep the seat for good if that join reached nobody either.
@@ -26,7 +26,7 @@ A group that was erased before this fix has no such rows, and is left as before.
 
 ## Tests
 
-`requests::a_deleted_group_that_is_brought_back_is_not_left_a_second_time` and `a_leave_that_was_erased_unheard_is_signed_again_when_all_have_answered` failed before, and `a_leave_is_signed_again_if_its_only_holder_loses_it_and_no_guest_would_fall` with the first form of the fix.
+`requests::a_deleted_group_that_is_brought_back_is_not_left_a_second_time` and `a_leave_that_was_erased_unheard_is_signed_again_when_all_have_answered` failed before, and `a_leave_is_signed_again_if_its_only_holder_loses_it_and_no_guest_would_fall` with the first form of the fix. `a_second_leave_spares_a_guest_who_had_been_out_and_the_guest_of_one_who_has_gone` failed with the second, which kept only the guests who stood, and not their seats.
 What is left: `requests::known_issue_and_puts_out_no_guest_of_whom_only_guests_know`.
 
 ## Attempts to break it

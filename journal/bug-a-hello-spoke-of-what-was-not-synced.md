@@ -16,7 +16,7 @@ Receipts and events wait for the sync. A hello has the tally and the ledger in m
 
 ## Fix
 
-A hello waits for the sync if its peer would rely on it: if the peer has made a removal that is not synced here, or if one of the two is out. A node that is out does not rely on the tally of a peer who has yet to hear that.
+A hello waits for the sync if its peer would rely on it: if the peer has made a removal that is not synced here, or if one of the two is out and a message that both may read is not synced. A node that is out does not rely on the tally of a peer who has yet to hear that.
 `/v1/groups` and a group's view and updates are answered only once every removal is synced, but for those in strangers' requests.
 
 ## Cost

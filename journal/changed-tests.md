@@ -580,3 +580,5 @@ Someone who wrote none of them read each old test and helper that was changed.
 | `technician::a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message` | The user no longer has a group of their own, which is the case that the first fix missed. The demands are the same, and the code no longer asks about other groups. |
 | The test of a CSV file's quotes, and "what was written for one node…" in `waiting.test.js` | Stricter. They only gained a case and three demands. |
 | `fill` in `outside/promises/profiles.py` | As strict. It leaves the same number of bytes free, by the same one draw from the seed. If the node has written meanwhile it measures again, up to 100 times, and then fails as before. |
+When hellos first waited for a sync, `jams::hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds_on_two_seeds` failed, and for a time so did `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal`. Neither was changed.
+They pass since that wait was narrowed to the peers whom it concerns, but that is chance and no gain: any change of timing gives those seeds another course. On twelve new seeds `harsh.toml` missed the ten seconds in 7 before the wait, and in 8 with its first form.

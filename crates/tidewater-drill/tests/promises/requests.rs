@@ -487,3 +487,29 @@ fn a_leave_is_signed_again_if_its_only_holder_loses_it_and_no_guest_would_fall()
     mesh.run_for(secs(120));
     assert_eq!(mesh.roster(2, group), (1..4).into());
 }
+
+#[test]
+fn a_second_leave_spares_a_guest_who_had_been_out_and_the_guest_of_one_who_has_gone() {
+    for had_been_out in [true, false] {
+        let (mut mesh, group) = settled(4, if had_been_out { 3 } else { 2 });
+        had_been_out.then(|| mesh.remove(0, group, 2));
+        mesh.run_for(secs(10));
+        mesh.inflict(1, NodeFault::Kill);
+        for (inviter, guest) in [(0, 2), (2, 3)] {
+            mesh.add(inviter, group, guest);
+            mesh.run_for(secs(10));
+        }
+        (!had_been_out).then(|| mesh.remove(2, group, 2));
+        mesh.run_for(secs(10));
+        mesh.remove(0, group, 0);
+        mesh.run_for(secs(10));
+        mesh.command(0, |node, now| node.delete(now, group));
+        mesh.wait_for(secs(1200), |mesh| is_erased(mesh, 0, group));
+        mesh.partition([0..2, 2..4]);
+        mesh.inflict(1, NodeFault::Start);
+        mesh.run_for(secs(60));
+        mesh.heal();
+        mesh.run_for(secs(120));
+        assert_eq!(mesh.standing(3, group), Some(Standing::Member));
+    }
+}
