@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, what failed, and why we
-chose. Its figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has the present
+chose. Its figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has later
 ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 
 | on | read | which asks |

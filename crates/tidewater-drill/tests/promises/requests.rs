@@ -473,6 +473,27 @@ fn a_seat_that_turns_out_to_be_wanted_is_not_left_later() {
 }
 
 #[test]
+fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.remove(0, group, 1);
+    mesh.run_for(secs(10));
+    mesh.inflict(1, NodeFault::Backup);
+    mesh.add(0, group, 1);
+    mesh.run_for(secs(10));
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.restart(1, NodeFault::Restore);
+    set_blocked(&mut mesh, 1, 0, true);
+    mesh.run_for(secs(30));
+    mesh.remove(1, group, 1);
+    set_blocked(&mut mesh, 1, 0, false);
+    mesh.run_for(secs(10));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert!(!mesh.roster(0, group).contains(1));
+}
+
+#[test]
 fn a_leave_is_signed_again_if_its_only_holder_loses_it_and_no_guest_would_fall() {
     let (mut mesh, group) = settled(4, 4);
     mesh.run_for(secs(1));
