@@ -40,3 +40,4 @@ But a leave was lost for good when its only holder lost its disk (3 runs of 3), 
 With the mended code a tester saw the leaver out, and invited again, after its only holder had lost its disk (3 of 3) or deleted the group too (2 of 2). After a fallen seat a declined group was left (2 of 2), and a second invitation was shown (2 of 2). A new guest who was still a member stayed (4 of 4).
 While such a group was back and hidden, with two members out of reach, the node sent 4 to 8 datagrams a second where it had sent 2. That ended with the split.
 But the second leave still put out a guest who had been a member once before (2 of 2), and the guest of a guest who had left (2 of 2). The first form of the fix kept both.
+With that mended too, both kinds of guest stayed (4 of 4). A leave whose only holder had lost its disk was still made again (3 of 3), and the cases with a fallen seat still held (4 of 4).

@@ -32,3 +32,4 @@ Such a hello, and all that its group says meanwhile, waits for one sync. While a
 On real processes a tester ran the first two cases again. The reader got its message in 8 runs of 8, and in 2 of 2 the removal was not settled, and the view waited, until the disk went on. A view that waited was answered in 3 runs of 3, also when the sync failed.
 Two gaps were found, both older than the fix. A reader who had the message in memory before it heard of the leaves still lost it, in 2 runs of 7. And the view of a colleague's group in which the user had only read showed an unsynced removal, in 4 of 4.
 With the mended code that reader got its message in 10 runs of 10, and its holders erased the group only after its restart. The view waited in 3 of 3, two of them in a group where the user had only read.
+Once the wait was narrowed to what the peer may read, the reader got its message in 11 runs of 11: four of the first case, two with a sync that failed, and five with the message in memory before the leaves. The view waited in 3 of 3.
