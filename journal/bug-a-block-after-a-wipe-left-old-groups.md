@@ -22,7 +22,7 @@ One row for each such group.
 
 ## Tests
 
-`requests::a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written` and `requests::a_seat_that_turns_out_to_be_wanted_is_not_left_later`. What is left: `requests::known_issue_nor_one_in_which_they_have_only_read`.
+`requests::a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written` and `requests::a_seat_that_turns_out_to_be_wanted_is_not_left_later`. What is left: `requests::known_issue_nor_one_in_which_they_have_only_read` and `requests::known_issue_so_it_is_after_a_restart`.
 
 ## Attempts to break it
 

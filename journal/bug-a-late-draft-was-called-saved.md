@@ -18,7 +18,7 @@ That seed still fails later, in [a way that has no fix](../README.md#shown-to-ha
 
 ## Cost
 
-A draft that was in turn, and was saved, also stays `sent` if its backup is put back again after its sender has written more. The sender can't tell those later messages from another disk's.
+A draft that was in turn, and was saved, also stays `sent` if its backup is put back again after its sender has written more. The sender can't tell those later messages from another disk's (`order::known_issue_a_leftover_that_was_in_turn_is_called_saved_again`).
 
 ## Tests
 

@@ -24,4 +24,4 @@ If a witness removes a puppet only after its record, a member who was away leave
 
 ## Attempts to break it
 
-None yet. A tester ran the first case again on real processes, with a member who was off and with one who was restored, and the guests stayed both times.
+No other case was tried. A tester ran the first case again on real processes, with a member who was off and with one who was restored, and the guests stayed both times.

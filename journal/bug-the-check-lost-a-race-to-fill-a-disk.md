@@ -24,4 +24,4 @@ None forces that race.
 
 ## Attempts to break it
 
-None yet.
+A second reader found it as strict.

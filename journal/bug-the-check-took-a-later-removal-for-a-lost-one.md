@@ -26,4 +26,4 @@ The check's self-test has that record, which must pass and did not, and four lea
 
 ## Attempts to break it
 
-None yet.
+Whoever runs the check read it, and found no fault. The self-test and that record pass.

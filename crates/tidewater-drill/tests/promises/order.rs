@@ -487,6 +487,24 @@ fn nor_is_such_a_leftover_called_saved_when_its_backup_is_put_back_again() {
     assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Sent);
 }
 
+#[test]
+#[should_panic(expected = "it stays unconfirmed")]
+fn known_issue_a_leftover_that_was_in_turn_is_called_saved_again() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Kill);
+    let draft = mesh.send(0, group, "cross");
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    save(&mut mesh, 0, group, "next");
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Saved, "it stays unconfirmed");
+}
+
 /// Neither life knew of the other, so only their clocks say which came first.
 #[test]
 #[should_panic(expected = "the order of sending")]

@@ -472,8 +472,7 @@ fn a_seat_that_turns_out_to_be_wanted_is_not_left_later() {
     assert_eq!(mesh.roster(2, group), (0..4).into());
 }
 
-#[test]
-fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
+fn leaves_and_unblocks(restarts: bool) {
     let (mut mesh, group) = settled(4, 4);
     mesh.command(1, |node, now| node.accept(now, group));
     mesh.remove(0, group, 1);
@@ -486,11 +485,26 @@ fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
     set_blocked(&mut mesh, 1, 0, true);
     mesh.run_for(secs(30));
     mesh.remove(1, group, 1);
+    if restarts {
+        mesh.restart(1, NodeFault::Kill);
+        mesh.run_for(secs(10));
+    }
     set_blocked(&mut mesh, 1, 0, false);
     mesh.run_for(secs(10));
     mesh.inflict(3, NodeFault::Start);
     mesh.run_for(secs(60));
-    assert!(!mesh.roster(0, group).contains(1));
+    assert!(!mesh.roster(0, group).contains(1), "its leave is dropped");
+}
+
+#[test]
+fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
+    leaves_and_unblocks(false);
+}
+
+#[test]
+#[should_panic(expected = "its leave is dropped")]
+fn known_issue_so_it_is_after_a_restart() {
+    leaves_and_unblocks(true);
 }
 
 #[test]

@@ -96,6 +96,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "two rows pass for one")]
+    fn known_issue_marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed() {
+        let rows = read(b"name,notes\nAna,\"\nBen\",x\n");
+        assert!(rows.len() == 3 || rows[1].has_swallowed, "two rows pass for one");
+    }
+
+    #[test]
     fn rows_are_numbered_as_the_spreadsheet_shows_them() {
         let rows = read(b"\r\nname,groups\r\nA,\"a\r\nb\"\r\n\r\n,\r\nB,c\r\n");
         assert_eq!(Vec::from_iter(rows.iter().map(|row| row.number)), [2, 3, 6]);
