@@ -87,6 +87,8 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
+| lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
+| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
@@ -136,6 +138,7 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 | other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 
 ### Fixed
 
@@ -341,7 +344,6 @@ Those that are not wholly fixed are among [the known issues](../README.md#known-
 | other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
-| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 | wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
 | wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
 | wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
