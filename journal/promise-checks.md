@@ -19,6 +19,7 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [03c35f61](#03c35f61) | 801 | 24 | 22 | 2 | 0 |
 | [3e502de3](#3e502de3) | 901 | 24 | 22 | 2 | 0 |
 | [e140cfbb](#e140cfbb) | 1001 to 1003 | 72 | 64 | 7, one by the judge's own error | 1 |
+| [e616c1ed](#e616c1ed) | 1101, and 1102 in part | 40 | 35 | 5, one by the judge's own error | 0, but one that broke is also marked so |
 
 ## cd740aa
 
@@ -254,3 +255,27 @@ No promise about the loss, secrecy or order of messages broke, beyond the excuse
 | sealed for someone whose removal no disk held, all in `dense`, seed 1001. The mended judge counts 8 | 6 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 24 steps | 12; 24 |
 | everyone in the group was out. The three groups of the unusable run are not counted | 3 |
+
+## e616c1ed
+
+Every profile ran on seed 1101, and 16 of the 24 on 1102, in 23 minutes on ten cores. None was repeated. They had 36,300 messages, 16,924 updates, 1,496 kills, 331 restores and 342 wipes.
+No promise about the loss, secrecy or order of messages broke, beyond the excuses below and what the judge set aside in `schism`.
+
+| profile | held | broke | what broke |
+|---|---|---|---|
+| `restore-large` | 1 | **1** | Promise 7, on seed 1101. **A wiped member of 52 had no group for 12.2 s, on sound links,** and agreed after 12.4 s. All others were paused but one, whom it had just removed, and who did not know. Its messages waited for the witnesses, as they should. A wiped node knows nobody, so it seems to have waited for that one's rounds to reach it. That was not traced further |
+| `schism` | 1 | **1** | Promise 7, on seed 1102, after a split of 113 s. A group [ended as two](bug-a-long-split-ends-in-a-schism.md), and the larger side still listed three of the smaller 103 s after the heal |
+| | | | The judge also marked that run unusable, since nodes waited 23 s for cores after the last fault. So **it set aside `never_sent`, `untrue_word`, `never_agreed` and `never_settled`** as too soon to say. Those were not traced |
+| `harsh` | 1 | **1** | Promise 7. At 35% loss, seed 1101 was late four times: 12.4, 15.0, and twice over 28.9 s. In one of those, ten members each committed the same join within 4 s. Nobody said `schism`. It looks like the [known issue](../README.md#known-issues) of very lossy channels. Seed 1102 drew 25% |
+| `thin` | 1 | **1** | Promise 7. Seed 1102 drew 256 kbit/s and a queue of 0.5 s, where [the channel jams](bug-small-groups-jam-on-short-queues.md). Agreement took 29.3, over 43.8 and 55.7 s. Seed 1101 drew 1,000 kbit/s |
+| `crash` | 1 | **1** | Promise 14, on seed 1102, **by an error of the judge**: `untrue_word` once. A node was killed before it answered a refresh, and was asked again with the same retry key. The judge dates the refresh from the retry, and so took the new key for the old. The record shows that the key did change. The judge was not mended for this pass |
+| `restore`, `pass-over`, `order`, `split`, `dense`, `turnover`, `stale`, `leave`, `disk`, `expiry`, `revocation` | 2 each | 0 | The slowest agreement took 4.1 s, in `split` |
+| `small`, `large`, `storm`, `late`, `catch-up`, `single`, `thread`, `absence` | 1 each | 0 | Narrowly: agreement took 9.6 s in `single`, and 8.6 s in `storm`, where nodes waited up to 4.9 s for cores in a heal. The slowest catch-up took 7.4 s |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 27,250 |
+| the reader's key was revoked | 1,188 |
+| stayed ahead behind a message that expired or whose every disk was taken, in `dense` and `schism` | 118 |
+| sealed for someone removed; out of order: after the user had passed over all who knew. That took 16 steps | 8; 16 |
+| everyone in the group was out | 3 |
