@@ -8,7 +8,7 @@ In one simulated run of `catch-up.toml`, on seed 432631 and at `73ac10d`. It had
 
 ## Cause
 
-It has not been traced.
+It has not been traced. At `e140cfb` that seed took 4 s, so a later fix may be the cause, or only another course.
 
 ## Fix
 
