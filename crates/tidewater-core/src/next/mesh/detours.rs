@@ -1,0 +1,225 @@
+//! Readers whom this node does not hear, and another member may.
+//!
+//! Their items are held for a moment, and a few members are asked. Whoever hears them is their *helper*
+//! from then on, and gets them as a duty. In a partition nobody does, and the question grows rare.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::seq::IteratorRandom;
+
+use super::{link, push::Copy, ring::Ring};
+use crate::{
+    context::Context,
+    ids::{GroupId, PersonId},
+    seam::{Class, Parcel},
+    time::Instant,
+    tuning,
+    wire::{MeshTalk, Talk},
+};
+
+/// Some readers who may lack an item.
+struct Held {
+    parcel: Arc<Parcel>,
+    /// Each was sent, or would have been if its receiver were not absent.
+    copies: Vec<Copy>,
+    is_sent: bool,
+    since: Instant,
+}
+
+/// One group's detours.
+#[derive(Default)]
+pub struct Detours {
+    held: Vec<Held>,
+    due_at: Option<Instant>,
+    helpers: BTreeMap<PersonId, PersonId>,
+    /// When the answers to its last question were due, and how long it rests after that.
+    rest: (Instant, Duration),
+    turn: usize,
+    /// Those of whom it has asked. For anyone else it does not rest long.
+    asked: BTreeSet<PersonId>,
+    /// What others have asked of this node, and when.
+    questions: BTreeMap<PersonId, (Vec<PersonId>, Instant)>,
+}
+
+impl Detours {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// The most bytes that the items take.
+    pub fn weight(&self) -> u64 {
+        self.held.iter().map(|it| super::duties::weight_of(&it.parcel)).sum()
+    }
+
+    /// Gives those of the `absent` who have a helper to that one, and keeps an eye on all other readers.
+    pub fn add_to(
+        &mut self,
+        cx: &Context,
+        ring: &Ring,
+        parcel: &Arc<Parcel>,
+        copies: &mut Vec<Copy>,
+        mut absent: Vec<PersonId>,
+    ) {
+        absent.retain(|reader| copies.first().is_none_or(|it| !it.readers.contains(reader)));
+        absent.retain(|&reader| !self.help(cx, ring, parcel, copies, &Copy::direct(reader)));
+        for (copies, is_sent) in
+            [(copies.clone(), true), (absent.into_iter().map(Copy::direct).collect(), false)]
+        {
+            let Some(first) = copies.first() else { continue };
+            let at = cx.now + pause(cx, first.to) * 2 * is_sent.into();
+            self.due_at = Some(self.due_at.map_or(at, |it| it.min(at)));
+            self.held.truncate(tuning::RECENT_PUSHES - 1);
+            self.held.push(Held { parcel: parcel.clone(), copies, is_sent, since: cx.now });
+        }
+    }
+
+    /// Has a copy that can't be sent go by way of its receiver's helper, if it has one.
+    fn help(
+        &self,
+        cx: &Context,
+        ring: &Ring,
+        parcel: &Parcel,
+        copies: &mut Vec<Copy>,
+        lost: &Copy,
+    ) -> bool {
+        let is_fit =
+            |&&it: &&PersonId| it != lost.to && !ring.is_absent(cx, it) && parcel.roster.lists(it);
+        // Whoever hears one of those whom this node does not probably hears the next.
+        let any = self.helpers.values();
+        let Some(&helper) = self.helpers.get(&lost.to).into_iter().chain(any).find(is_fit) else {
+            return false;
+        };
+        let at = copies.iter().position(|copy| copy.to == helper).unwrap_or(copies.len());
+        copies.extend((at == copies.len()).then(|| Copy::direct(helper)));
+        copies[at].readers.extend(lost.readers.iter().chain([&lost.to]));
+        true
+    }
+
+    /// The copies to send now: to helpers, and to readers who are back.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        ring: &Ring,
+    ) -> Vec<(Arc<Parcel>, Copy)> {
+        let (now, mut due, mut unheard) = (cx.now, Vec::new(), Vec::new());
+        if self.due_at.take_if(|at| *at <= now).is_none() {
+            return due;
+        }
+        let mut held = std::mem::take(&mut self.held);
+        for Held { parcel, copies, is_sent, since } in &mut held {
+            let mut new = Vec::new();
+            copies.retain(|copy| {
+                if ring.sign_at(cx, copy.to) > Some(*since) {
+                    new.extend((!*is_sent).then(|| copy.clone()));
+                    return false;
+                }
+                let is_lost = !*is_sent || link::is_missed(cx, copy.to, now - *since);
+                let is_helped = is_lost && self.help(cx, ring, parcel, &mut new, copy);
+                unheard.extend(
+                    (is_lost && !is_helped && !unheard.contains(&copy.to)).then_some(copy.to),
+                );
+                !is_helped
+            });
+            due.extend(new.into_iter().map(|copy| (parcel.clone(), copy)));
+        }
+        held.retain(|it| {
+            !it.copies.is_empty()
+                && now - it.since < tuning::PUSH_LIFE / if it.is_sent { 1 } else { 2 }
+        });
+        self.due_at =
+            held.last().map(|it| now + pause(cx, it.copies[0].to).max((now - it.since) / 4));
+        self.held = held;
+        let is_new = unheard.iter().any(|it| !self.asked.contains(it));
+        let rest = if is_new { tuning::DETOUR_RESTS.0 } else { self.rest.1 };
+        if !unheard.is_empty() && self.rest.0 + rest <= now && link::is_calm(cx, cx.me) {
+            self.ask(cx, group, ring, unheard);
+        }
+        due
+    }
+
+    /// A standby has taken over this copy's duty.
+    pub fn on_moved(&mut self, parcel: &Parcel, relay: PersonId) {
+        let held = self.held.iter_mut().filter(|it| it.parcel.id == parcel.id);
+        held.for_each(|it| it.copies.retain(|copy| !copy.readers.contains(&relay)));
+    }
+
+    fn ask(&mut self, cx: &mut Context, group: GroupId, ring: &Ring, unheard: Vec<PersonId>) {
+        let ((least, most), (due_at, rest)) = (tuning::DETOUR_RESTS, self.rest);
+        let rest = if cx.now - due_at > 2 * most { least } else { (2 * rest).clamp(least, most) };
+        self.rest = (cx.now + 2 * link::timeout(cx, cx.me), rest);
+        self.asked.extend(&unheard);
+        let is_fit = |it: &&PersonId| {
+            ring.sign_at(cx, **it).is_some() && !ring.is_absent(cx, **it) && !unheard.contains(it)
+        };
+        // The latest who were heard are on this side of a partition.
+        let mut fit = Vec::from_iter(ring.others().iter().filter(is_fit).copied());
+        fit.sort_by_cached_key(|&it| std::cmp::Reverse(ring.sign_at(cx, it)));
+        fit.truncate(2 * tuning::FEW);
+        fit.sort_unstable();
+        for _ in 0..fit.len().min(tuning::DETOURS) {
+            self.turn += 1;
+            let people = unheard.iter().copied().sample(&mut cx.rng, tuning::FEW);
+            cx.transport.talk(
+                fit[self.turn % fit.len()],
+                Class::Live,
+                group,
+                Talk::Mesh(MeshTalk::WhoHears(people)),
+            );
+        }
+    }
+
+    /// A member asks whether this node hears these. It knocks at two, who stand for the rest.
+    pub fn on_question(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        asker: PersonId,
+        people: Vec<PersonId>,
+    ) {
+        self.questions.retain(|_, (_, at)| cx.now - *at < tuning::SIGN_LIFE);
+        for &person in people.iter().sample(&mut cx.rng, 2) {
+            (0..link::tries(cx).div_ceil(3)).for_each(|_| link::try_knock(cx, group, person));
+        }
+        self.questions.insert(asker, (people, cx.now));
+    }
+
+    /// A member hears these people.
+    pub fn on_answer(
+        &mut self,
+        now: Instant,
+        helper: PersonId,
+        people: impl Iterator<Item = PersonId>,
+    ) {
+        self.helpers.extend(people.map(|person| (person, helper)));
+        (self.due_at, self.rest.1) = (Some(now), Duration::ZERO);
+    }
+
+    /// Someone has echoed a knock.
+    pub fn on_echo(&mut self, cx: &mut Context, group: GroupId, person: PersonId) {
+        for (asker, (people, _)) in self.questions.extract_if(.., |_, it| it.0.contains(&person)) {
+            cx.transport.talk(asker, Class::Live, group, Talk::Neighbours(people));
+        }
+    }
+
+    /// This node hears someone itself.
+    pub fn on_sign(&mut self, person: PersonId) {
+        self.helpers.remove(&person);
+        self.asked.remove(&person);
+    }
+
+    /// Forgets those who have left.
+    pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
+        self.asked.retain(|&it| is_member(it));
+        self.helpers.retain(|&reader, helper| is_member(reader) && is_member(*helper));
+    }
+}
+
+/// Between two looks at a reader.
+fn pause(cx: &Context, reader: PersonId) -> Duration {
+    link::timeout(cx, reader).max(tuning::ECHO_WAITS.0)
+}

@@ -1,0 +1,217 @@
+//! Reaching the people whom the state names: those who must answer, and those with open accounts.
+
+use std::{cmp::Reverse, time::Duration};
+
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{Mesh, greetings, link, rounds::is_fresh};
+use crate::{
+    context::Context,
+    group::{common::Common, hellos::Hellos, listening::Listening},
+    ids::PersonId,
+    seam::{Reach, View},
+    tuning,
+    wire::Tone,
+};
+
+/// Asks for the answers that this node waits for, and says how soon to ask again, if it waits for any.
+pub fn ask_around(
+    cx: &mut Context,
+    common: &mut Common,
+    hellos: &Hellos,
+    needs_answers: bool,
+) -> Option<Duration> {
+    if !needs_answers && common.keys.claims.all().next().is_none() {
+        return None;
+    }
+    let (net, Mesh { places, ring, .. }) = (cx.transport.view(), &common.mesh);
+    let mut near = ring.heap(cx, places, |_| true);
+    near.truncate(1);
+    near.extend(ring.partners.iter().chain(&ring.bridges));
+    // A small place has too few to ask.
+    let more = ring.others().iter().filter(|it| !near.contains(it) && !ring.is_absent(cx, **it));
+    let more = Vec::from_iter(more.take(tuning::LISTEN_PEERS.saturating_sub(ring.partners.len())));
+    near.extend(more);
+    near.extend(hellos.listening().into_iter().flat_map(|it| it.overdue()));
+    let everyone = if common.mesh.is_large() { &near } else { ring.others() };
+    let owed = hellos.listening().into_iter().flat_map(|it| it.owed());
+    let mut asked: Vec<_> =
+        everyone.iter().chain(owed).copied().filter(|&it| hellos.awaits(it)).collect();
+    let is_waiting = !asked.is_empty();
+    asked.extend(near.iter().filter(|_| needs_answers && !is_waiting).choose(&mut cx.rng));
+    asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
+    // A claim runs out unless it is repeated.
+    asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
+    asked.sort_unstable();
+    asked.dedup();
+    let is_waiting = !asked.is_empty();
+    asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
+    asked.retain(|&it| !is_pooled(cx, common, hellos, it));
+    // Many who start together would each dial everyone, across the same thin link.
+    let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
+    let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
+    let is_busy = |&&it: &&PersonId| {
+        is_dear(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
+    };
+    let room =
+        tuning::LISTENED_AT_ONCE.saturating_sub(ring.others().iter().filter(is_busy).count());
+    let dear =
+        Vec::from_iter(asked.extract_if(.., |it| is_dear(*it) && net.reach(*it) < Reach::Down));
+    let pause = net.trips(1).clamp(tuning::ECHO_WAITS.0, tuning::RESTLESS_ROUND);
+    let wait = if dear.len() > room { pause } else { tuning::RESTLESS_ROUND };
+    asked.extend(dear.into_iter().sample(&mut cx.rng, room));
+    let mut unreached = Vec::new();
+    for &peer in &asked {
+        if cx.transport.view().reach(peer) < Reach::Down {
+            greetings::greet(cx, common, hellos, peer, Tone::Ask);
+        }
+        if link::is_silent(cx, peer) && common.knows(peer) {
+            common.mesh.gossip.forget(peer);
+            cx.transport.seek(peer, is_fresh(cx, common));
+            let is_owed = common.doubt.as_ref().is_some_and(|it| it.awaits(peer))
+                || hellos.listening().is_some_and(|it| it.leavers.contains(&peer));
+            unreached.extend(is_owed.then_some(peer));
+        }
+    }
+    seek_through_members(cx, common, &unreached);
+    let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
+    (is_waiting && has_hope).then_some(wait)
+}
+
+/// A node in doubt has to reach even those whom only one member hears. The head has probably found
+/// that way already, and any other member may be that one, so each gets a turn: the fewer are
+/// `unreached`, the more at a time, since a lossy way has to be tried often.
+fn seek_through_members(cx: &mut Context, common: &Common, unreached: &[PersonId]) {
+    // Each who is tried looks for that person too.
+    let tries = if cx.view().is_congested() { 0 } else { tuning::TRIED_GUIDES };
+    // One who has been heard and has fallen silent since is sought by nothing else, and may be that one.
+    let is_silent =
+        |it: &&PersonId| cx.transport.view().reach(**it) != Reach::Up && !unreached.contains(it);
+    if tries > 0
+        && !unreached.is_empty()
+        && let Some(&guide) = common.mesh.ring.others().iter().filter(is_silent).choose(&mut cx.rng)
+    {
+        cx.transport.seek(guide, true);
+    }
+    for (at, &person) in unreached.iter().enumerate() {
+        let count = (tries / unreached.len()).max(common.mesh.is_large().into());
+        let is_up = |it: &PersonId| cx.transport.view().reach(*it) == Reach::Up;
+        let head = common.mesh.ring.head.filter(is_up);
+        let head = head.filter(|_| cx.rng.random());
+        let others = common.mesh.ring.others().iter().copied().filter(is_up);
+        let guides = if common.mesh.is_large() {
+            let others = Vec::from_iter(others);
+            let first = at * others.len() / unreached.len();
+            let room = count.max(1 + usize::from(tries > 0)) - usize::from(head.is_some());
+            let others = link::next_guides(cx, person, &others, (first, count.min(room)));
+            Vec::from_iter(head.into_iter().chain(others))
+        } else {
+            let others = others.filter(|&it| Some(it) != head).sample(&mut cx.rng, count);
+            Vec::from_iter(head.into_iter().chain(others).take(count))
+        };
+        if !guides.is_empty() {
+            cx.transport.seek_through(person, guides);
+        }
+    }
+}
+
+/// Whether a fellow listener in a large group has answered, and is left to bring its pool itself. Each
+/// asks only its parent and its bridges again, which carries the pools both ways.
+pub fn is_pooled(cx: &Context, common: &Common, hellos: &Hellos, peer: PersonId) -> bool {
+    let Mesh { ring, places, .. } = &common.mesh;
+    let is_heard = |it: &Listening| {
+        it.awaits(peer)
+            && it.has_answered(peer)
+            && !it.overdue().iter().chain(it.owed()).any(|&it| it == peer)
+    };
+    let is_parent =
+        || ring.head.is_some() && ring.heap(cx, places, |_| true).first() == Some(&peer);
+    common.mesh.is_large()
+        && hellos.listening().is_some_and(is_heard)
+        && !ring.bridges.contains(&peer)
+        && !is_parent()
+}
+
+/// A question is repeated until it arrives, so one who is slow is not asked in every round. Only a
+/// hello counts as that: on a full channel there is nearly always some other frame in line.
+pub fn is_askable(cx: &Context, common: &Common, peer: PersonId) -> bool {
+    let patience = tuning::RESTLESS_ROUND.max(cx.transport.trips(tuning::ASK_TRIPS));
+    !link::has_frame_for(cx, peer, |it| it.is_hello && it.group == common.id)
+        && common.mesh.gossip.greeted_at(peer).is_none_or(|at| cx.now - at >= patience)
+}
+
+/// Greets a few of the outsiders with whom an account is open, and says whether any of that is pressing.
+///
+/// In a large group hundreds hold the same for the same few people, and members pass on to each other
+/// what any of them gets. So only a few accounts are pressing there, and the rest are drawn by lot.
+pub fn settle_accounts(
+    cx: &mut Context,
+    common: &mut Common,
+    hellos: &Hellos,
+    needs_relays: bool,
+    is_calm: bool,
+) -> bool {
+    let people = common.keys.book.profiles().map(|profile| profile.person);
+    let (open, closed): (Vec<_>, Vec<_>) = people
+        .filter(|&it| common.is_outsider(cx, it))
+        .partition(|&it| common.has_open_account(cx, it));
+    let mut due = open.clone();
+    // Where a thin link may lie between, the keys have it to themselves at first.
+    let is_few = common.mesh.ring.others().len() <= tuning::FEW;
+    let is_turn = is_calm && link::is_calm(cx, cx.me) && (is_few || cx.rng.random_ratio(1, 3));
+    if common.mesh.is_large() || !is_turn && !(is_few && common.mesh.places.count() == 1) {
+        let own = own_accounts(cx, common, &open);
+        due.retain(|person| own.contains(person));
+    }
+    let is_pressing = !if common.mesh.is_large() { &due } else { &open }.is_empty();
+    let (live, silent): (Vec<_>, Vec<_>) =
+        due.into_iter().partition(|&it| cx.transport.view().reach(it) < Reach::Suspect);
+    let count =
+        if common.seats(cx.me) || is_few { tuning::OUTSIDERS_GREETED } else { tuning::SUCCESSORS };
+    let mut greeted = live.into_iter().sample(&mut cx.rng, count);
+    let members = if common.seats(cx.me) { common.mesh.ring.others().len() } else { 0 };
+    if common.mesh.is_large()
+        && is_calm
+        && !is_pressing
+        && cx.rng.random_range(0..=members) < tuning::SUCCESSORS
+    {
+        greeted.extend(open.into_iter().choose(&mut cx.rng));
+    }
+    let yields = cx.transport.yields_until().is_some();
+    greeted.truncate(if yields { usize::from(!common.seats(cx.me)) } else { usize::MAX });
+    greeted.retain(|&person| is_askable(cx, common, person));
+    greeted.into_iter().for_each(|person| greetings::greet(cx, common, hellos, person, Tone::Ask));
+    let is_eager = is_fresh(cx, common);
+    for person in silent.into_iter().sample(&mut cx.rng, tuning::OUTSIDERS_SOUGHT) {
+        common.mesh.gossip.forget(person);
+        cx.transport.seek(person, is_eager);
+    }
+    // A former member may be the only way to someone who is silent, and only a neighbour can relay.
+    let relays =
+        closed.into_iter().filter(|_| needs_relays).sample(&mut cx.rng, tuning::SUCCESSORS);
+    relays.into_iter().for_each(|person| cx.transport.seek(person, false));
+    is_pressing
+}
+
+/// The accounts that are for this node to settle in a large group. A member has the former members
+/// who come just after it by ID, among those in its place. Someone who is out has the nearest of
+/// the members who share most of its messages.
+pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<PersonId> {
+    let (net, mut members) = (cx.view(), common.keys.book.seats().standing().to_vec());
+    if !common.seats(cx.me) {
+        members.sort_by_cached_key(|&it| {
+            let shared = Reverse(common.mail.archive.total_for(it).count);
+            (net.reach(it) >= Reach::Suspect, shared, net.reach(it), link::timeout(cx, it))
+        });
+        members.truncate(tuning::SUCCESSORS);
+        return members;
+    }
+    members.retain(|&it| {
+        common.mesh.places.are_together(cx.me, it) && !common.mesh.ring.is_absent(cx, it)
+    });
+    let place = |person: &PersonId| members.partition_point(|member| member <= person);
+    let is_next = |it: &&PersonId| {
+        (place(it) + members.len() - place(&cx.me)) % members.len() < tuning::SUCCESSORS
+    };
+    open.iter().filter(is_next).copied().collect()
+}

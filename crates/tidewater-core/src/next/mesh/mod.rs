@@ -1,0 +1,348 @@
+//! Who and when: one group's part of the network. A new layer replaces this folder whole.
+//!
+//! The rest of [the group](super) decides what is said and believed. It reads and asks only through
+//! the [seam](crate::seam), and calls only what is public in this file and in [`events`].
+//! `docs/seam.md` lists what this folder calls in turn.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | [`facing`] | The view that the state reads, and what each of its outputs does. |
+//! | [`events`] | What the transport tells a group. |
+//! | [`link`] | All that the mesh knows and asks of the node's network. |
+//! | [`places`], [`survey`], [`census`], [`atlas`] | Who is in which place. |
+//! | [`ring`], [`calls`] | Who answers, and whom this node keeps in step with. |
+//! | [`tree`], [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
+//! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
+//! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
+//! | [`receipts`] | Whom to ask for receipts. |
+//! | [`lookout`] | Whom to ping while the client looks. |
+
+mod asker;
+mod asking;
+mod atlas;
+mod calls;
+mod census;
+mod detours;
+mod duties;
+mod errands;
+mod events;
+mod facing;
+mod gossip;
+mod greetings;
+mod link;
+mod lookout;
+mod parking;
+mod places;
+mod push;
+mod receipts;
+mod ring;
+mod rounds;
+mod spreading;
+mod survey;
+mod tree;
+mod wants;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use asker::Asker;
+pub use asking::{on_answer, serve_places};
+use calls::Calls;
+use census::Census;
+use detours::Detours;
+use duties::Duties;
+pub use facing::act;
+use gossip::Gossip;
+pub use greetings::on_hello;
+use lookout::Lookout;
+use parking::Parking;
+use places::Places;
+use rand::RngExt;
+use receipts::Receipts;
+use ring::Ring;
+use rounds::Rounds;
+pub use rounds::check_in;
+pub use spreading::unpark;
+
+use super::{common::Common, fetch::Fetch, hellos::Hellos, pushes::Pushes, reports::Reports};
+use crate::{
+    context::Context,
+    epochs::{header::EpochTag, roster::Roster},
+    ids::PersonId,
+    seam::View,
+    sync::{Topic, Want},
+    time::{Allowance, Instant, earliest},
+    tuning,
+    wire::{Claim, Hello, MeshTalk, PlacesDigest, Talk, Tone},
+};
+
+/// What the network keeps for one group, and the state's outputs act on.
+pub struct Mesh {
+    places: Places,
+    census: Census,
+    ring: Ring,
+    calls: Calls,
+    duties: Duties,
+    detours: Detours,
+    parking: Parking,
+    gossip: Gossip,
+    asker: Asker<Want>,
+    receipts: Receipts,
+    /// What members have lately said whose keys differed, and the digest of those it was held against.
+    differing: BTreeMap<PersonId, (Instant, Hello)>,
+    compared: [u8; 16],
+    /// The last map that was fetched. It may differ from this one for good, if it is about another roster.
+    fetched_map: PlacesDigest,
+    /// The head and the map when that was last stored.
+    stored: Option<(EpochTag, PlacesDigest)>,
+    /// When a new message was last pushed here.
+    pushed_at: Instant,
+    /// Whether it has made a commit since its keys were last settled.
+    has_committed: bool,
+    commit_rank: usize,
+    /// Any member can make up labels, and each new one sets the whole group gossiping.
+    maps: Allowance,
+    /// Copies that are made for people without a seat. They may have messages that are still
+    /// owed, but nobody can remove them a second time, so it is done sparingly.
+    courtesy: Allowance,
+    /// Any member can make up claims, and each new one is passed on.
+    claims: Allowance,
+}
+
+impl Mesh {
+    pub fn new(cx: &mut Context) -> Mesh {
+        Mesh {
+            places: Places::default(),
+            census: Census::default(),
+            ring: Ring::default(),
+            calls: Calls::default(),
+            duties: Duties::default(),
+            detours: Detours::default(),
+            parking: Parking::default(),
+            gossip: Gossip::new(cx.now),
+            asker: Asker::new(cx.rng.random()),
+            receipts: Receipts::default(),
+            differing: BTreeMap::new(),
+            compared: [0; 16],
+            fetched_map: PlacesDigest::default(),
+            has_committed: false,
+            stored: None,
+            pushed_at: Instant::default(),
+            commit_rank: 0,
+            maps: Allowance::per_second(tuning::MAPS_PER_S),
+            courtesy: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
+            claims: Allowance::per_second(tuning::CLAIMS_PER_S),
+        }
+    }
+
+    /// Whether the group is too large for every member to look after every other.
+    fn is_large(&self) -> bool {
+        self.ring.others().len() > tuning::MOST_LOOKED_AFTER
+    }
+
+    /// Whether it is for this node to deal with a peer. If everyone did so with those in another place,
+    /// a heal would fill the link to it.
+    fn is_mine(&self, me: PersonId, peer: PersonId) -> bool {
+        self.places.are_together(me, peer)
+            || self.places.of(peer).is_none()
+            || self.ring.head.is_none()
+            || self.ring.is_lonely
+            || self.gossip.followers().any(|it| it == peer)
+    }
+
+    /// Whether this node would like a peer to pass on all its news, since it hears few others, or does
+    /// not hear the head of that peer's place.
+    fn follows(&self, peer: PersonId) -> bool {
+        self.ring.is_lonely && self.ring.partners.contains(&peer)
+            || self.ring.bridges.contains(&peer) && self.places.around(peer).first() != Some(&peer)
+    }
+
+    /// The members who would like that of this node.
+    fn followers(&self, cx: &Context) -> impl Iterator<Item = PersonId> {
+        let is_there =
+            |&it: &PersonId| self.places.of(it).is_some() && !self.ring.is_absent(cx, it);
+        self.gossip.followers().filter(is_there)
+    }
+
+    /// Whom to serve for their sake, with an item that has come by way of these two. A head's copies
+    /// cross between places anyway.
+    fn dependants(&self, me: PersonId, sources: [PersonId; 2]) -> Vec<PersonId> {
+        let mut people = Vec::new();
+        for follower in self.gossip.followers().take(tuning::FEW) {
+            let is_beside = |&it: &PersonId| self.places.are_together(it, follower);
+            if is_beside(&me) {
+                people.push(follower);
+            } else if self.ring.head.is_some() && !sources.iter().any(is_beside) {
+                people.extend(self.places.around(follower));
+            }
+        }
+        people
+    }
+
+    /// There is a sign of someone. If that ends an absence, the others may be back too.
+    fn on_sign(&mut self, cx: &Context, person: PersonId) {
+        if link::is_relayed(cx, person) && self.ring.sign_at(cx, person) != Some(cx.now) {
+            return self.places.of(person).map_or((), |_| self.ring.on_silent(person));
+        }
+        self.detours.on_sign(person);
+        if self.ring.on_sign(person) {
+            self.census.on_return(cx, &self.places, self.ring.head.is_none(), person);
+            self.calls.on_return(cx.now, &self.ring);
+        }
+    }
+
+    /// Takes in claims about a roster, and says whether they had anything new.
+    fn on_claims(&mut self, cx: &Context, roster: &Roster, claims: &[Claim]) -> bool {
+        let is_new = self.places.merge(roster, claims);
+        if is_new {
+            self.ring.arrange(cx.me, &self.places);
+            let is_split = claims.iter().any(|claim| claim.is_split);
+            self.census.split_at = is_split.then_some(cx.now).or(self.census.split_at);
+        }
+        is_new
+    }
+
+    /// Whether a member has been asked for updates.
+    fn is_asking_for_updates(&self) -> bool {
+        self.asker.is_asking(Topic::Ledger) || self.asker.is_asking(Topic::Updates)
+    }
+
+    /// One peer has given this many new messages, which the others who wait probably have too.
+    fn on_gained(&mut self, gained: usize) {
+        for want in self.asker.wants_mut() {
+            if let Want::Messages(pull) = want {
+                pull.count_down(gained);
+            }
+        }
+    }
+}
+
+/// The rest of that, which is lent the whole group while it works.
+#[derive(Default)]
+pub struct Driver {
+    rounds: Rounds,
+    lookout: Lookout,
+}
+
+impl Driver {
+    /// Does what is due once the state has settled, and says when that is next needed. That is never
+    /// later than the next round, which the state counts on to be settled again.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        hellos: &Hellos,
+        fetch: &mut Fetch,
+        reports: &Reports,
+    ) -> Option<Instant> {
+        atlas::poll(cx, common);
+        rounds::follow_ring(cx, common);
+        common.mesh.commit_rank = commit_rank(cx, &common.mesh.ring);
+        receipts::poll(cx, common);
+        spreading::poll(cx, common);
+        greetings::compare_again(cx, common);
+        census::poll(cx, common, !hellos.is_abreast());
+        for peer in asking::poll(cx, common, fetch) {
+            match common.is_outsider(cx, peer) {
+                true => greetings::greet(cx, common, hellos, peer, Tone::Answer),
+                false => common.mesh.gossip.remind(peer, cx.now),
+            }
+        }
+        self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
+        let has_news = rounds::is_fresh(cx, common);
+        let Mesh { census, ring, calls, duties, detours, gossip, receipts, .. } = &mut common.mesh;
+        calls.poll(cx, common.id, ring, has_news);
+        earliest([
+            receipts.deadline(),
+            cx.transport.yields_until(),
+            self.rounds.deadline(),
+            census.deadline(),
+            calls.deadline(),
+            duties.deadline(),
+            detours.deadline(),
+            Some(gossip.deadline()),
+            asking::deadline(cx, common, fetch),
+        ])
+    }
+
+    /// The same for a prospect, which only fetches.
+    pub fn poll_prospect(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        fetch: &mut Fetch,
+    ) -> Option<Instant> {
+        asking::poll(cx, common, fetch);
+        asking::deadline(cx, common, fetch)
+    }
+
+    /// This peer answers, and had not.
+    pub fn on_up(&mut self, cx: &Context, common: &mut Common, peer: PersonId) {
+        common.mesh.receipts.hurry(cx);
+        common.mesh.on_sign(cx, peer);
+        self.rounds.on_up(cx, common, peer);
+    }
+
+    /// The client is looking at the group.
+    pub fn watch(&mut self, cx: &mut Context, common: &Common, pushes: &Pushes) {
+        self.lookout.look(cx, common.mesh.ring.others(), pushes);
+    }
+}
+
+/// How long it may take for what has been pushed to one member to reach the others.
+fn settling_time(cx: &Context) -> Duration {
+    tuning::SETTLING + cx.transport.flight_time().min(tuning::BUSY_ROUND)
+}
+
+/// This node's turn to commit. The state waits one step each time that a rank doubles, and reckons that by
+/// the round trip. But on shared air a commit takes as long to spread as the group is large.
+fn commit_rank(cx: &Context, ring: &Ring) -> usize {
+    let spreading = tuning::COMMIT_AIR * ring.others().len() as u32;
+    let steps = spreading.div_duration_f32(tuning::RANK_STEP.at(cx.view().trips(1)));
+    (1.0 + ring.rank as f32).powf(steps.clamp(1.0, 5.0)) as usize - 1
+}
+
+/// Takes in talk that is only about who is where.
+pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Talk) {
+    match talk {
+        Talk::Mesh(MeshTalk::WhoHears(people))
+            if common.seats(peer) && common.mesh.claims.take(cx.now) =>
+        {
+            let Mesh { detours, places, ring, .. } = &mut common.mesh;
+            let may_hear = |&it: &PersonId| places.of(it).is_some() && !ring.is_absent(cx, it);
+            let people = Vec::from_iter(people.iter().copied().take(tuning::FEW).filter(may_hear));
+            detours.on_question(cx, common.id, peer, people);
+        }
+        Talk::WhoElse => receipts::name_neighbours(cx, common, peer),
+        Talk::Neighbours(people) if common.seats(peer) => {
+            let Mesh { detours, places, .. } = &mut common.mesh;
+            detours.on_answer(
+                cx.now,
+                peer,
+                people.iter().copied().filter(|&it| places.of(it).is_some()),
+            );
+            receipts::on_neighbours(cx, common, peer, people)
+        }
+        _ => {}
+    }
+}
+
+/// Has a peer told of the group again, since it may have lost its disk.
+pub fn on_restarted(cx: &Context, common: &mut Common, peer: PersonId) {
+    common.mesh.gossip.forget(peer);
+    // If it has called, it is about to ask, and in a large group all would then speak twice.
+    let wait = cx.view().trips(u32::from(common.mesh.is_large()));
+    // Across a link that is left for longer, if someone beside it can tell it of the group.
+    let mesh = &common.mesh;
+    let is_dear = !mesh.is_mine(cx.me, peer) && mesh.places.around(peer).len() > 1;
+    let wait = if is_dear { tuning::HEAD_STARTS.1 } else { wait };
+    common.mesh.gossip.tell(peer, cx.now + wait);
+}
+
+/// Drops what has been noted of someone since they were forgotten, as by a timer that was still running.
+pub fn forget_again(cx: &mut Context, common: &mut Common) {
+    let book = &common.keys.book;
+    let is_long_gone = |&it: &PersonId| book.profile(it).is_none() && book.knows(it);
+    let contacts = Vec::from_iter(common.mesh.gossip.contacts().filter(is_long_gone));
+    contacts.into_iter().for_each(|it| common.mesh.gossip.drop_contact(it));
+    cx.forgotten.extend(link::linked(cx).into_iter().filter(is_long_gone));
+}

@@ -1,0 +1,224 @@
+//! Whom a node keeps in step with.
+//!
+//! | | joins | and carries |
+//! |---|---|---|
+//! | a *ring* | the members of a place, by seniority | digests, at leisure. This is the guarantee |
+//! | a *heap* | the same | news that had to be fetched, so that each is told about once |
+//! | *bridges* | each place's *head*, its senior who answers, and other heads | both |
+//!
+//! A node walks along the ring until someone answers. Those whom it passes are *missing*, and it
+//! alone knocks for them. That finds the end of a partition. Nobody tells another who is absent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    link,
+    places::{Place, Places},
+    tree,
+};
+use crate::{
+    context::Context,
+    ids::PersonId,
+    seam::{Reach, View},
+    time::Instant,
+    tuning,
+};
+
+/// One node's view of one group's ring.
+#[derive(Default)]
+pub struct Ring {
+    /// The other members from this node on: those at home, and then place by place.
+    others: Vec<PersonId>,
+    /// Those who have used up their tries, and have given no sign since.
+    absent: BTreeSet<PersonId>,
+    /// When each has last echoed a knock.
+    echoed_at: BTreeMap<PersonId, Instant>,
+    /// The next few who answer. The first is greeted in each round.
+    pub partners: Vec<PersonId>,
+    /// For a head: the head of the next place, and then its neighbours in the tree of places.
+    pub bridges: Vec<PersonId>,
+    pub missing: Vec<PersonId>,
+    /// The head of this node's place, unless that is this node.
+    pub head: Option<PersonId>,
+    /// Whether some are missing, and hardly anyone answers.
+    pub is_lonely: bool,
+    /// How many go before this node when a commit is due.
+    pub rank: usize,
+    /// The first of them.
+    pub senior: Option<PersonId>,
+    /// The version of the map that it was walked for, unless someone has come or gone since.
+    walked_for: Option<u32>,
+}
+
+/// Who is there.
+impl Ring {
+    pub fn others(&self) -> &[PersonId] {
+        &self.others
+    }
+
+    pub fn is_absent(&self, cx: &Context, person: PersonId) -> bool {
+        self.absent.contains(&person) || link::is_silent(cx, person)
+    }
+
+    pub fn absent(&self) -> impl Iterator<Item = PersonId> {
+        self.absent.iter().copied()
+    }
+
+    /// When there was last any sign of someone, with no relay between.
+    pub fn sign_at(&self, cx: &Context, person: PersonId) -> Option<Instant> {
+        link::met_at(cx, person).max(self.echoed_at.get(&person).copied())
+    }
+
+    pub fn on_silent(&mut self, person: PersonId) {
+        let is_new = self.absent.insert(person);
+        self.walked_for.take_if(|_| is_new);
+    }
+
+    /// There is a sign of a member. Says whether it had been absent.
+    pub fn on_sign(&mut self, person: PersonId) -> bool {
+        let is_back = self.absent.remove(&person);
+        self.walked_for.take_if(|_| is_back || self.missing.contains(&person));
+        is_back
+    }
+
+    pub fn on_echo(&mut self, now: Instant, person: PersonId) {
+        self.echoed_at.insert(person, now);
+    }
+
+    /// The first of these who may be there. After a few who are not, it takes one who has been heard.
+    pub fn first_of(
+        &self,
+        cx: &Context,
+        people: impl IntoIterator<Item = PersonId>,
+    ) -> Option<PersonId> {
+        let mut people = people.into_iter().enumerate();
+        people.find(|&(passed, it)| self.is_there(cx, it, passed)).map(|(_, person)| person)
+    }
+
+    fn is_there(&self, cx: &Context, person: PersonId, passed: usize) -> bool {
+        let is_heard = || {
+            cx.view().reach(person) == Reach::Up
+                && (self.partners.contains(&person) || self.bridges.contains(&person))
+                || self.sign_at(cx, person).is_some_and(|at| cx.now - at < tuning::SIGN_LIFE)
+        };
+        !self.is_absent(cx, person) && (passed < tuning::TRIED_UNHEARD || is_heard())
+    }
+
+    /// This node's parent and children in the heap of those at home who are `among` some. Those who
+    /// are absent are stood in for.
+    pub fn heap(
+        &self,
+        cx: &Context,
+        places: &Places,
+        among: impl Fn(PersonId) -> bool,
+    ) -> Vec<PersonId> {
+        let home = Vec::from_iter(places.around(cx.me).iter().copied().filter(|&it| among(it)));
+        let Some(own) = home.iter().position(|&it| it == cx.me) else { return Vec::new() };
+        let width = tuning::HEAP_WIDTH;
+        let children = |at: usize| at * width + 1..home.len().min((at + 1) * width + 1);
+        let above = std::iter::successors(Some(own), |at| Some(at.checked_sub(1)? / width));
+        let parent = above.skip(1).map(|at| home[at]).find(|&it| !self.is_absent(cx, it));
+        let parent = parent.or(self.head.filter(|&it| among(it)));
+        let (mut people, mut left) = (Vec::from_iter(parent), Vec::from_iter(children(own)));
+        left.extend((parent.is_none() && own > 0).then_some(0));
+        while let Some(at) = left.pop().filter(|_| people.len() < tuning::FEW + width) {
+            match self.is_absent(cx, home[at]) {
+                _ if at == own => {}
+                true => left.splice(..0, children(at)).for_each(drop),
+                false => people.push(home[at]),
+            }
+        }
+        people
+    }
+}
+
+/// The walk.
+impl Ring {
+    /// Follows a new map.
+    pub fn arrange(&mut self, me: PersonId, places: &Places) {
+        let (home, count) = (places.of(me), places.count());
+        let mut others = places.around(me).to_vec();
+        let own = others.iter().position(|&it| it == me).unwrap_or(0);
+        others.rotate_left(own);
+        let abroad = (0..count).map(|it| (it + home.unwrap_or(0)) % count);
+        others.extend(abroad.filter(|&it| Some(it) != home).flat_map(|it| places.members(it)));
+        others.retain(|&it| it != me);
+        self.absent.retain(|&it| places.of(it).is_some());
+        self.echoed_at.retain(|&it, _| places.of(it).is_some());
+        self.others = others;
+    }
+
+    /// Whether it has to be walked again.
+    pub fn is_stale(&self, places: &Places) -> bool {
+        self.walked_for != Some(places.version)
+    }
+
+    /// Finds the partners, the bridges and the missing anew.
+    pub fn walk(&mut self, cx: &Context, places: &Places) {
+        self.walked_for = Some(places.version);
+        let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
+        self.head = seniors.clone().find(|&it| self.is_there(cx, it, 0));
+        let (mut partners, mut missing, mut passed) = (Vec::new(), Vec::new(), 0);
+        for &person in &self.others {
+            if partners.len() == tuning::COMPANY {
+                break;
+            } else if self.is_there(cx, person, passed) {
+                partners.push(person);
+                passed = if passed < tuning::TRIED_UNHEARD { 0 } else { passed };
+            } else {
+                missing.push(person);
+                passed += 1;
+            }
+        }
+        self.is_lonely = partners.len() < tuning::COMPANY && !missing.is_empty();
+        self.head = seniors.clone().find(|it| self.is_there(cx, *it, 0) && !missing.contains(it));
+        // A relay is the last resort.
+        let is_relayed = |it: &&PersonId| link::is_relayed(cx, **it) && !link::is_silent(cx, **it);
+        partners.extend(missing.iter().filter(is_relayed).take(tuning::COMPANY - partners.len()));
+        // Whoever has company at home leaves other places to the head.
+        if !self.is_lonely && places.of(cx.me).is_some() {
+            partners.retain(|&it| places.are_together(cx.me, it));
+            missing.retain(|&it| places.are_together(cx.me, it));
+        }
+        // Whoever comes before an absent member may be cut off unnoticed. Among few, all can afford to knock.
+        if self.others.len() <= tuning::FEW {
+            let rest = Vec::from_iter(self.absent().filter(|it| !missing.contains(it)));
+            missing.extend(rest);
+        }
+        let home = places.of(cx.me).filter(|_| self.head.is_none());
+        self.bridges = home.map_or_else(Vec::new, |it| self.bridge(cx, places, it, &mut missing));
+        let head_of = |it: Place| self.first_of(cx, places.members(it).iter().copied());
+        let heads = Vec::from_iter((0..places.of(cx.me).unwrap_or(0)).filter_map(head_of));
+        self.senior = heads.first().copied().or(self.head);
+        self.rank = match home {
+            Some(_) => heads.len(),
+            None => places.count() * seniors.filter(|&it| !self.is_absent(cx, it)).count(),
+        };
+        (self.partners, self.missing) = (partners, missing);
+    }
+
+    /// A head's bridges. The members of the places that don't answer are `missing`.
+    fn bridge(
+        &self,
+        cx: &Context,
+        places: &Places,
+        home: Place,
+        missing: &mut Vec<PersonId>,
+    ) -> Vec<PersonId> {
+        let mut heads = Vec::new();
+        for place in 0..places.count() {
+            let members = places.members(place).iter().copied();
+            let head = if place == home { Some(cx.me) } else { self.first_of(cx, members.clone()) };
+            heads.extend(head.map(|head| (place, head)));
+            if place != home && !self.is_lonely {
+                missing.extend(members.take_while(|&it| Some(it) != head));
+            }
+        }
+        let (live, heads): (Vec<_>, Vec<_>) = heads.into_iter().unzip();
+        let (own, parents) = (live.partition_point(|&it| it < home), tree::span(places, &live));
+        let next = (own + 1) % live.len();
+        let neighbours = (0..live.len()).filter(|&it| parents[it] == own || parents[own] == it);
+        let all = [next].into_iter().chain(neighbours.filter(|&it| it != next));
+        all.filter(|&it| it != own).map(|it| heads[it]).collect()
+    }
+}

@@ -1,0 +1,378 @@
+//! Whom this node greets, as its state and its peers' reach change.
+
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{
+    Mesh, errands,
+    gossip::{self, Reason},
+    greetings, link,
+};
+use crate::{
+    context::Context,
+    epochs::header::EpochTag,
+    group::{common::Common, hellos::Hellos},
+    ids::PersonId,
+    seam::{GroupView, Reach, View},
+    sync::Topic,
+    time::Instant,
+    tuning,
+    wire::Tone,
+};
+
+/// One group's rounds.
+#[derive(Default)]
+pub struct Rounds {
+    /// The digest of the keys that were last told.
+    keys: [u8; 16],
+    /// How many messages this node held that its partner or a bridge is not owed, when elders were
+    /// last told. And those of them who could not be, or are in another place.
+    unshared: u64,
+    elders: Vec<PersonId>,
+    /// Whether there may be neighbours in the push with whom there is no session.
+    is_cold: bool,
+    /// When the keys last changed.
+    changed_at: Instant,
+    /// When a round last spoke of messages.
+    tallied_at: Instant,
+    /// When to nudge, should a commit still be lacking then.
+    nudge_at: Option<Instant>,
+}
+
+impl Rounds {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.nudge_at
+    }
+
+    /// A frame for this peer has been lost, so it may not know what this node does.
+    pub fn on_loss(&mut self, cx: &Context, common: &mut Common, peer: PersonId) {
+        let gossip = &mut common.mesh.gossip;
+        gossip.forget(peer);
+        gossip.have_round_by(cx.now + tuning::RESTLESS_ROUND);
+        self.unshared = 0;
+    }
+
+    /// This peer answers, and had not.
+    pub fn on_up(&mut self, cx: &Context, common: &mut Common, peer: PersonId) {
+        if common.mesh.gossip.owed().any(|it| it == peer) && self.is_its_duty(cx, common, peer) {
+            common.mesh.gossip.tell(peer, cx.now);
+        }
+    }
+
+    /// Says the hellos that are due. They ask for an answer if this node `needs_answers`.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        hellos: &Hellos,
+        needs_answers: bool,
+    ) {
+        self.follow_keys(cx, common);
+        self.nudge(cx, common);
+        spread_rumour(cx, common);
+        if common.mesh.gossip.is_round_due(cx.now) {
+            self.round(cx, common, hellos, needs_answers);
+        }
+        for (peer, reason) in common.mesh.gossip.take_due(cx.now) {
+            greet_if_needed(cx, common, hellos, peer, reason);
+        }
+    }
+
+    /// Whether to make good a frame that a peer has missed. In a large group every member has an
+    /// account with each former member, and only a few settle it.
+    fn is_its_duty(&self, cx: &Context, common: &Common, peer: PersonId) -> bool {
+        if common.mesh.is_large() && !common.seats(peer) && common.has_open_account(cx, peer) {
+            return errands::own_accounts(cx, common, &[peer]).contains(&peer);
+        }
+        common.mesh.is_mine(cx.me, peer) || self.elders.contains(&peer)
+    }
+
+    /// Has a round come once a change of keys has had time to be pushed everywhere.
+    fn follow_keys(&mut self, cx: &Context, common: &mut Common) {
+        let keys = greetings::keys_digest(common);
+        if std::mem::replace(&mut self.keys, keys) != keys {
+            (self.is_cold, self.changed_at) = (true, cx.now);
+            welcome(cx, common);
+            let trips = if common.mesh.has_committed { 1 } else { tuning::NUDGE_TRIPS };
+            self.nudge_at = common
+                .keys
+                .is_about_to_commit()
+                .then(|| cx.now + cx.view().trips(trips).min(tuning::RESTLESS_ROUND));
+            let Mesh { gossip, ring, .. } = &mut common.mesh;
+            gossip.news_at = cx.now;
+            gossip.quicken(cx.now, super::settling_time(cx));
+            // At the edge, even what came by the push may have gone no further.
+            gossip.has_rumour |= ring.is_lonely;
+        }
+    }
+
+    /// When branches meet, the senior commits for all, so it has to have all. The author of a commit
+    /// that has lost tells it at once. The others tell their parents, who gather that on the way.
+    fn nudge(&mut self, cx: &Context, common: &mut Common) {
+        let is_due = self.nudge_at.take_if(|at| *at <= cx.now).is_some();
+        let Mesh { ring, places, gossip, has_committed, .. } = &mut common.mesh;
+        *has_committed &= cx.now - self.changed_at < tuning::CALM_KEYS;
+        if is_due && common.keys.is_about_to_commit() {
+            let is_direct = *has_committed || ring.head.is_none();
+            let to = if is_direct {
+                ring.senior
+            } else {
+                ring.heap(cx, places, |_| true).first().copied()
+            };
+            to.inspect(|&to| gossip.plan(to, cx.now, Reason::Rumour));
+        }
+    }
+
+    fn round(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        hellos: &Hellos,
+        needs_answers: bool,
+    ) {
+        common.expire(cx.now);
+        self.tell_elders(cx, common);
+        let (owed, silent): (Vec<_>, Vec<_>) = (common.mesh.gossip.owed())
+            .filter(|&it| self.is_its_duty(cx, common, it))
+            .partition(|&it| cx.view().reach(it) < Reach::Suspect);
+        // A hello about keys that are still being pushed would only have them fetched as well.
+        let settled_at = cx.now.max(self.changed_at + super::settling_time(cx));
+        // Rounds come quickly after new keys, and in a busy group each would find new messages too.
+        let is_due =
+            cx.now - self.tallied_at >= tuning::MESSAGE_ROUND / 2 || common.mesh.ring.is_lonely;
+        let reason = if is_due { Reason::Round } else { Reason::Rumour };
+        let people = close_ones(cx, &common.mesh, is_due);
+        let gossip = &mut common.mesh.gossip;
+        people.into_iter().for_each(|peer| gossip.plan(peer, settled_at, reason));
+        owed.into_iter().for_each(|peer| gossip.tell(peer, settled_at));
+        self.tallied_at = if is_due { cx.now } else { self.tallied_at };
+        let is_seeking = seek(cx, common, silent, &self.elders);
+        let is_calm = cx.now - self.changed_at >= tuning::CALM_KEYS;
+        let has_accounts = errands::settle_accounts(cx, common, hellos, is_seeking, is_calm);
+        if common.mesh.is_placed(cx.view()) && std::mem::take(&mut self.is_cold) {
+            warm_up(cx, common);
+        }
+        let again_in = errands::ask_around(cx, common, hellos, needs_answers);
+        let longest = if (has_accounts || is_seeking) && is_fresh(cx, common) {
+            tuning::BUSY_ROUND
+        } else {
+            tuning::IDLE_ROUND
+        };
+        let gossip = &mut common.mesh.gossip;
+        gossip.end_round(cx.now, cx.transport.flight_time(), longest, cx.rng.random());
+        again_in.inspect(|&wait| gossip.have_round_by(cx.now + wait));
+        if gossip.message_at > Some(self.tallied_at) {
+            gossip.have_round_by(self.tallied_at + tuning::MESSAGE_ROUND);
+        }
+    }
+
+    /// Has those told who share messages with this node that its partner or a bridge can't pass on.
+    fn tell_elders(&mut self, cx: &Context, common: &mut Common) {
+        let Common { mail, mesh, .. } = common;
+        let Mesh { ring, places, .. } = &*mesh;
+        let shared = |person| mail.archive.total_for(person).count;
+        let (held, next) = (shared(cx.me), ring.partners.iter().take(1).chain(&ring.bridges));
+        let unshared = held.saturating_sub(next.map(|&it| shared(it)).fold(held, u64::min));
+        if std::mem::replace(&mut self.unshared, unshared) == unshared {
+            return;
+        }
+        let is_there = |it: &PersonId| {
+            cx.view().reach(*it) == Reach::Up
+                || !ring.is_absent(cx, *it) && !ring.missing.contains(it)
+        };
+        let (there, beyond): (Vec<_>, Vec<_>) = ring.others().iter().copied().partition(is_there);
+        let elders = gossip::elders(there.into_iter(), held, shared);
+        let beyond = gossip::elders(beyond.into_iter().filter(|_| unshared > 0), held, shared);
+        self.elders = [&elders[..], &beyond].concat();
+        // If it is in another place, the bridges have their chance first, so that news crosses once.
+        let wait = |it| tuning::HEAD_STARTS.1 * u32::from(!places.are_together(cx.me, it));
+        let elders = Vec::from_iter(elders.into_iter().map(|it| (it, cx.now + wait(it))));
+        elders.into_iter().for_each(|(elder, at)| mesh.gossip.tell(elder, at));
+        beyond.into_iter().for_each(|elder| mesh.gossip.forget(elder));
+    }
+}
+
+/// Walks the ring if anything has changed, and has new partners greeted.
+pub fn follow_ring(cx: &mut Context, common: &mut Common) {
+    let Mesh { ring, places, gossip, calls, census, .. } = &mut common.mesh;
+    if !ring.is_stale(places) {
+        return;
+    }
+    let firsts = |ring: &super::Ring| {
+        let count = if ring.is_lonely { tuning::COMPANY } else { 1 };
+        Vec::from_iter(ring.partners.iter().take(count).chain(&ring.bridges).copied())
+    };
+    let (before, was_lonely, was_whole) = (firsts(ring), ring.is_lonely, ring.missing.is_empty());
+    link::set_places(cx, places);
+    ring.walk(cx, places);
+    // Where only the members or the map have changed, the next round will do.
+    let wait = super::settling_time(cx) * u32::from(was_whole && ring.missing.is_empty());
+    let is_new = |it: &PersonId| !before.contains(it) || was_lonely != ring.is_lonely;
+    firsts(ring).into_iter().filter(is_new).for_each(|it| gossip.tell(it, cx.now + wait));
+    // Those whom it no longer follows have to be told so.
+    let followed = Vec::from_iter(gossip.followed());
+    followed.into_iter().for_each(|it| gossip.plan(it, cx.now + wait, Reason::Rumour));
+    if ring.is_lonely && !was_lonely {
+        calls.on_lonely(cx);
+    }
+    if 4 * ring.absent().count().max(ring.missing.len()) > ring.others().len() {
+        census.split_at = Some(cx.now);
+    }
+}
+
+/// Those who are told of everything in each round.
+fn close_ones(cx: &mut Context, mesh: &Mesh, may_be_wide: bool) -> Vec<PersonId> {
+    let ring = &mesh.ring;
+    // A partner may take every hello and pass nothing on, so the others have their turns too.
+    let is_wide =
+        ring.is_lonely || may_be_wide && cx.rng.random_ratio(1, tuning::ROUNDS_PER_WIDE_ONE);
+    let count = if is_wide { usize::MAX } else { 1 };
+    let next = ring.partners.iter().take(count).chain(ring.bridges.iter().take(count));
+    let mut people = Vec::from_iter(next.copied().chain(mesh.followers(cx)));
+    // Where not all hear each other, any pair may be the only link between two parts.
+    if ring.absent().next().is_some() && !mesh.is_large() {
+        let is_up = |it: &PersonId| cx.transport.view().reach(*it) == Reach::Up;
+        let up = ring.others().iter().copied().filter(is_up);
+        people.extend(up.choose(&mut cx.rng));
+    }
+    people
+}
+
+/// Passes on news of keys that no push carries.
+fn spread_rumour(cx: &Context, common: &mut Common) {
+    let (is_merging, mesh) = (common.keys.is_about_to_commit(), &mut common.mesh);
+    // A rumour that is told halfway has every neighbour fetch twice.
+    // But the first leaves of a crowd trickle in for seconds.
+    let leaves = is_merging.then_some(Topic::Leaves);
+    let mut topics = [Topic::Ledger, Topic::Updates, Topic::Head].into_iter().chain(leaves);
+    if !mesh.gossip.has_rumour || topics.any(|it| mesh.asker.is_asking(it)) {
+        return;
+    }
+    let Mesh { ring, places, .. } = &*mesh;
+    let mut peers = ring.heap(cx, places, |_| true);
+    // What lacks a commit goes only up, to the senior. Its commit then comes down by the push.
+    if is_merging && !ring.is_lonely {
+        peers.truncate(usize::from(ring.head.is_some()));
+    }
+    peers.extend(ring.bridges.iter().copied().chain(mesh.followers(cx)));
+    let count =
+        if ring.is_lonely { tuning::COMPANY } else { usize::from(!ring.missing.is_empty()) };
+    peers.extend(ring.partners.iter().take(count));
+    mesh.gossip.has_rumour = false;
+    mesh.gossip.tell_rumour(peers, cx.now);
+}
+
+/// Greets a peer whose turn has come, unless it knows all that that would say.
+fn greet_if_needed(
+    cx: &mut Context,
+    common: &mut Common,
+    hellos: &Hellos,
+    peer: PersonId,
+    reason: Reason,
+) {
+    let is_awaited = hellos.awaits(peer) && !errands::is_pooled(cx, common, hellos, peer);
+    // A node in doubt asks everyone, and the answer to its question is probably on its way.
+    let is_asking_all =
+        common.mesh.is_large() && (common.is_in_doubt() || !link::is_calm(cx, peer));
+    if is_asking_all && is_awaited && !errands::is_askable(cx, common, peer) {
+        return common.mesh.gossip.plan(peer, cx.now + tuning::RESTLESS_ROUND, reason);
+    }
+    let summary = (!is_awaited).then(|| greetings::summary(common, peer));
+    let rest = cx.view().trips(if link::is_calm(cx, peer) { 1 } else { 4 });
+    let rest = rest.min(tuning::RESTLESS_ROUND);
+    if !common.mesh.gossip.is_worth_it(cx.now, rest, peer, reason, summary) {
+        return;
+    }
+    if cx.view().reach(peer) == Reach::Down {
+        common.mesh.gossip.forget(peer);
+        return common.mesh.gossip.have_round_by(cx.now + tuning::RESTLESS_ROUND);
+    }
+    let tone = match reason {
+        _ if is_awaited => Tone::Ask,
+        Reason::Reply => Tone::Answer,
+        _ if common.is_outsider(cx, peer) => Tone::Ask,
+        Reason::Rumour | Reason::Round => Tone::Tell,
+    };
+    greetings::greet(cx, common, hellos, peer, tone);
+}
+
+/// Has one member greet each who is invited and has yet to join: whoever comes before it by ID.
+fn welcome(cx: &Context, common: &mut Common) {
+    let Common { keys, mesh: Mesh { ring, places, gossip, .. }, .. } = common;
+    let (Some(head), members) = (keys.head.epoch(), keys.book.seats().standing()) else { return };
+    let has_joined = |it: PersonId| keys.leaves.get(it).is_some();
+    let (before, after) = members.split_at(members.partition_point(|&it| it <= cx.me));
+    let next = after.iter().chain(before).copied();
+    let next = next.take_while(|&it| !(has_joined(it) && places.are_together(cx.me, it)));
+    // Unless its subnet says where it is, each place does so, and it fetches from the nearest.
+    let may_be_near =
+        |it| places.are_together(cx.me, it) || !places.around(it).iter().any(|&it| has_joined(it));
+    let guests = next.filter(|&it| !has_joined(it) && !ring.is_absent(cx, it) && may_be_near(it));
+    // One who has just joined with a crowd does not yet know who else has.
+    let is_informed = || 2 * members.iter().filter(|&&it| has_joined(it)).count() >= members.len();
+    for guest in
+        guests.take(tuning::FIRST_GUESTS).filter(|_| head.header.author == cx.me || is_informed())
+    {
+        gossip.plan(guest, cx.now, Reason::Rumour);
+    }
+}
+
+/// Messages of this epoch have been fetched, and are probably lacking all round. They go over a heap
+/// of those who may read them.
+pub fn spread_backlog(cx: &Context, common: &mut Common, epoch: EpochTag) {
+    let Some(known) = common.keys.keyring.recent(epoch) else { return };
+    let (mesh, roster) = (&mut common.mesh, &known.epoch.roster);
+    let mut peers = mesh.ring.heap(cx, &mesh.places, |it| roster.lists(it));
+    peers.extend(mesh.ring.bridges.iter().copied().chain(mesh.followers(cx)));
+    peers.extend(mesh.ring.partners.iter().filter(|_| mesh.ring.is_lonely));
+    let at = mesh.gossip.on_backlog(cx.now, cx.transport.flight_time());
+    peers.into_iter().for_each(|peer| mesh.gossip.tell(peer, at));
+    // The round is for elders.
+    mesh.gossip.have_round_by(at + tuning::BUSY_ROUND);
+}
+
+/// Asks someone for its state. That is mostly one with whom there is a session already.
+pub fn check_in(cx: &mut Context, common: &mut Common, hellos: &Hellos) {
+    let is_anyone = cx.rng.random_ratio(1, tuning::CHECK_INS_PER_STRANGER);
+    let is_near =
+        |it| cx.view().reach(it) == Reach::Up && common.mesh.places.are_together(cx.me, it);
+    let people = common.keys.book.profiles().map(|profile| profile.person);
+    let people: Vec<_> = people.filter(|&it| it != cx.me && (is_anyone || is_near(it))).collect();
+    if let Some(peer) = people.into_iter().choose(&mut cx.rng) {
+        greetings::greet(cx, common, hellos, peer, Tone::Ask);
+    }
+}
+
+/// Whether the group has had news so lately that someone who lacks it is worth some air.
+pub fn is_fresh(cx: &Context, common: &Common) -> bool {
+    cx.now - common.mesh.gossip.news_at < tuning::FRESH_NEWS
+}
+
+/// Has a few looked for through relays, and says whether there are any: `elders` who are `owed` a
+/// hello, and the missing whom no member may hear, as behind NAT.
+fn seek(cx: &mut Context, common: &Common, mut owed: Vec<PersonId>, elders: &[PersonId]) -> bool {
+    let ring = &common.mesh.ring;
+    owed.retain(|it| elders.contains(it));
+    owed.truncate(tuning::MOST_SOUGHT);
+    let is_fresh = is_fresh(cx, common);
+    owed.iter().for_each(|&person| cx.transport.seek(person, is_fresh));
+    let missing = match ring.is_lonely {
+        true => ring.missing.iter().sample(&mut cx.rng, tuning::MOST_SOUGHT - ring.partners.len()),
+        false => ring
+            .missing
+            .iter()
+            .take(usize::from(ring.head.is_none() && ring.bridges.is_empty()))
+            .collect(),
+    };
+    missing.iter().for_each(|&&person| cx.transport.seek(person, is_fresh && ring.is_lonely));
+    !owed.is_empty() || !missing.is_empty()
+}
+
+/// Opens sessions with this node's neighbours in the push and the heap, so that no news waits for one.
+fn warm_up(cx: &mut Context, common: &Common) {
+    let (Some(head), mesh) = (common.keys.head.epoch(), &common.mesh) else { return };
+    if link::is_calm(cx, cx.me) {
+        let mut people = super::push::neighbours(cx, mesh, &head.roster);
+        people.extend(mesh.ring.heap(cx, &mesh.places, |_| true));
+        people.into_iter().for_each(|person| cx.transport.meet(person));
+    }
+}

@@ -1,0 +1,6 @@
+//! Frames, in and out of datagrams.
+
+pub mod mtu;
+pub mod outbox;
+pub mod packet;
+pub mod reassembly;

@@ -1,0 +1,197 @@
+//! Knocks: whether someone is there, and how far away, with no session.
+//!
+//! A knock names a session, and whoever is meant says if that is unknown. With an index that no
+//! session has, that is an echo. Anyone on the way could forge one, so it is only ever a hint.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
+
+use super::{
+    Class, Echo, Event, Net,
+    peer::{Kind, Parcel, Peer},
+    route::Way,
+    session::noise::{self, Index},
+    tuning,
+    ways::Slot,
+};
+use crate::{entropy::Entropy, ids::PersonId, time::Instant};
+
+struct Knock<T> {
+    person: PersonId,
+    address: SocketAddr,
+    token: T,
+    slot: Slot,
+    is_padded: bool,
+    /// When it is overdue, and after that when it is forgotten.
+    timer: Instant,
+    is_overdue: bool,
+}
+
+/// The knocks that have had no echo.
+pub struct Knocks<T> {
+    open: BTreeMap<Index, Knock<T>>,
+    timers: BTreeSet<(Instant, Index)>,
+    /// The last that each address has missed, until anything comes from there.
+    latest: BTreeMap<SocketAddr, Index>,
+    rng: Entropy,
+}
+
+impl<T> Knocks<T> {
+    pub fn new(rng: Entropy) -> Knocks<T> {
+        Knocks { open: BTreeMap::new(), timers: BTreeSet::new(), latest: BTreeMap::new(), rng }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+
+    /// Whose knock this is, if it is still open and went to this address.
+    pub fn get(&self, index: Index, address: SocketAddr) -> Option<(PersonId, &T)> {
+        self.open
+            .get(&index)
+            .filter(|it| it.address == address)
+            .map(|knock| (knock.person, &knock.token))
+    }
+
+    fn insert(&mut self, index: Index, knock: Knock<T>) {
+        self.remove(index);
+        if self.open.len() >= tuning::MOST_PEERS {
+            self.timers.first().copied().map(|(_, first)| self.remove(first));
+        }
+        self.timers.insert((knock.timer, index));
+        self.latest.extend(knock.is_overdue.then_some((knock.address, index)));
+        self.open.insert(index, knock);
+    }
+
+    fn remove(&mut self, index: Index) -> Option<Knock<T>> {
+        let knock = self.open.remove(&index)?;
+        self.timers.remove(&(knock.timer, index));
+        self.latest.remove(&knock.address);
+        Some(knock)
+    }
+}
+
+impl<T: Clone> Net<T> {
+    /// Whether the brake allows a knock.
+    pub fn may_knock(&self, now: Instant, person: PersonId) -> bool {
+        let (ways, place) = (self.ways(), self.lane(person));
+        ways.is_calm(now, place) || ways.rested_at(now, place, Class::Request) <= now
+    }
+
+    /// Knocks at each address that a peer may have: at once, or not at all. It counts as missed until it is echoed.
+    pub fn knock(&mut self, now: Instant, person: PersonId, is_padded: bool, token: T) {
+        let place = self.lane(person);
+        if !self.table.shared.ways.admits_knock(now, place) {
+            return;
+        }
+        let Some(route) = self.table.get(person).map(|peer| &peer.route) else { return };
+        let ways = route.direct().into_iter().chain(route.other_addresses().filter(|_| !is_padded));
+        for address in Vec::from_iter(ways.filter_map(|way| way.address())) {
+            self.knock_at(now, (person, address), is_padded, token.clone());
+        }
+    }
+
+    fn knock_at(
+        &mut self,
+        now: Instant,
+        (person, address): (PersonId, SocketAddr),
+        is_padded: bool,
+        token: T,
+    ) -> Option<Index> {
+        self.set_time(now);
+        let mut indexes = std::iter::repeat_with(|| Index::unused(&mut self.knocks.rng));
+        let index = indexes.find(|it| !self.knocks.open.contains_key(it))?;
+        let bytes = noise::knock(person, index, usize::from(is_padded) * tuning::PADDED_BYTES);
+        let parcel = Parcel { way: Way::Direct(address), bytes, kind: Kind::Probe };
+        let (slot, timer, is_main) = self.table.change(person, |peer, shared| {
+            let (place, is_main) = (peer.lane(&shared.ways), peer.route.address == Some(address));
+            let slot =
+                shared.ways.launch(now, place, parcel.air_bytes() << u8::from(is_padded), false);
+            shared.ways.rest(now, place, Class::Request, 0, 0);
+            shared.enqueue(parcel);
+            peer.record.knocks = peer.record.knocks.saturating_add(is_main.into());
+            (slot, shared.ways.due_at(now, slot, peer.distance, 2), is_main)
+        })?;
+        let timer = if is_main { timer } else { now + tuning::MEMORY };
+        self.knocks.insert(
+            index,
+            Knock { person, address, token, slot, is_padded, timer, is_overdue: !is_main },
+        );
+        Some(index)
+    }
+
+    pub(super) fn expire_knocks(&mut self, now: Instant) {
+        while let Some(&(_, index)) = self.knocks.timers.first().filter(|&&(at, _)| at <= now) {
+            let Some(mut knock) = self.knocks.remove(index).filter(|it| !it.is_overdue) else {
+                continue;
+            };
+            self.table.change(knock.person, |peer, shared| {
+                let is_telling = peer.is_present(now);
+                shared.ways.on_timeout(now, &mut knock.slot, &mut peer.distance, is_telling);
+            });
+            let timer = now + 2 * tuning::MEMORY;
+            self.knocks.insert(index, Knock { timer, is_overdue: true, ..knock });
+        }
+    }
+
+    /// Tells of a knock from an address that has missed one.
+    pub(super) fn on_sounded(&mut self, from: SocketAddr) {
+        let open = self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
+        self.table.events.extend(open.map(|(who, token)| Event::Sounded(who, token.clone())));
+    }
+
+    /// Returns whose echo it is, if it is one.
+    pub(super) fn on_echo(&mut self, now: Instant, index: Index) -> Option<PersonId> {
+        let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
+        let trip = now - slot.sent_at;
+        self.table.change(person, |peer, shared| {
+            let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
+            shared.ways.on_trip(now, (home, &mut peer.distance), (slot, trip), was_away);
+            (peer.echoed_at, peer.record.knocks) = (Some(now), 0);
+            peer.trip = peer.trip.filter(|_| is_padded).or(Some(trip));
+            if peer.record.strikes >= tuning::SUSPECT_STRIKES && !peer.route.is_usurped() {
+                peer.route.direct().inspect(|way| peer.route.on_hint(way, peer.record.is_silent));
+                peer.route.go_direct();
+                peer.start_over(shared);
+            }
+        });
+        self.table.events.push_back(Event::Echo(person, token, Echo { trip, is_padded }));
+        Some(person)
+    }
+
+    /// Says at whom to knock in turn, so that one who has lost its disk or was cut off is found.
+    ///
+    /// A turn that is to spare goes to each other peer for a while. Or else one lossy link might be a
+    /// node's only chance, since nobody notices that its other watcher has died.
+    pub fn watch(&mut self, mut people: Vec<PersonId>) {
+        let turns = tuning::KNOCK_LAP.div_duration_f32(tuning::KNOCK_INTERVAL) as usize;
+        if (1..turns).contains(&people.len()) {
+            let is_fit =
+                |it: &&Peer<T>| it.route.is_known && it.is_neighbour() && !people.contains(&it.id);
+            let next = |last| Some(self.table.iter_after(last).find(is_fit)?.id);
+            let spare = self.watch.spare(self.table.shared.handshakes.greeting.person, next);
+            people.extend(spare);
+        }
+        self.watch.replace(people);
+    }
+
+    /// Such a knock gets no answer unless its session is unknown.
+    pub(super) fn keep_watch(&mut self, now: Instant) -> Option<()> {
+        let (table, has_room) = (&self.table, !self.is_congested(now));
+        let is_quiet = |peer: &Peer<T>| {
+            let ways = &table.shared.ways;
+            peer.is_idle()
+                && peer.heard_at.is_none_or(|at| now - at > tuning::KNOCK_INTERVAL)
+                && ways.rested_at(now, peer.place(ways), Class::Request) <= now
+        };
+        let person = self.watch.next(now, has_room, |it| table.get(it).is_some_and(is_quiet))?;
+        self.table.change(person, |peer, shared| {
+            let bytes = noise::knock(person, peer.sessions.remote_index(), 0);
+            shared.ways.rest(now, peer.place(&shared.ways), Class::Request, 0, 0);
+            shared.enqueue(Parcel { way: peer.route.way()?, bytes, kind: Kind::Probe });
+            Some(())
+        })?
+    }
+}

@@ -1,0 +1,132 @@
+//! Frames and acks that come in.
+
+use std::time::Duration;
+
+use super::{Fate, Flight, OwedAck, Peer};
+use crate::net::{
+    frames::packet::{Ack, Packet, Part},
+    route::Way,
+    session::noise::Index,
+    table::Shared,
+    tuning,
+};
+
+/// How far back an ack reaches, to make up for those that were lost: usually, and after a probe.
+const ACK_SPANS: (u32, u32) = (7, 42);
+
+impl<T: Clone> Peer<T> {
+    /// Takes in a packet, and returns the frames that it completes.
+    pub fn take_in(
+        &mut self,
+        shared: &mut Shared,
+        way: &Way,
+        (session, number): (Index, u32),
+        packet: &Packet,
+    ) -> Vec<Vec<u8>> {
+        let (now, home) = (shared.now, self.lane(&shared.ways));
+        self.heard_at = Some(now);
+        if way.hops().is_none() {
+            self.met_at = Some(now);
+            shared.ways.heed(now, home, packet.hints);
+        }
+        if let Some(ack) = packet.ack {
+            self.on_ack(shared, way, ack);
+        }
+        let whole = |&part: &Part| match part {
+            Part::Ping => None,
+            Part::Whole(frame, bytes) => self.reassembly.finish(frame).then(|| bytes.to_vec()),
+            Part::Chunk { frame, total, offset, bytes } => {
+                self.reassembly.add(now, frame, total as usize, offset as usize, bytes)
+            }
+        };
+        let frames: Vec<_> = packet.parts.iter().filter_map(whole).collect();
+        if !frames.is_empty() && !self.is_route_sure(now) {
+            self.detour(now, way);
+        }
+        // Only a handshake proves an address.
+        let back = if way.hops().is_some() { Some(way.clone()) } else { self.route.direct() };
+        if let Some(way) = back.filter(|_| !packet.parts.is_empty()) {
+            let is_probe = matches!(packet.parts[0], Part::Ping);
+            let oldest = number.saturating_sub(if is_probe { ACK_SPANS.1 } else { ACK_SPANS.0 });
+            let is_last_word = is_probe && packet.ack.is_some();
+            let numbers = (oldest, number);
+            let mut new = OwedAck { session, numbers, way, is_last_word, since: now };
+            if let Some(old) = self.owed_ack.take().filter(|owed| owed.session == session) {
+                new.numbers = (oldest.min(old.numbers.0), number.max(old.numbers.1));
+            }
+            self.owed_ack = Some(new);
+        }
+        frames
+    }
+
+    fn on_ack(&mut self, shared: &mut Shared, way: &Way, ack: Ack) {
+        let now = shared.now;
+        let is_covered = |it: &mut Flight| !it.is_opening && ack.covers(it.number).is_some();
+        let landed: Vec<_> = self.flights.extract_if(.., is_covered).collect();
+        for flight in &landed {
+            shared.ways.land(flight.slot);
+            shared.mtu.on_acked(now, flight.bytes);
+            let taken = flight.pieces.iter().filter_map(|piece| self.outbox.on_acked(now, piece));
+            taken.max().inspect(|&taken| shared.usual.on_delivered(taken));
+        }
+        let Some(newest) = landed.last() else { return };
+        self.acked = self.acked.max(newest.number);
+        self.twin.retain(|piece| self.outbox.lacking(piece).is_some());
+        // Queues keep order. So what is overdue, and was sent before this, is lost.
+        let is_lost = |it: &Flight| it.fate == Fate::Overdue && it.number < newest.number;
+        for flight in self.flights.iter().filter(|it| is_lost(it) && it.is_direct) {
+            shared.mtu.on_missed(now, flight.bytes, newest.bytes);
+        }
+        self.write_off(shared, is_lost);
+        let is_timed = ack.covers(newest.number) == Some(0);
+        self.is_refusing = false;
+        self.on_answer(
+            shared,
+            way,
+            newest,
+            is_timed.then(|| Duration::from_millis(ack.held_ms.into())),
+        );
+    }
+
+    /// A flight has been answered. If it is known how long the answer was `held`, it is timed.
+    pub(super) fn on_answer(
+        &mut self,
+        shared: &mut Shared,
+        way: &Way,
+        flight: &Flight,
+        held: Option<Duration>,
+    ) {
+        let (now, is_same_way) = (shared.now, flight.is_direct == way.hops().is_none());
+        if is_same_way && flight.is_direct {
+            self.go_direct();
+        } else if is_same_way && (self.route.is_relayed() || !self.is_up()) {
+            self.detour(now, way);
+        }
+        let is_on_route = is_same_way && flight.is_direct != self.route.is_relayed();
+        if let Some(held) = held.filter(|_| is_on_route) {
+            let home = if flight.is_direct { self.home(&shared.ways) } else { self.relayed() };
+            let (trip, was_away) = (now - flight.slot.sent_at, self.was_away(&shared.ways));
+            // No claim of the peer's may make the way seem much shorter than it is.
+            let on_the_way = trip - held.min(trip / 2);
+            shared.ways.on_trip(
+                now,
+                (home, &mut self.distance),
+                (flight.slot, on_the_way),
+                was_away,
+            );
+            shared.usual.on_trip(trip);
+            self.trip = Some(trip);
+        }
+        // An outage says nothing of how lossy links are.
+        if !self.record.is_down() && !flight.slot.is_counted {
+            shared.ways.luck.on_run(flight.strikes);
+        }
+        self.record.on_answer(now);
+        let is_of_use = |it: &Flight| flight.slot.sent_at - it.slot.sent_at < tuning::MEMORY / 16;
+        self.flights.retain(|it| it.fate != Fate::WrittenOff || is_of_use(it));
+        if self.flights.is_empty() {
+            self.flights = Vec::new();
+        }
+        self.end_doubt();
+    }
+}

@@ -1,0 +1,242 @@
+//! What happens when an ack is overdue: a probe first, and a repeat only of what was lost.
+//!
+//! Behind a queue most timeouts are false, and repeats would feed it. A probe is small, and its ack
+//! says what has come.
+
+use std::time::Duration;
+
+use super::{Fate, Flight, Kind, Parcel, Peer};
+use crate::{
+    MAX_DATAGRAM_BYTES,
+    net::{
+        Class, Reach,
+        frames::outbox::Piece,
+        table::Shared,
+        tuning,
+        ways::{Price, Ways},
+    },
+    time::Instant,
+};
+
+/// What is no longer than this rides on a probe.
+const TINY_BYTES: usize = 64;
+/// Others wait for a relay, so this many probes of one are quick and free while there is no queue.
+const FREE_PROBES: u8 = 4;
+/// Whoever was heard so lately is there, so what it misses tells of the way.
+const PRESENCE: Duration = Duration::from_secs(2);
+
+/// A peer whose ack is overdue is sent only probes, until it says what it has.
+pub struct Doubt {
+    since: Instant,
+    pub probe_at: Instant,
+    /// Rounds of probes, the probes of the last, and the rounds that there was nothing to pay for.
+    rounds: u8,
+    unanswered: u8,
+    refusals: u32,
+}
+
+impl<T: Clone> Peer<T> {
+    pub(super) fn begin_doubt(&mut self, now: Instant) {
+        let fresh = Doubt { since: now, probe_at: now, rounds: 0, unanswered: 0, refusals: 0 };
+        self.doubt.get_or_insert(fresh);
+    }
+
+    /// It has answered. The doubt goes on if that was to something older than what is overdue.
+    pub(super) fn end_doubt(&mut self) {
+        if self.doubted_pieces().next().is_none() {
+            self.doubt = None;
+        }
+        self.doubt.iter_mut().for_each(|doubt| doubt.unanswered = 0);
+    }
+
+    /// Whether what it misses is more likely dropped on the way than cut off.
+    pub fn is_present(&self, now: Instant) -> bool {
+        self.record.misses() < tuning::SUSPECT_STRIKES || self.was_just_heard(now)
+    }
+
+    fn may_be_unlucky(&self, ways: &Ways) -> bool {
+        self.record.verdict == Reach::Up && self.record.strikes < ways.luck.chance_misses()
+    }
+
+    fn was_just_heard(&self, now: Instant) -> bool {
+        self.heard_at.max(self.echoed_at).is_some_and(|at| now - at < PRESENCE)
+    }
+
+    pub(super) fn repair(&mut self, shared: &mut Shared) {
+        let now = shared.now;
+        let is_due = |it: &Flight| matches!(it.fate, Fate::Flying(at) if at <= now);
+        while let Some(at) = self.flights.iter().position(is_due) {
+            self.on_timeout(shared, at);
+        }
+        if let Some(doubt) = self.doubt.take_if(|doubt| doubt.probe_at <= now) {
+            self.doubt = self.pursue(shared, doubt);
+        }
+    }
+
+    /// Nothing is sent again until an ack has shown it lost, but for a short first loss on a calm way.
+    fn on_timeout(&mut self, shared: &mut Shared, at: usize) {
+        let (now, place) = (shared.now, self.place(&shared.ways));
+        let (is_present, flight) = (self.is_present(now), &mut self.flights[at]);
+        // A queue may have shown itself since it left.
+        let due_at = shared.ways.due_at(now, flight.slot, self.distance, 0);
+        if due_at > now + (now - flight.slot.sent_at) / 8 {
+            flight.fate = Fate::Flying(due_at);
+            return;
+        }
+        shared.ways.on_timeout(now, &mut flight.slot, &mut self.distance, is_present);
+        flight.fate = Fate::WrittenOff;
+        let Flight { number, is_opening, slot, bytes, .. } = *flight;
+        if is_opening && self.has_session() {
+            // The next frame asks for a new session again.
+            self.sessions.is_wanted = false;
+            return;
+        }
+        let is_flying = |piece: &Piece| {
+            let mut others = self.flights.iter().filter(|it| matches!(it.fate, Fate::Flying(_)));
+            others.any(|it| it.slot.takes_room() && it.pieces.contains(piece))
+        };
+        let is_missed = |it: &Piece| self.outbox.lacking(it).is_some() && !is_flying(it);
+        if !slot.takes_room() || !is_opening && !self.flights[at].pieces.iter().any(is_missed) {
+            return;
+        }
+        self.flights[at].fate = Fate::Overdue;
+        self.twin.clear();
+        // All that were in flight together count as one try.
+        if slot.sent_at >= self.record.struck_at && self.record.answered_at <= Some(slot.sent_at) {
+            self.strike(shared, 1);
+        }
+        let is_lost = !is_opening && number < self.acked;
+        let is_cheap = bytes <= MAX_DATAGRAM_BYTES * 2 / 3
+            && self.doubt.is_none()
+            && self.record.strikes <= 1
+            && now - slot.sent_at > self.trip.unwrap_or_default()
+            && shared.ways.is_calm(now, place);
+        if is_lost {
+            shared.mtu.on_missed(now, bytes, shared.mtu.latest());
+        }
+        let price = if self.may_be_unlucky(&shared.ways) { Price::Repeat } else { Price::Knock };
+        if is_lost || is_cheap && shared.ways.pay(now, place, price) {
+            self.write_off(shared, |it| (it.number, it.is_opening) == (number, is_opening));
+        } else {
+            self.begin_doubt(now);
+        }
+    }
+
+    fn strike(&mut self, shared: &Shared, count: u8) {
+        let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
+        let is_alone_in_it = ways.path(place).acked_at() > self.record.struck_at
+            && self.record.strikes > tuning::SUSPECT_STRIKES;
+        self.record.strike(now, count, ways.luck.patience(), ways.is_congested(now, place));
+        tracing::trace!(
+            "strike {:?} {} of {} {:?}",
+            self.id,
+            self.record.strikes,
+            ways.luck.patience(),
+            self.record.verdict
+        );
+        let is_suspect = self.record.strikes >= tuning::SUSPECT_STRIKES;
+        if self.record.is_silent || is_alone_in_it || is_suspect && ways.is_calm(now, place) {
+            self.outbox.report_late();
+        }
+    }
+
+    /// Asks a peer in doubt what it has, if the brake and the credit allow. None if it is given up.
+    fn pursue(&mut self, shared: &mut Shared, mut doubt: Doubt) -> Option<Doubt> {
+        let (now, place) = (shared.now, self.place(&shared.ways));
+        let last_trip = self.trip.unwrap_or_default().min(Duration::from_secs(1));
+        let timeout = shared.ways.timeout(now, place, self.distance).max(last_trip);
+        if doubt.unanswered > 0 {
+            self.strike(shared, std::mem::take(&mut doubt.unanswered));
+        }
+        let unheard = now - self.heard_at.map_or(doubt.since, |at| at.max(doubt.since));
+        let is_hopeless = unheard > tuning::MEMORY / 2 + 4 * timeout && self.record.is_silent;
+        if is_hopeless || self.record.is_down() && doubt.rounds > 0 {
+            self.outbox.clear();
+            doubt.since = now;
+            if self.record.is_down() {
+                self.give_up(shared);
+                self.go_direct();
+                return None;
+            }
+        }
+        let ways = &mut shared.ways;
+        let class = self.outbox.first().map_or(Class::Request, |(class, _)| class);
+        let is_relay = doubt.rounds < FREE_PROBES
+            && !self.record.is_silent
+            && self.outbox.iter().any(|it| it.is_vital);
+        let is_free = (is_relay || self.was_just_heard(now)) && ways.is_calm(now, place);
+        let is_idle = self.record.is_down();
+        let price = match is_idle {
+            true => Price::Knock,
+            false if self.may_be_unlucky(ways) => Price::Probe,
+            false => Price::Doubt,
+        };
+        doubt.probe_at = ways.rested_at(now, place, class);
+        if doubt.probe_at > now {
+        } else if is_free || ways.pay(now, place, price) {
+            doubt.unanswered = self.probe(shared, class);
+            (doubt.rounds, doubt.refusals) = (doubt.rounds.saturating_add(1), 0);
+            let backoff =
+                if is_relay { Duration::ZERO } else { self.backoff(shared, &doubt, timeout) };
+            doubt.probe_at = now + timeout + backoff;
+        } else {
+            doubt.refusals += 1;
+            doubt.probe_at = now + (timeout * doubt.refusals).min(timeout + tuning::CALM_PROBE_GAP);
+        }
+        Some(doubt)
+    }
+
+    /// While nobody there answers it may be a queue, so the tries come ever more seldom. The more is
+    /// lost by chance, the less so.
+    fn backoff(&self, shared: &Shared, doubt: &Doubt, timeout: Duration) -> Duration {
+        let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
+        let heard_at = ways.path(place).acked_at().max(self.heard_at.unwrap_or_default());
+        let growth = (0.2 / (ways.luck.calm_losses + 0.05)).powi(2).min(2.0);
+        let backoff = (now - doubt.since.max(heard_at) + timeout).mul_f32(growth);
+        if ways.is_congested(now, place) {
+            backoff
+        } else {
+            backoff.min(tuning::CALM_PROBE_GAP) * u32::from(!self.may_be_unlucky(ways))
+        }
+    }
+
+    /// Sends probes, and says how many. On a lossy but calm way losses come in runs, so they go in
+    /// twos or threes, and the last may carry a lone piece again.
+    fn probe(&mut self, shared: &mut Shared, class: Class) -> u8 {
+        let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
+        let has_room = ways.luck.is_bad() && ways.is_calm(now, place) && !self.record.is_silent;
+        let count = if has_room { (ways.luck.run * 0.6).clamp(2.0, 3.0) as u8 } else { 1 };
+        let may_carry = ways.is_calm(now, place) && self.may_be_unlucky(ways);
+        for turn in 1..=count {
+            let Some(way) = self.route.way() else { break };
+            let room =
+                if turn == count && may_carry { tuning::SAFE_BYTES - 100 } else { TINY_BYTES };
+            if self.has_session() {
+                let rider = self.doubted_pieces().find(|it| it.range.len() <= room).cloned();
+                let pieces = Vec::from_iter(rider);
+                let Some((number, bytes)) = self.seal(shared, &way, &pieces, true) else {
+                    break;
+                };
+                let parcel = Parcel { way, bytes, kind: Kind::Probe };
+                self.launch(shared, number, &parcel, (false, Some(2))).pieces = pieces;
+                shared.enqueue(parcel);
+            } else if self.record.is_silent {
+                self.route
+                    .other_addresses()
+                    .chain([way])
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|way| _ = self.try_way(shared, way));
+            } else if let Some(opening) = self.open(shared, None) {
+                shared.enqueue(opening);
+            }
+            shared.ways.rest(now, place, class, 0, 0);
+        }
+        count
+    }
+
+    fn doubted_pieces(&self) -> impl Iterator<Item = &Piece> {
+        let overdue = self.flights.iter().filter(|it| it.fate == Fate::Overdue);
+        overdue.flat_map(|it| &it.pieces).filter(|it| self.outbox.lacking(it).is_some())
+    }
+}

@@ -1,0 +1,170 @@
+//! Taking a turn: what waits for one peer shares a datagram, and an ack rides with it.
+
+use std::net::SocketAddr;
+
+use super::{Fate, Flight, Kind, Parcel, Peer};
+use crate::net::{
+    Class, Reach,
+    frames::{
+        outbox::{LEAST_CHUNK_BYTES, Piece},
+        packet::{Ack, HEAD_BYTES, Packet, Part},
+    },
+    lines::Turn,
+    route::{Forward, Way},
+    session::noise::{self, OVERHEAD_BYTES},
+    table::Shared,
+    tuning,
+    ways::Place,
+};
+
+/// As many as a session can tell from replays.
+const MOST_FLIGHTS: usize = 128;
+
+impl<T: Clone> Peer<T> {
+    pub fn take_turn(&mut self, shared: &mut Shared, turn: &Turn) -> Option<Parcel> {
+        let (now, place) = (shared.now, self.place(&shared.ways));
+        let parcel = match self.needs_opening() {
+            true => self.open(shared, Some(turn.class))?,
+            false => self.send_frames(shared, turn.class)?,
+        };
+        shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
+        if self.route.is_relayed() && shared.ways.is_calm(now, self.lane(&shared.ways)) {
+            for way in self.route.take_direct_tries(now) {
+                self.try_way(shared, way);
+            }
+        }
+        Some(parcel)
+    }
+
+    fn send_frames(&mut self, shared: &mut Shared, class: Class) -> Option<Parcel> {
+        let (way, losses) = (self.route.way()?, self.outbox.losses(class));
+        let headers = OVERHEAD_BYTES + HEAD_BYTES + way.overhead_bytes();
+        let capacity = shared.mtu.bytes(shared.now, losses).saturating_sub(headers);
+        let is_twin = self.outbox.waiting()[class as usize].is_none();
+        let pieces = match is_twin {
+            true => std::mem::take(&mut self.twin),
+            false => self.outbox.take(class, capacity.max(LEAST_CHUNK_BYTES)),
+        };
+        let frames = || pieces.iter().filter_map(|piece| self.outbox.lacking(piece));
+        let kind = match frames().all(|it| it.is_digest) {
+            _ if is_twin || losses > 0 => Kind::Retry,
+            true => Kind::Digest,
+            false => Kind::First,
+        };
+        let is_vital = kind == Kind::First && frames().any(|it| it.is_vital);
+        let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
+        let parcel = Parcel { way, bytes, kind };
+        if is_vital && self.is_worth_a_twin(shared, &parcel) {
+            self.twin = pieces.clone();
+        }
+        let leisure = usize::from(losses > 0) + class.leisure();
+        self.launch(shared, number, &parcel, (true, Some(leisure))).pieces = pieces;
+        Some(parcel)
+    }
+
+    /// On a long way a timeout is dear, and a second copy is cheap while there is no queue.
+    fn is_worth_a_twin(&self, shared: &Shared, parcel: &Parcel) -> bool {
+        let (ways, place) = (&shared.ways, self.place(&shared.ways));
+        parcel.bytes.len() < tuning::SAFE_BYTES
+            && place == Place::Home
+            && ways.path(place).is_long()
+            && ways.luck.losses > 0.02
+            && ways.is_calm(shared.now, place)
+    }
+
+    /// Seals these pieces, with the ack that is owed that way and with what is known of queues.
+    pub(super) fn seal(
+        &mut self,
+        shared: &Shared,
+        way: &Way,
+        pieces: &[Piece],
+        is_probe: bool,
+    ) -> Option<(u32, Vec<u8>)> {
+        let ack = self.take_ack(shared, way);
+        let mut parts = Vec::from_iter(is_probe.then_some(Part::Ping));
+        parts.extend(pieces.iter().filter_map(|piece| self.outbox.part(piece)));
+        parts.extend((parts.is_empty() && !pieces.is_empty()).then_some(Part::Ping));
+        let hints = shared.ways.hints(shared.now);
+        self.sessions.seal(&Packet { ack, parts, hints, forward: None })
+    }
+
+    /// Notes a datagram that asks for an answer. With no `leisure`, nothing waits for that.
+    pub(super) fn launch(
+        &mut self,
+        shared: &mut Shared,
+        number: u32,
+        parcel: &Parcel,
+        (takes_room, leisure): (bool, Option<usize>),
+    ) -> &mut Flight {
+        let (now, is_direct) = (shared.now, parcel.way.hops().is_none());
+        let place = if is_direct { self.lane(&shared.ways) } else { self.relayed() };
+        let slot = shared.ways.launch(now, place, parcel.air_bytes(), takes_room);
+        let due_at = leisure.map(|it| shared.ways.due_at(now, slot, self.distance, it));
+        let bytes = parcel.air_bytes() - tuning::IP_HEADER_BYTES;
+        shared.mtu.on_sent(now, bytes);
+        let mut surplus = self.flights.len().saturating_sub(MOST_FLIGHTS);
+        self.flights.retain(|it| {
+            let is_old = surplus > 0 || now - it.slot.sent_at > 2 * tuning::MEMORY;
+            let is_dropped = is_old && it.fate == Fate::WrittenOff;
+            surplus = surplus.saturating_sub(is_dropped.into());
+            !is_dropped
+        });
+        self.flights.push_mut(Flight {
+            number,
+            is_opening: parcel.kind == Kind::Handshake,
+            is_direct,
+            fate: due_at.map_or(Fate::WrittenOff, Fate::Flying),
+            slot,
+            bytes,
+            strikes: self.record.strikes,
+            pieces: Vec::new(),
+        })
+    }
+
+    /// Sends a ping or a knock by any way, whose loss is not held against the peer. Returns its cost.
+    pub fn try_way(&mut self, shared: &mut Shared, way: Way) -> usize {
+        let ping = self.has_session().then(|| self.seal(shared, &way, &[], true)).flatten();
+        let (number, bytes) = ping.unzip();
+        let bytes = bytes.unwrap_or_else(|| noise::knock(self.id, self.sessions.scout, 0));
+        let parcel = Parcel { way, bytes, kind: Kind::Probe };
+        number.map(|number| self.launch(shared, number, &parcel, (false, None)));
+        let cost = parcel.air_bytes();
+        shared.enqueue(parcel);
+        cost
+    }
+
+    /// Seals a datagram for this neighbour to pass on, or to keep.
+    pub fn carry(&mut self, forward: Forward) -> Option<(SocketAddr, Vec<u8>)> {
+        let packet = Packet { forward: Some(forward), ..Packet::default() };
+        Some((self.route.address?, self.sessions.seal(&packet)?.1))
+    }
+
+    pub fn owes_ack(&self) -> bool {
+        self.owed_ack.is_some()
+    }
+
+    /// Sends the ack that is owed, by itself.
+    pub fn send_ack(&mut self, shared: &mut Shared) -> Option<Parcel> {
+        let owed = self.owed_ack.as_ref()?;
+        let way = owed.way.clone();
+        // Hearing it does not show that it hears us, or that it does so directly.
+        let is_unsure = self.record.verdict != Reach::Up
+            || self.record.is_silent
+            || self.route.is_relayed() && way.hops().is_none();
+        let asks = (is_unsure || self.doubt.is_some()) && !owed.is_last_word;
+        let (number, bytes) = self.seal(shared, &way, &[], asks)?;
+        let parcel = Parcel { way, bytes, kind: Kind::Ack };
+        asks.then(|| self.launch(shared, number, &parcel, (false, None)));
+        Some(parcel)
+    }
+
+    fn take_ack(&mut self, shared: &Shared, way: &Way) -> Option<Ack> {
+        let owed = self.owed_ack.take_if(|owed| owed.way == *way)?;
+        let (oldest, latest) = owed.numbers;
+        Some(Ack {
+            highest: (latest as u16).to_le_bytes(),
+            earlier: self.sessions.get_mut(owed.session)?.opened_between(oldest, latest),
+            held_ms: (shared.now - owed.since).as_millis().min(u8::MAX.into()) as u8,
+        })
+    }
+}

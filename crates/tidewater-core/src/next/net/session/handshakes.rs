@@ -1,0 +1,124 @@
+//! This node's side of every handshake.
+//!
+//! An opening may be a replay, and its source may be forged. So answering one changes nothing of
+//! what is known about a peer, until a datagram has opened in the new session.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+
+use super::noise::{self, Greeting, Index, Opening, Session};
+use crate::{
+    codec,
+    entropy::Entropy,
+    identity::Identity,
+    ids::PersonId,
+    net::{route::Way, tuning},
+    time::{Allowance, Instant},
+};
+
+/// A session that both sides have shown that they hold.
+pub struct Proven {
+    pub session: Session,
+    pub greeting: Greeting,
+    /// How the other side's half of the handshake came.
+    pub way: Way,
+}
+
+/// An opening that was answered, and not yet followed by a datagram that proves it fresh.
+struct Answered {
+    unproven: Proven,
+    opening: [u8; 16],
+    answer: Vec<u8>,
+    until: Instant,
+}
+
+pub struct Handshakes {
+    identity: Identity,
+    pub greeting: Greeting,
+    rng: Entropy,
+    /// Newest first.
+    answered: VecDeque<Answered>,
+    answers: Allowance,
+}
+
+impl Handshakes {
+    pub fn new(identity: Identity, mut rng: Entropy) -> Handshakes {
+        Handshakes {
+            greeting: Greeting { person: identity.id(), boot: rng.random(), seen_at: None },
+            identity,
+            rng,
+            answered: VecDeque::new(),
+            answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
+        }
+    }
+
+    /// Begins a handshake, unless the person's ID is no key.
+    pub fn open(&mut self, to: PersonId, is_taken: impl Fn(Index) -> bool) -> Option<Opening> {
+        let index = self.free_index(is_taken);
+        Opening::new(&self.identity, self.greeting, to, index, &mut self.rng)
+    }
+
+    /// The answer to an opening. One that comes again gets the same.
+    pub fn answer(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        (remote, noise): (Index, &[u8]),
+        is_taken: impl Fn(Index) -> bool,
+    ) -> Option<Vec<u8>> {
+        let opening = codec::hash("opening", &(noise, way));
+        let is_same =
+            |known: &&Answered| known.opening == opening && known.unproven.session.remote == remote;
+        if let Some(known) = self.answered.iter().find(is_same) {
+            return Some(known.answer.clone());
+        }
+        self.answers.take(now).then_some(())?;
+        let index = self.free_index(is_taken);
+        let own = Greeting { seen_at: way.address(), ..self.greeting };
+        let (greeting, session, answer) =
+            noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
+        way.may_end_at(greeting.person).then_some(())?;
+        self.answered.truncate(tuning::MOST_ANSWERED - 1);
+        self.answered.push_front(Answered {
+            unproven: Proven { session, greeting, way: way.clone() },
+            opening,
+            answer: answer.clone(),
+            until: now + tuning::OPENING_LIFE,
+        });
+        Some(answer)
+    }
+
+    pub fn has_answered(&self, index: Index) -> bool {
+        self.position(index).is_some()
+    }
+
+    /// Opens the first datagram of a session that this node answered for, which ends its handshake.
+    pub fn prove(&mut self, index: Index, number: u32, sealed: &[u8]) -> Option<(Proven, Vec<u8>)> {
+        let at = self.position(index)?;
+        let plaintext = self.answered[at].unproven.session.open(number, sealed)?;
+        Some((self.answered.remove(at)?.unproven, plaintext))
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.answered.back().map(|oldest| oldest.until)
+    }
+
+    /// Erases the sessions that nobody came to use.
+    pub fn expire(&mut self, now: Instant) {
+        while self.answered.pop_back_if(|oldest| oldest.until <= now).is_some() {}
+    }
+
+    fn position(&self, index: Index) -> Option<usize> {
+        self.answered.iter().position(|known| known.unproven.session.index == index)
+    }
+
+    fn free_index(&mut self, is_taken: impl Fn(Index) -> bool) -> Index {
+        loop {
+            let index = Index::random(&mut self.rng);
+            if !self.has_answered(index) && !is_taken(index) {
+                return index;
+            }
+        }
+    }
+}

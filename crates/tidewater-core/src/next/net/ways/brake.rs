@@ -1,0 +1,49 @@
+//! The pause that a node keeps between datagrams while acks come late.
+//!
+//! Hundreds may share one bottleneck, so even one datagram a round trip can be too much. The pause
+//! follows the queue, so each node sends the less, the longer that is.
+
+use super::{CALM, Seconds, age};
+use crate::time::Instant;
+
+/// The pause after a start or a sleep. Many may have woken together.
+const WAKING: Seconds = 0.15;
+/// The least of a pause that one ack leaves.
+const EASING: f32 = 0.6;
+
+#[derive(Clone, Copy, Default)]
+pub struct Brake {
+    pause: Seconds,
+    set_at: Instant,
+    /// Whether no ack has borne it out.
+    is_precaution: bool,
+}
+
+impl Brake {
+    pub fn waking(now: Instant) -> Brake {
+        Brake { pause: WAKING, set_at: now, is_precaution: true }
+    }
+
+    /// Without news it wears off.
+    pub fn pause(&self, now: Instant) -> Seconds {
+        let halvings = || age(now, self.set_at) / (1.0 + 2.0 * self.pause);
+        if self.pause < 0.002 { 0.0 } else { self.pause * (-halvings()).exp2() }
+    }
+
+    /// The same, if a queue is the reason.
+    pub fn proven_pause(&self, now: Instant) -> Seconds {
+        if self.is_precaution { 0.0 } else { self.pause(now) }
+    }
+
+    /// An ack has met this queue, or a neighbour says that its own have.
+    pub fn on_queue(&mut self, now: Instant, queue: Seconds) {
+        (self.pause, self.set_at) = (queue.max(self.proven_pause(now) * EASING), now);
+        self.is_precaution &= queue == 0.0;
+    }
+
+    /// Nobody has answered for so long.
+    pub fn on_hush(&mut self, now: Instant, time: Seconds) {
+        self.is_precaution |= self.pause(now) < CALM;
+        (self.pause, self.set_at) = (self.pause(now).max(time), now);
+    }
+}

@@ -1,0 +1,78 @@
+//! What neighbours tell each other in each sealed datagram.
+//!
+//! Most nodes send too seldom to see a queue in time, or to learn how much is lost by chance. A hint can
+//! only slow or hasten its receiver, and a stranger's touches nothing but the way to strangers.
+
+use serde::{Deserialize, Serialize};
+
+use super::{CALM, Place, Seconds, Ways, age, queues::HALF_LIFE};
+use crate::time::Instant;
+
+/// What a queue counts in, and the root of a round trip, and a loss.
+const UNITS: (Seconds, f32, f32) = (0.02, 0.0025, 0.005);
+/// For so long a node's own ack is fresher news than a hint.
+const FRESH: Seconds = 0.5;
+/// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
+const YOUTH: Seconds = 30.0;
+
+/// Zero says nothing.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hints {
+    /// The queues that its sender's acks have just met, at home and on the way abroad.
+    queues: [u8; 2],
+    /// Its least round trip at home, and what it loses by chance.
+    least: u8,
+    losses: u8,
+}
+
+fn encode(value: f32, unit: f32) -> u8 {
+    (value / unit + 1.0) as u8
+}
+
+fn decode(count: u8, unit: f32) -> Option<f32> {
+    Some(f32::from(count.checked_sub(1)?) * unit)
+}
+
+impl Ways {
+    pub fn hints(&self, now: Instant) -> Hints {
+        let (home, is_sure) = (self.path(Place::Home), !self.is_young(now));
+        let fresh = |(at, queue): (Instant, Seconds)| {
+            let is_news = age(now, at) < FRESH + queue && (is_sure || queue >= UNITS.0);
+            if is_news { encode(queue, UNITS.0) } else { 0 }
+        };
+        Hints {
+            queues: [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())]
+                .map(fresh),
+            least: encode(home.trips.least.sqrt(), UNITS.1).wrapping_add(1),
+            losses: encode(self.luck.calm_losses, UNITS.2),
+        }
+    }
+
+    pub fn heed(&mut self, now: Instant, from: Place, hints: Hints) {
+        let [home, exit] = hints.queues.map(|it| decode(it, UNITS.0));
+        // The queues of someone abroad are on the way there.
+        let abroad = decode(hints.queues[0].max(hints.queues[1]), UNITS.0).filter(|&it| it > 0.0);
+        let (is_young, path) = (self.is_young(now), self.path_mut(from));
+        let queue = if from == Place::Home { home } else { abroad };
+        if let Some(queue) = queue.filter(|_| age(now, path.acked_at()) > FRESH) {
+            path.peak.raise(now, queue.min(HALF_LIFE));
+            path.brake.on_queue(now, queue);
+        }
+        if from != Place::Home {
+            return;
+        }
+        let least = decode(hints.least, UNITS.1).map(|it| it * it).filter(|_| is_young);
+        if let Some(least) = least.filter(|it| 2.0 * it + CALM < path.trips.least) {
+            path.trips.shorten(least);
+        }
+        decode(hints.losses, UNITS.2).inspect(|&losses| self.luck.heed(losses));
+        if let Some(queue) = exit.filter(|_| age(now, self.exit.acked_at) > FRESH) {
+            self.exit.peak.raise(now, queue);
+            self.exit.brake.on_queue(now, queue);
+        }
+    }
+
+    fn is_young(&self, now: Instant) -> bool {
+        self.started_at.is_none_or(|at| age(now, at) < YOUTH)
+    }
+}

@@ -1,0 +1,112 @@
+//! When a datagram may leave: rests behind a queue, and the price of a try.
+
+use super::{CALM, CONGESTED, Path, Place, Seconds, Ways, age, brake::Brake, span};
+use crate::{
+    net::{CLASSES, Class},
+    time::Instant,
+};
+
+/// The most probes that a place has in hand, and what a prompt ack earns. A late one earns one.
+const CREDIT: (f32, f32) = (12.0, 4.0);
+/// The probes that no ack has paid for: at once, which finds out a small group, and each second.
+const ALLOWANCE: (f32, f32) = (150.0, 3.0);
+/// Between knocks at a place abroad that has given no prompt answer since.
+const KNOCK_GAP: Seconds = 0.25;
+const LONGEST_REST: Seconds = 4.0;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Price {
+    Probe,
+    Repeat,
+    /// A try at someone who has missed more than chance explains, or has never answered.
+    Doubt,
+    /// A try at someone who is probably gone. It leaves half of the allowance for the others.
+    Knock,
+}
+
+#[derive(Default)]
+pub struct Pace {
+    /// When each class may next send on a way that is braked: to others, and to strangers.
+    rests: [[Instant; CLASSES.len()]; 2],
+    allowed_at: Instant,
+}
+
+impl Path {
+    pub(super) fn earn(&mut self, is_prompt: bool) {
+        self.knocked_until = if is_prompt { Instant::default() } else { self.knocked_until };
+        self.credit = (self.credit + if is_prompt { CREDIT.1 } else { 1.0 }).min(CREDIT.0);
+    }
+}
+
+impl Ways {
+    /// When a first send of this class may go there. None while the window is full.
+    pub fn opens_at(&self, now: Instant, place: Place, class: Class) -> Option<Instant> {
+        let has_more_room = class <= Class::Keys;
+        Some(self.path(place).opens_at(has_more_room)?.max(self.rested_at(now, place, class)))
+    }
+
+    /// When anything of this class may.
+    pub fn rested_at(&self, now: Instant, place: Place, class: Class) -> Instant {
+        let at = self.pace.rests[usize::from(place == Place::Strangers)][class as usize];
+        if at <= now { now } else { at.min(now + 8 * self.pause(now, place)) }
+    }
+
+    /// Behind a queue each class pauses after each datagram: keys least, and the others the less the
+    /// more datagrams are `waiting`, since whoever serves many needs a larger share.
+    pub fn rest(&mut self, now: Instant, place: Place, class: Class, bytes: usize, waiting: usize) {
+        let pause = self.braking(now, place, Brake::pause);
+        if pause < 0.002 {
+            return;
+        }
+        let (size, waiting) = ((bytes.max(300) + 300) as f32 / 600.0, waiting.min(48) as f32);
+        // A short pause may be a false alarm, which must not starve the backlog. A long queue
+        // must not stand at all, since agreement takes several round trips.
+        let gravity = pause / (pause + 14.0 * CALM) * (1.0 + pause);
+        let factor = match class {
+            Class::Keys => 0.3 / (2.0 + waiting),
+            Class::Fetch => 0.2,
+            Class::Urgent | Class::Live => 2.5 * gravity / (2.0 + waiting),
+            Class::Request => 3.0 * gravity / (1.0 + waiting / 8.0),
+            Class::Backlog => 7.0 * gravity / (1.0 + waiting / 8.0),
+        };
+        self.pace.rests[usize::from(place == Place::Strangers)][class as usize] =
+            now + span((pause * size * factor).min(LONGEST_REST));
+    }
+
+    /// Whether a knock may go there, however it is paced. Hundreds may miss the same few people at once,
+    /// so a place abroad that answers nothing gets few.
+    pub fn admits_knock(&mut self, now: Instant, place: Place) -> bool {
+        if !matches!(place, Place::Label(_) | Place::Subnet(_)) {
+            return true;
+        }
+        let (at_once, path) = (f32::from(self.luck.patience()), self.path_mut(place));
+        let is_allowed = age(path.knocked_until, now) <= at_once * KNOCK_GAP;
+        if is_allowed {
+            path.knocked_until = path.knocked_until.max(now) + span(KNOCK_GAP);
+        }
+        is_allowed
+    }
+
+    /// Every repeat and probe is paid for: by an ack from that place, or else from the node's small
+    /// allowance. So silence cannot beget traffic.
+    pub fn pay(&mut self, now: Instant, place: Place, price: Price) -> bool {
+        let (cost, reserve) = match price {
+            Price::Probe => (1.0, 0.0),
+            Price::Repeat => (2.0, 0.0),
+            Price::Doubt => (1.0, 0.15),
+            Price::Knock => (2.0, 0.5),
+        };
+        if self.path(place).credit >= cost {
+            self.path_mut(place).credit -= cost;
+            return true;
+        }
+        let (at_once, per_s) = ALLOWANCE;
+        let is_allowed = age(self.pace.allowed_at, now) * per_s <= at_once * (1.0 - reserve);
+        if is_allowed {
+            // Behind a queue, a try costs everyone.
+            let weight = 1.0 + self.braking(now, place, Brake::proven_pause).min(1.0) / CONGESTED;
+            self.pace.allowed_at = self.pace.allowed_at.max(now) + span(cost * weight / per_s);
+        }
+        is_allowed
+    }
+}

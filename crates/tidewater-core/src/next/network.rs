@@ -1,0 +1,116 @@
+//! Driving the transport: datagrams in and out, and its events to the groups. A new network layer
+//! replaces this file.
+
+use std::net::SocketAddr;
+
+use super::Node;
+use crate::{
+    addresses::Relay,
+    api::{self, Stats},
+    codec,
+    group::Group,
+    net::{self, Transmit},
+    time::{Instant, Now, earliest},
+};
+
+impl Node {
+    /// Takes in a datagram from anyone.
+    pub fn receive(&mut self, now: Now, from: SocketAddr, datagram: &[u8]) {
+        self.receive_with_ttl(now, from, None, datagram);
+    }
+
+    /// The same, with the TTL that it arrived with. That shows whether the mesh has routers.
+    pub fn receive_with_ttl(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        ttl: Option<u8>,
+        datagram: &[u8],
+    ) {
+        // Systems begin at 64, 128 or 255.
+        let routers = ttl.map(|ttl| if ttl > 128 { 255 - ttl } else { (128 - ttl) % 64 });
+        self.cx.set_time(now);
+        self.cx.transport.net.receive_through(now.instant, from, routers, datagram);
+        self.drain_net();
+    }
+
+    /// Everyone whom this node has tried to talk to.
+    pub fn peers(&self, now: Now) -> Vec<api::Peer> {
+        let (transport, mut peers) = (&self.cx.transport, self.cx.transport.net.peers(now.instant));
+        peers.retain(|it| {
+            it.last_heard_ms_ago.is_some() || transport.book().acquaintance(it.id).is_some()
+        });
+        peers
+    }
+
+    /// Counts since the start.
+    pub fn stats(&self) -> Stats {
+        let Stats { commits_made, commits_processed, old_states_max, .. } = self.cx.stats;
+        Stats { commits_made, commits_processed, old_states_max, ..self.cx.transport.net.stats }
+    }
+
+    /// The next datagram to send.
+    pub(super) fn next_datagram(&mut self) -> Option<Transmit> {
+        self.drain_net();
+        self.cx.transport.net.poll_transmit(self.cx.now)
+    }
+
+    /// Whom a card names as the way to this node.
+    pub(super) fn router(&self) -> Option<Relay> {
+        self.cx.transport.book().router()
+    }
+
+    pub(super) fn net_deadline(&self) -> Option<Instant> {
+        let transport = &self.cx.transport;
+        earliest([transport.net.deadline(), transport.outreach().deadline()])
+    }
+
+    pub(super) fn tick_net(&mut self) {
+        self.reach_out();
+        self.cx.transport.net.tick(self.cx.now);
+        self.drain_net();
+    }
+
+    fn drain_net(&mut self) {
+        let Node { cx, groups, consent, tap, .. } = self;
+        while let Some(event) = cx.transport.net.poll_event() {
+            let is_given_up = matches!(event, net::Event::Undelivered(..));
+            match event {
+                net::Event::Frame(peer, bytes) => {
+                    tap.as_ref().inspect(|tap| _ = tap.send(bytes.clone()));
+                    if let Some(frame) = codec::decode(&bytes) {
+                        tracing::trace!("takes {frame:?} of {peer:?}");
+                        groups.on_frame(cx, consent, peer, frame);
+                    }
+                }
+                net::Event::Late(peer, token) | net::Event::Undelivered(peer, token) => {
+                    groups.with(cx, token.group, |group, cx| {
+                        group.on_unanswered(cx, peer, token, is_given_up)
+                    });
+                }
+                net::Event::Up(peer) => {
+                    tracing::debug!(?peer, "up");
+                    groups.with_those_of(cx, peer, Group::on_up);
+                }
+                net::Event::Echo(peer, token, net::Echo { trip, .. }) => {
+                    groups.with(cx, token.group, |group, cx| group.on_echo(cx, peer, trip));
+                }
+                net::Event::Sounded(peer, token) => {
+                    groups.with(cx, token.group, |group, cx| group.on_sounded(cx, peer));
+                }
+                net::Event::Silent(peer) => groups.with_those_of(cx, peer, Group::on_silent),
+                net::Event::Down(peer) => {
+                    tracing::debug!(?peer, "down");
+                    groups.with_those_of(cx, peer, Group::on_down);
+                }
+                net::Event::Restarted(peer) => groups.with_those_of(cx, peer, Group::on_restarted),
+                net::Event::Moved(peer, to) => cx.transport.on_moved(&mut cx.records, peer, to),
+                net::Event::Sought(hop) => cx.transport.on_sought(hop),
+                net::Event::SeenAt(peer, at) => {
+                    cx.transport.on_sighting(peer, at, &cx.own.profile().whereabouts);
+                }
+            }
+        }
+        self.spread_news();
+    }
+}

@@ -1,0 +1,25 @@
+//! Knocks and places, for anyone in the address book. `API.md` has the whole interface.
+
+use super::{Token, Transport};
+use crate::ids::{GroupId, PersonId};
+
+impl Transport {
+    /// Knocks, unless the brake forbids it.
+    pub fn knock(&mut self, group: GroupId, peer: PersonId) {
+        self.introduce(peer);
+        self.net.may_knock(self.now, peer).then(|| self.survey(group, peer, false));
+    }
+
+    /// Knocks at once. The caller sets the pace.
+    pub fn survey(&mut self, group: GroupId, peer: PersonId, is_padded: bool) {
+        self.introduce(peer);
+        let token = Token { group, job: None, is_hello: false, commit: None };
+        self.net.knock(self.now, peer, is_padded, token);
+    }
+
+    /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
+    pub fn is_calm(&self, peer: PersonId) -> bool {
+        !self.net.ways().is_congested(self.now, self.net.lane(peer))
+            && (peer != self.me || self.net.ways().is_calm_astray(self.now))
+    }
+}

@@ -1,0 +1,198 @@
+//! Who and when: the transport, the push, the overlay, gossip and the asker. The state uses none of
+//! these. See journal/gossip.md and journal/place.md.
+
+use std::time::Duration;
+
+use super::{Wait, ms, s};
+
+/// The largest item that is passed on for someone without a seat: a message of one datagram.
+pub const UNSEATED_ITEM_BYTES: usize = 1300;
+
+/// How long the fetch of a past rests while half of its room's work is spent: time to earn a few pages.
+pub const PAST_REST: Duration = ms(500);
+/// The most that one byte from the wire takes once it is decoded, as in a list of small numbers.
+pub const DECODED_BYTE_WEIGHT: u64 = 16;
+
+/// A partition is believed in for this long, since the missing are soon removed and missed no more.
+pub const SPLIT_MEMORY: Duration = s(6 * 3600);
+
+/// Where air is short, what can wait does so this long after the last sign that a group's keys are
+/// unsettled, and no longer than this in a row.
+pub const KEYS_FIRST: (Duration, Duration) = (s(3), s(15));
+/// In the long run that is one second in so many,
+pub const KEYS_FIRST_PRICE: u32 = 3;
+/// but a node may run this far ahead, which lets a storm of over a minute have all that it needs.
+pub const KEYS_FIRST_CREDIT: Duration = s(120);
+/// Meanwhile a listener asks this many members at a time.
+pub const LISTENED_AT_ONCE: usize = 3;
+/// The first wait before a member is asked for keys again is no longer than this.
+pub const KEYS_BACKOFF: Duration = ms(200);
+
+/// Up to this many, sending every copy oneself takes less time than a second hop would. It is also
+/// the longest range in the largest group.
+pub const DIRECT_COPIES: usize = 36;
+/// The same for the longest message, which takes longer to copy than to pass on.
+pub const FEWEST_COPIES: usize = 16;
+/// A node whose own queue is longer than this hands all copying to two others.
+pub const LONGEST_TURN: Duration = ms(300);
+/// In the tree of places, a hop costs this share of the least round trip,
+pub const HOP_PRICE: f32 = 0.03;
+/// and each branch that a place already has makes another dearer by this share.
+pub const BRANCH_PRICE: f32 = 0.25;
+/// The items whose duties are still done: two seconds of the busiest group.
+pub const RECENT_PUSHES: usize = 64;
+/// After this long a duty is not given to another, nor a push kept parked. Anti-entropy has it.
+pub const PUSH_LIFE: Duration = s(8);
+/// The duties that can be given to another: those of ten messages to the largest group.
+pub const MOST_OPEN_DUTIES: usize = 256;
+/// What waits for its epoch: several seconds of the busiest group.
+pub const MOST_PARKED_BYTES: usize = 128_000;
+/// A sender is told to wait if its message would be this long in the node's own queue,
+pub const LONGEST_SEND_WAIT: Duration = s(2);
+/// or if so much is queued in all.
+pub const MOST_SEND_QUEUE_BYTES: usize = 2 << 20;
+
+/// With up to this many others in a group, every member can afford to look after every other.
+pub const MOST_LOOKED_AFTER: usize = 36;
+/// So few are served directly, wherever they are.
+pub const FEW: usize = 8;
+/// The first rest between two searches for a helper, and the longest.
+pub const DETOUR_RESTS: (Duration, Duration) = (ms(500), s(16));
+/// The members who are asked in each. A silent place is left to as many other places.
+pub const DETOURS: usize = 3;
+/// Those who are knocked at by lot while a relay is late. That doubles in the next two rounds.
+pub const STANDBYS: usize = 2;
+/// The rounds of such knocks, and the least that the first waits for echoes.
+pub const DOUBT_ROUNDS: u32 = 5;
+/// See [`DOUBT_ROUNDS`].
+pub const LEAST_DOUBT: Duration = ms(30);
+
+/// A smaller group has no map but its subnets.
+pub const FEWEST_SURVEYED: usize = 6;
+/// A smaller difference between two round trips is a busy processor, and no link.
+pub const LEAST_GAP: Duration = Duration::from_micros(1500);
+/// Nor is one of fewer standard errors.
+pub const DEVIATIONS: f32 = 4.0;
+/// The echoes that a survey wants of each member at least.
+pub const FEWEST_ECHOES: usize = 3;
+/// The time between two knocks of a survey, and the most echoes that it wants of one member: while
+/// the group has no messages, and later.
+pub const SURVEY_PACES: ((Duration, usize), (Duration, usize)) =
+    ((Duration::from_micros(500), 16), (ms(12), 6));
+/// The least time between two of its steps, and the most behind a queue.
+pub const SURVEY_GAPS: (Duration, Duration) = (ms(4), ms(40));
+/// How long a pass waits for its last echoes, at least and at most.
+pub const ECHO_WAITS: (Duration, Duration) = (ms(100), ms(1500));
+/// The places that a survey measures the way to, and the bands that it may find.
+pub const MOST_PLACES_MEASURED: usize = 32;
+/// A claim with so many bands of the largest group.
+pub const MOST_CLAIM_BYTES: usize = 2600;
+/// A member leaves a survey to its seniors for this long, each time that their number doubles.
+pub const SURVEY_TURN: Wait = Wait { trips: 16, least: ms(1500), most: s(4) };
+/// One copy in so many sets off a check of its place: as a rule, and after a silence or behind a queue.
+pub const CHECK_ODDS: (u32, u32) = (800, 150);
+/// If every member of a place finds so many silent, about one of them checks it.
+pub const SILENCES_PER_CHECK: u32 = 3;
+/// A node draws such a lot no more often than this.
+pub const LOT_REST: Duration = s(1);
+/// The members whom a check knocks at first.
+pub const CHECKED_SAMPLE: usize = 12;
+/// It does not divide a place for fewer, since one node can be slow by itself.
+pub const FEWEST_FAR: usize = 2;
+
+/// A walk goes on until so many answer. Whoever finds fewer is lonely.
+pub const COMPANY: usize = 3;
+/// After so many in a row who are absent, the next probably is too, and has to give a sign first.
+pub const TRIED_UNHEARD: usize = 2;
+/// How long such a sign counts.
+pub const SIGN_LIFE: Duration = s(4);
+/// One round in so many greets all partners and bridges.
+pub const ROUNDS_PER_WIDE_ONE: u32 = 6;
+/// The children of each member in the heap. With more, a thin radio takes too long over a backlog.
+pub const HEAP_WIDTH: usize = 4;
+/// The least time between two knocks for a group's missing, and between two at one of them.
+pub const CALL_GAPS: (Duration, Duration) = (ms(300), s(1));
+/// A member who has heard nobody for so long knocks at its partners, while the group has fresh news.
+pub const LONGEST_HUSH: Duration = s(3);
+/// The time between two knocks when all are called.
+pub const ROLL_GAP: Duration = ms(20);
+/// How long what is abroad is left to the head: keys, and messages.
+pub const HEAD_STARTS: (Duration, Duration) = (ms(1500), s(5));
+/// What each member of a place adds to the span in which they then take turns at messages, and its longest.
+pub const ABROAD_TURNS: (Duration, Duration) = (s(1), s(30));
+/// A hello leaves out what is newer than this and a flight, since others are still being pushed it.
+pub const SETTLING: Duration = ms(600);
+/// Pushes that come less far apart are one burst.
+pub const FLOW_GAP: Duration = ms(1500);
+/// The air that a commit takes for each reader.
+pub const COMMIT_AIR: Duration = ms(3);
+/// What a copy takes besides its item.
+pub const COPY_OVERHEAD_BYTES: usize = 60;
+/// A member nudges once a commit has been lacking for so many round trips.
+pub const NUDGE_TRIPS: u32 = 5;
+/// Once the keys have been the same for so long, accounts may take air.
+pub const CALM_KEYS: Duration = s(2);
+/// The members that a node looks for through relays, in one group.
+pub const MOST_SOUGHT: usize = 3;
+/// How often a node asks for labels. Honestly they change once for each place.
+pub const MAPS_PER_S: u32 = 2;
+/// And the pushed claims that it takes in: those of all places, if they form at once.
+pub const CLAIMS_PER_S: u32 = 32;
+
+/// Two are needed. The third stands in for one that is late.
+pub const RECEIPTS_ASKED: usize = 3;
+/// The members whom a sender with nobody left to ask has name their neighbours: both of a chain's.
+pub const GUIDES: usize = 2;
+/// The members whom a node in doubt tries at a time as relays to those whom it can't reach. That
+/// is what the allowance for eager probes pays for in the three seconds between two.
+pub const TRIED_GUIDES: usize = 12;
+/// When to ask again at first. The wait doubles from there.
+pub const RECEIPT_TRIPS: u32 = 5;
+/// The longest wait while someone who could vouch is in reach, and while nobody is.
+pub const RECEIPT_WAITS: (Duration, Duration) = (s(2), s(8));
+
+/// The members whom a node greets for having missed a push. If more have, there has been a
+/// partition, and the ring repairs that with far fewer hellos.
+pub const MOST_OWED: usize = 3;
+/// So many silent outsiders are looked for in one round.
+pub const OUTSIDERS_SOUGHT: usize = 36;
+/// How long a push may be on its way: as a rule, and while there is a queue.
+pub const IN_FLIGHT_TRIPS: (u32, u32) = (6, 12);
+/// Without congestion it is never taken to be longer than this.
+pub const LONGEST_FLIGHT: Duration = s(2);
+/// For this long after a group's last news, those who lack it are looked for eagerly.
+pub const FRESH_NEWS: Duration = s(600);
+/// One check-in in this many is with anyone at all, which costs a handshake.
+pub const CHECK_INS_PER_STRANGER: u32 = 8;
+/// The members that one look at a group pings, if all were as believed last time.
+pub const WATCH_PINGS: usize = 8;
+/// Peers who seem to have something, and wait their turn to be asked.
+pub const MOST_LEADS: usize = 48;
+/// A lead waits this many of its own round trips for nearer ones that are noted later.
+pub const NEARNESS: u32 = 8;
+/// The longest that a joiner waits for someone nearer to offer the ledger.
+pub const LONGEST_OFFER_WAIT: Duration = ms(250);
+/// How long an answer may be arriving before another lead is asked as well. For keys, two such
+/// waits fit in the promised ten seconds. For messages one does, and a page takes as long at 32 kbit/s.
+pub const SOLE_ANSWER: (Duration, Duration) = (s(4), s(8));
+/// The requests in a row that one lead is given: a listing and a few batches.
+pub const STEPS_PER_TURN: u32 = 8;
+/// The same for a summary that a joiner fetches: enough for one with 90,000 people who have left.
+pub const STEPS_PER_LONG_TURN: u32 = 8 * STEPS_PER_TURN;
+/// How often a lead is asked that is down.
+pub const ASKS_OF_THE_SILENT: u32 = 2;
+/// How often a head's ledger is left to the request that is already under way.
+pub const HEAD_PATIENCE: u32 = 6;
+/// A peer who holds fewer messages has this long to fetch and speak again, before it is asked.
+pub const PRECEDENCE: Duration = s(3);
+/// Where air is short, a peer who has not answered is asked the same again no sooner than this. The
+/// link repeats what is lost, so its answer is probably in a queue, and a second would follow it there.
+pub const REPEAT_WAIT: Duration = ms(1500);
+/// The longest that a lead rests, as one does whose messages a ration turns away.
+pub const LONGEST_BACKOFF: Duration = s(8);
+/// A long answer is left to someone else if it would wait this long.
+pub const LONGEST_QUEUE: Duration = ms(600);
+/// What may wait to be sent to people without a seat.
+pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
+/// A member who has not answered is asked again after this many round trips.
+pub const ASK_TRIPS: u32 = 6;
