@@ -169,7 +169,7 @@ Someone else compared those three with the old tests, and found them as strict. 
 
 | test | the change | why it is as strict |
 |---|---|---|
-| `time_switched_off_counts_once_another_members_clock_agrees`, now `expiry::time_switched_off_does_not_count_and_running_time_does` | It asserted that a device that was off erases as soon as another member's clock agrees with its own. That rule [lost saved messages](bug-setting-the-clocks-erased-saved-messages.md). | The set-up is the same. It now bounds the erasing on both sides: the message is still there when the device has run for its whole time, and is gone a quarter of that later. |
+| `time_switched_off_counts_once_another_members_clock_agrees`, now `expiry::time_switched_off_does_not_count_and_running_time_does` | It asserted that a device that was off erases as soon as another member's clock agrees with its own. That rule [lost saved messages](bugs/bug-setting-the-clocks-erased-saved-messages.md). | The set-up is the same. It now bounds the erasing on both sides: the message is still there when the device has run for its whole time, and is gone a quarter of that later. |
 | `outbox::a_receipt_for_another_sealing…`, `order::a_message_follows_the_last_of_its_own_run…` (two) | The restored sender's user passes over the members who are out of reach. | A node that knows of a lost disk now seals nothing without that. The assertions are the same, and `pass_over` also checks who is named. |
 
 Someone who did not write them has read the first change, and the two tests as they are now, and found them as strict.
@@ -200,17 +200,17 @@ It now wants a holder, another node's log for each end of a seat, and a rival's 
 
 | test | the change | why it is as strict |
 |---|---|---|
-| `links::watching_is_cheap_…` | Replaced by `watching_costs_a_knock_for_each_peer_in_three_seconds_…`. Eight watched peers may cost 88 bytes a second, not 35, and a wiped one must be found in 4 s, not 9. | **Weaker on air, stricter on time.** The old limit allowed one knock a second for any number of peers, and that was [the bug](bug-wiped-member-waits-for-a-knock.md). The 35 bytes still hold for one peer and for three, and the new limits are within 4% of what is sent. |
+| `links::watching_is_cheap_…` | Replaced by `watching_costs_a_knock_for_each_peer_in_three_seconds_…`. Eight watched peers may cost 88 bytes a second, not 35, and a wiped one must be found in 4 s, not 9. | **Weaker on air, stricter on time.** The old limit allowed one knock a second for any number of peers, and that was [the bug](bugs/bug-wiped-member-waits-for-a-knock.md). The 35 bytes still hold for one peer and for three, and the new limits are within 4% of what is sent. |
 | `links::…repeated_twice_within_200_ms`, `…within_40_ms` | They were ignored, and are now known issues. | The same numbers. |
 | `links::…the_keys_that_waited…` | It was ignored, and now passes. | Unchanged. |
 | The swarm's 312 seeds | They were ignored, and are now a known issue. | The same seeds. Only late and stuck ones are expected: a wrong one fails the test. |
-| The verdict's `check_snapshots` | A node may answer that it is in no epoch if its log has had it joining or out since the deadline. | [That answer is true](bug-verdict-holds-a-joiner-to-its-old-epoch.md), and the main check still counts the node as late. A story has both sides of the line. |
+| The verdict's `check_snapshots` | A node may answer that it is in no epoch if its log has had it joining or out since the deadline. | [That answer is true](bugs/bug-verdict-holds-a-joiner-to-its-old-epoch.md), and the main check still counts the node as late. A story has both sides of the line. |
 | The swarm's `Outlook` | A stuck seed is run on, and is called wrong if it ends so. | Stricter. |
 
 Someone who had written none of these read them, and agrees. The knocks' air is a fix's cost, and is bounded as tightly as before.
 The swarm's known issue would also have been content with a seed that could not be run at all. Such a seed now fails it.
 
-A further reader agrees on the knocks, whose air [the journal](bug-wiped-member-waits-for-a-knock.md) records as a cost, and on `check_snapshots`. The brake changed no older test.
+A further reader agrees on the knocks, whose air [the journal](bugs/bug-wiped-member-waits-for-a-knock.md) records as a cost, and on `check_snapshots`. The brake changed no older test.
 That reader then changed `Outlook`. Another found this looser, and **it was undone**: a roster or a last word that is wrong after a minute, while messages are still owed, makes a seed *stuck* if the run then ends with nothing amiss but the ten seconds.
 That is looser in this one case, where the members happen to agree in the middle of a jam. It was already so where they did not. The seed still fails, with the same clauses, though the swarm's known issue would now accept it.
 
@@ -218,10 +218,10 @@ That is looser in this one case, where the members happen to agree in the middle
 
 | test | the change | why it is as strict |
 |---|---|---|
-| `summaries::a_member_is_told_that_nobody_in_reach_has_what_it_missed_…` | The only holder goes off as soon as the joiner knows of the group, and not 10 s later. | It asserted that a joiner never gets the past, which was [the bug](bug-the-ledgers-past-died-out.md). Every assertion is the same, in the one case where it still has none. |
+| `summaries::a_member_is_told_that_nobody_in_reach_has_what_it_missed_…` | The only holder goes off as soon as the joiner knows of the group, and not 10 s later. | It asserted that a joiner never gets the past, which was [the bug](bugs/bug-the-ledgers-past-died-out.md). Every assertion is the same, in the one case where it still has none. |
 | `summaries::a_removal_reaches_a_group_in_which_nobody_is_left_who_has_the_history` | The same. | It still passed, but no longer with ledgers that are apart. |
 | `lasting::check_age` | It bounded all that a joiner receives until a minute after it agrees. That bound now holds for what comes before it agrees, and for that together with a minute once it has the past. | The past is the one thing left out. It must have come whole within a minute, and one more for each 10,000 updates, at no more than 600 bytes an update. |
-| `a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation`, now `missed_removals::a_remover_writes_nothing_…` | It expected the starter to remove the person again by itself. It now expects a question, and the user removes them. | **It is not as strict.** The remover's message must still not be read, now after a power cut too. But the person stays a member until that tap, so [the bug](bug-a-removal-missed-a-later-seat.md) is only partly fixed, and the rest is a known issue with a test. |
+| `a_removal_that_is_called_applied_is_not_undone_by_an_earlier_invitation`, now `missed_removals::a_remover_writes_nothing_…` | It expected the starter to remove the person again by itself. It now expects a question, and the user removes them. | **It is not as strict.** The remover's message must still not be read, now after a power cut too. But the person stays a member until that tap, so [the bug](bugs/bug-a-removal-missed-a-later-seat.md) is only partly fixed, and the rest is a known issue with a test. |
 | `churn`'s judge | Users pass over the unheard, three times, before updates are judged and not after. | A node that has lost its disk now waits for that. An update has 30 s more to end. To wait for a member who is in the same epoch is a fault of its own. |
 | `limits::a_real_group_that_was_never_accepted_waits_…` | Its group now comes from someone who is no colleague. | A colleague's group no longer waits, which `strangers::strangers_whose_ledgers_fill_their_room_…` asserts. The flood and the assertions are the same. |
 | `limits::two_members_who_keep_nothing_…`, `…countless_groups…`, `someone_who_is_out_goes_by_…`, `lost_devices::a_seat_outlasts_its_revocation_…` | Each asserted that an attack works. Each is now a `known_issue_…`, which asserts the opposite and is expected to fail there. | The set-ups are the same. The last no longer checks that the three agree, and the third no longer that the word is exactly *applied*, but fails only if it is. |
@@ -238,7 +238,7 @@ Someone else read that rule, and found that it only adds. A member who is listed
 
 | test | the change | why it is as strict |
 |---|---|---|
-| `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other four assertions are the same. |
+| `lost_disks::a_message_that_is_sealed_again_is_not_shown_after_its_successor_nor_called_saved` | Where an earlier message is lost with every disk, node 1 was to be offered "later" ahead, and *shown* "last". It is now offered both ahead, in that order. | The old line held the rule that a restored sender does not follow a message of its own that is behind a gap, which [showed messages out of order](bugs/bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md). The list is still exact, and the other four assertions are the same. |
 
 Someone who did not write it has read this, and agrees. "last" was sent after "later", which is ahead, so to show it would be out of order if the missing message came after all.
 A sender who has lost no disk has always been treated so. It is a cost, since node 1 now reads "last" under the mark, and the README's known issues have it.
@@ -257,7 +257,7 @@ A sender who has lost no disk has always been treated so. It is a cost, since no
 | `a_flipped_bit_in_the_last_record_…`, now `disks::a_flipped_bit_in_the_journals_last_record_…` | The message must be kept. A warning used to be enough. | Stricter. |
 | `a_draft_and_the_switch_…`, now `disks::all_that_the_user_does_…` | It has read marks and dismissals too, and no longer a name. | A name is in the store, whose syncs the power cuts test. |
 | `trouble.test.js` | It waits for the ring and the warning, and no longer sleeps for them. | They must still come, and the pin must now follow. |
-| `screens.test.js` | A name's tag is not searched for English. | [It is random](bug-english-on-a-spanish-screen.md). A new test shows that a word beside it is still found. |
+| `screens.test.js` | A name's tag is not searched for English. | [It is random](bugs/bug-english-on-a-spanish-screen.md). A new test shows that a word beside it is still found. |
 
 Someone else read the changes to `damage.rs`, and found them as strict. They made `damage_to_any_page_…` and `a_disk_whose_reads_keep_failing_…` stricter, each by one more error.
 Outside check 36 also changed: it places a message by its latest clocks, which a `dated` event may give. The order is still exact.
@@ -281,9 +281,9 @@ Someone who did not write them has read the first four, and found them as strict
 |---|---|---|
 | `removal::a_new_life_answers_for_a_removal_once_a_member_that_knows_has_been_in_reach` | It is now `…as_long_as_any_member_holds_it`. Its two stories that held now break the promise. | Stricter, as the format now is. Each exception has stories on both sides of its line. |
 | `order::two_lives_of_a_sender_have_no_order`, `order::a_new_life_keeps_order_with…` | The stories that hold now cut the holders off. The old story, with holders in reach, must now break the promise. | Stricter. |
-| The verdict's `answers_for` | A withdrawal counts for a removal that the log tells of before the withdrawal is answered. | It was [a false alarm](bug-verdict-missed-a-withdrawal.md). A removal that is told 1 ms later still binds. |
-| The verdict's `has_come_back` | A removal that its starter asks for anew is not taken for the dropped one. | It was [a false alarm](bug-verdict-took-a-new-removal-for-the-old.md). If the dropped one is back before that call, the story still breaks the promise. |
-| The verdict's `leaks` | A copy that no life reported may open for someone who had joined again, if its epoch lists them. | It was [a false alarm](bug-verdict-blamed-a-draft.md). The same story without the second join still breaks the promise. |
+| The verdict's `answers_for` | A withdrawal counts for a removal that the log tells of before the withdrawal is answered. | It was [a false alarm](bugs/bug-verdict-missed-a-withdrawal.md). A removal that is told 1 ms later still binds. |
+| The verdict's `has_come_back` | A removal that its starter asks for anew is not taken for the dropped one. | It was [a false alarm](bugs/bug-verdict-took-a-new-removal-for-the-old.md). If the dropped one is back before that call, the story still breaks the promise. |
+| The verdict's `leaks` | A copy that no life reported may open for someone who had joined again, if its epoch lists them. | It was [a false alarm](bugs/bug-verdict-blamed-a-draft.md). The same story without the second join still breaks the promise. |
 
 ## Nodes that have lost their disks
 
@@ -296,7 +296,7 @@ Someone who did not write them has read the first four, and found them as strict
 A second reader compared these with the old tests, and the verdict's new rules with the format. Two things were looser, and are no longer.
 
 - No attack held up a plain restart any more. `stalling` has the old test again, with its old assertions and a lie that still works, and one more for the member who never answers.
-- The verdict excused [a holder who had not been passed over](bug-removal-outlived-a-witness-who-was-passed-over.md).
+- The verdict excused [a holder who had not been passed over](bugs/bug-removal-outlived-a-witness-who-was-passed-over.md).
 
 That reader changed one test. `stalling::a_member_who_keeps_a_restored_node_listening…` passed the culprit over and removed it in one instant, and wanted the message shown before those that others wrote after the commit.
 A tap now takes a round of hellos, 20 ms there, so the removal came first and the senders raced. The test now demands that the tap alone gets the message shown within a moment, and then goes on as before.
@@ -306,7 +306,7 @@ The verdict reads "heard of" as word of the holder's *present seat*. That is loo
 ## A browser test that raced with a commit
 
 `split.test.js`, "after a split and a heal…", demanded that the east's page says that its removal "was applied again". That holds only if the east enters the west's epoch, which lists the removed, and
-[it need not](bug-a-browser-test-raced-with-a-commit.md). The test now reads the east's log, and demands that notice, once, if the removal was undone, and none if it was not. It also demands that the removal ends applied, in
+[it need not](bugs/bug-a-browser-test-raced-with-a-commit.md). The test now reads the east's log, and demands that notice, once, if the removal was undone, and none if it was not. It also demands that the removal ends applied, in
 an epoch without the removed. The west's branch is now higher by two, so that it always wins. The sentence itself has a new test that can't race, and the index's `an_update_gets_one_notice_once_it_is_undone_and_none_before` is unchanged.
 
 A second reader found the first replacement looser, since it trusted the node's own word on the removal, and found two races in it. Now the log's epochs say whether it was undone, and the word and the page must both agree. [A third](#a-second-reading-of-the-rest) has read that.
@@ -319,7 +319,7 @@ The same reader found the gate's new argument and the changed `stalling` test as
 
 ## A word beside a return
 
-The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.
+The verdict's `had_no_epoch` now also holds for a word with no epoch whose starter [came back in the same sync](bugs/bug-verdict-misread-a-word-beside-a-return.md). Such a word was always called untrue. It is now held to the rule for starters who are out.
 
 ## A second reading of the rest
 
@@ -348,7 +348,7 @@ One change had not been listed. The outside check now also waits for check 15 be
 
 ## A journal that has lost a record
 
-`damage::a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside` and `damage::a_flipped_bit_in_both_copies_of_an_earlier_record_sets_the_journal_aside` (once `…_the_store_aside`) demanded an empty store, which was [the bug](bug-a-lost-record-cost-the-whole-store.md).
+`damage::a_journal_whose_last_pages_are_wiped_or_cut_off_is_set_aside` and `damage::a_flipped_bit_in_both_copies_of_an_earlier_record_sets_the_journal_aside` (once `…_the_store_aside`) demanded an empty store, which was [the bug](bugs/bug-a-lost-record-cost-the-whole-store.md).
 They do the same damage, and still demand that it is told of, that the journal is kept byte for byte, and that the store works afterwards. In place of an empty store they demand one of its earlier states, and a new mark.
 A second reader found them as strict. The second of them runs on a copy, which gets a new mark anyway, but the first does not.
 
@@ -360,7 +360,7 @@ A second reader found these as strict, and that the tests of a declined request,
 
 ## A liar's hold on a plain restart
 
-Two tests asserted that a member who claims a node's messages [holds up a plain restart](bug-a-liar-holds-up-a-restart.md), and is named, until it is removed. That was the bug.
+Two tests asserted that a member who claims a node's messages [holds up a plain restart](bugs/bug-a-liar-holds-up-a-restart.md), and is named, until it is removed. That was the bug.
 
 - The one in `hellos::` is turned round, as `a_member_who_is_too_busy_to_back_its_claim_does_not_keep_a_restarted_node_listening`. With the same liar and the same 30 s, the message must have been shown and nobody be named.
 - The one in `stalling::` is now `a_member_who_dangles_a_restored_nodes_messages_is_named_and_can_be_passed_over`. It restores the node, where the wait is right, and demands as before that nothing is sent and the liar is named.
@@ -369,7 +369,7 @@ Two tests asserted that a member who claims a node's messages [holds up a plain 
 The simulator now tells a node whose disk it has replaced that its identity is old, as the program does. The fuzzer draws the new fields and frames.
 
 A second reader found that both turn round or keep what they asserted, and that the other old tests of these fixes only gained a field or lost their `known_issue_`.
-That reader then [shortened the proof](bug-a-slow-holder-was-taken-for-a-liar.md), so `stalling::` and the fuzzer give a message's stub where they gave the message, and the two messages among the vectors have new signatures.
+That reader then [shortened the proof](bugs/bug-a-slow-holder-was-taken-for-a-liar.md), so `stalling::` and the fuzzer give a message's stub where they gave the message, and the two messages among the vectors have new signatures.
 
 ## Every member is asked about a missed removal
 
@@ -377,7 +377,7 @@ That reader then [shortened the proof](bug-a-slow-holder-was-taken-for-a-liar.md
 
 ## A schism no longer removes anyone
 
-These expected [a removal that nobody had asked for](bug-a-schism-removes-people-unasked.md). In each, a user now removes whom the node names, and what was demanded afterwards is unchanged:
+These expected [a removal that nobody had asked for](bugs/bug-a-schism-removes-people-unasked.md). In each, a user now removes whom the node names, and what was demanded afterwards is unchanged:
 `camps::people_with_a_seat_on_each_side_of_a_schism_keep_only_the_one_where_they_are` and `camps::a_schism_waits_a_little_for_a_member_of_both_sides_and_then_parts_without_it`, both within the same ten seconds;
 `camps::a_member_of_the_other_side_stays_removed_when_its_remover_gives_way`; and `recruit_a_later_joiner` of the attacks on the ledger.
 
@@ -408,10 +408,10 @@ The tests of the ten seconds in `jams` now also fail if members still differ at 
 **One was eased.** As first written, `jams::hundreds_behind_short_queues_…` demanded that all be shown 20 s after the load. With other changes merged, three readings took longer, so the fix had never ensured that.
 It still demands agreement by then, which fails without the fix, and now gives the readings a minute. [A second reader](#a-second-reading-since-8fe3c99) did not pass this.
 
-`outside/promises/judge.py` [takes events that were never streamed only from a life's last reading](bug-the-check-dated-events-by-a-copy.md). A tester wrote that, and a second reader checked it: the events that it leaves out were
+`outside/promises/judge.py` [takes events that were never streamed only from a life's last reading](bugs/bug-the-check-dated-events-by-a-copy.md). A tester wrote that, and a second reader checked it: the events that it leaves out were
 never on the node's own disk, or are found again later, and the lost cursor of any earlier reading still breaks promise 22. The protocol's vectors have the envelope's `generation` and the body's `retry_tag`.
 
-The tests of `processes/machines` [take their port from another range](bug-a-test-lost-its-port.md). They assert what they did.
+The tests of `processes/machines` [take their port from another range](bugs/bug-a-test-lost-its-port.md). They assert what they did.
 
 ## The advice for a refused folder
 
@@ -423,11 +423,11 @@ The tests of `processes/machines` [take their port from another range](bug-a-tes
 
 ## A leftover in a backup
 
-`order::a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back` was expected to fail, and [now passes](bug-a-leftover-passed-an-old-message-behind-a-gap.md) as it was written. The same with one more restart is still expected to fail.
+`order::a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back` was expected to fail, and [now passes](bugs/bug-a-leftover-passed-an-old-message-behind-a-gap.md) as it was written. The same with one more restart is still expected to fail.
 
 ## A restored node's token
 
-`web/tests/lost-disk.test.js` takes a node's link again after it is restored, since [a copy replaces its token](bug-a-backup-paired-a-stolen-phone-again.md). It demands the same.
+`web/tests/lost-disk.test.js` takes a node's link again after it is restored, since [a copy replaces its token](bugs/bug-a-backup-paired-a-stolen-phone-again.md). It demands the same.
 
 ## A second reading since 8fe3c99
 
@@ -453,28 +453,28 @@ Since that reading, the first form of the test of short queues is back as a know
 `jams::known_issue_one_pair_joins_two_subnets_of_one_place` and `jams::known_issue_hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds` passed at ecafcaec, and fail since later fixes, none of them meant for the network, gave their seeds
 another course. So what they demand was never sure. Neither failure has been traced. They are now expected to fail, with the same seeds, workloads and limits. Until they pass, nothing shows it if these cases get worse. A second reader found the seeds, workloads and limits the same, and noted that the first seed to fail hides the next.
 
-The first of those [passes again](bug-thousands-jam-a-link-that-each-hardly-uses.md), with the same seeds, workload and limits, as `jams::one_pair_joins_two_subnets_of_one_place`. So did seeds 3 to 29.
+The first of those [passes again](bugs/bug-thousands-jam-a-link-that-each-hardly-uses.md), with the same seeds, workload and limits, as `jams::one_pair_joins_two_subnets_of_one_place`. So did seeds 3 to 29.
 The second passed on its two seeds too, though it is as open as it was. So it now has ten more, and fails if any of them is late.
 The known issue of hundreds behind short queues now failed on only about one seed in ten, which no test can rest on. It gives them 19 s less to be shown everything, and is still expected to fail:
 `jams::known_issue_hundreds_behind_short_queues_are_shown_everything_twenty_seconds_after_a_heal`.
 
 ## Words after a long split
 
-The verdict's `untrue_word` no longer blames two kinds of true word: [a removal that a side of later joiners has](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md), and [one that was already done on its own side](bug-verdict-counted-seats-across-a-split.md).
+The verdict's `untrue_word` no longer blames two kinds of true word: [a removal that a side of later joiners has](bugs/bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md), and [one that was already done on its own side](bugs/bug-verdict-counted-seats-across-a-split.md).
 None of its tests has changed, and each new one has the nearest lie too, which is still caught.
 
 ## The age of an epoch
 
-`commits_that_may_have_lain_in_a_queue_…` in `epochs/tests.rs` ended by demanding that a node seal under an epoch once pushes had gone on for 15 s, which is [the rule that lost messages](bug-an-old-commit-was-passed-on-as-new.md).
+`commits_that_may_have_lain_in_a_queue_…` in `epochs/tests.rs` ended by demanding that a node seal under an epoch once pushes had gone on for 15 s, which is [the rule that lost messages](bugs/bug-an-old-commit-was-passed-on-as-new.md).
 It now demands that the node does not, and that it does once the author has answered. The rest is the same. The known issue beside it passes, with one demand more.
 
 ## Requests, the example bot, and commits by the clock
 
 | test | change | why it is as strict |
 |---|---|---|
-| `requests::only_a_group_that_was_accepted_makes_colleagues_…` | It ended by demanding that a group become a request again, which was [the bug](bug-a-colleagues-group-became-a-request.md). It now demands that of a new invitation by the same person. | Someone who is a colleague no more still makes only requests. |
-| `technician::the_example_bot_answers_a_ping_once` | The bot founds the group, since it [no longer answers in a request](bug-a-bot-let-a-blocked-person-in.md). | The rest is the same, and a stranger's ping must now accept nothing. |
-| `never_settled`, in the check of the promises | It [leaves out commits after the end](bug-the-check-took-a-timed-commit-for-unrest.md), in a group whose messages expire. | Before the end each such commit already counted as a cause. Seats are judged as before. |
+| `requests::only_a_group_that_was_accepted_makes_colleagues_…` | It ended by demanding that a group become a request again, which was [the bug](bugs/bug-a-colleagues-group-became-a-request.md). It now demands that of a new invitation by the same person. | Someone who is a colleague no more still makes only requests. |
+| `technician::the_example_bot_answers_a_ping_once` | The bot founds the group, since it [no longer answers in a request](bugs/bug-a-bot-let-a-blocked-person-in.md). | The rest is the same, and a stranger's ping must now accept nothing. |
+| `never_settled`, in the check of the promises | It [leaves out commits after the end](bugs/bug-the-check-took-a-timed-commit-for-unrest.md), in a group whose messages expire. | Before the end each such commit already counted as a cause. Seats are judged as before. |
 
 ## Puppets and fallen removals
 
@@ -484,7 +484,7 @@ that each member be asked, and that it go at one tap. That is less in one way an
 
 The known issue of the link that lasts made its own link with the token. No node prints such a link now, so its successor in `port.test.js` opens the one that a node at a fixed port does print.
 The two tests in `ticket.rs` went with the rule about accounts, and two others hold the stricter one. The known issue of the wiped officer passes as it was.
-`simulated::words_and_rosters_are_true_after_long_splits_with_much_turnover` was expected to fail, and [now passes](bug-a-removal-was-applied-and-still-listed.md) as it was written.
+`simulated::words_and_rosters_are_true_after_long_splits_with_much_turnover` was expected to fail, and [now passes](bugs/bug-a-removal-was-applied-and-still-listed.md) as it was written.
 
 ## Pins, deleted groups and bodies
 
@@ -497,11 +497,11 @@ and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an a
 
 `newcomers::so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` was a known issue. It passes as it was, and has lost only its mark.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends, and `app::a_message_that_was_never_sent_does_not_read_like_one_that_was` also reads from a cursor.
-`camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter` [does too](bug-a-removal-held-only-on-one-side.md).
+`camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter` [does too](bugs/bug-a-removal-held-only-on-one-side.md).
 
 ## A refused guest
 
-`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` took a moment's agreement, and so [hid a bug](bug-a-refused-guest-put-out-the-admin.md). It also demands that the three agree 30 s later.
+`admins::a_guest_is_refused_no_more_once_an_admin_has_added_it_although_whoever_refused_it_is_gone` took a moment's agreement, and so [hid a bug](bugs/bug-a-refused-guest-put-out-the-admin.md). It also demands that the three agree 30 s later.
 
 ## A second reading of the changes since 53993a9f
 
@@ -524,12 +524,12 @@ Since that reading both old forms are back as ordinary tests, with their seeds a
 The tests of an epoch's age, of requests, of the bot and of the link demand as much of the new behaviour as they did of the old. A link with the token is still printed, but only at a port that nobody else can take.
 No lie was found that the verdict's rules for later joiners or for the other side of a schism newly excuse.
 Its two rules for a seat that the starter's own user has given since ask only that such a call was made. The one for an applied removal takes the starter's word for the fall, and does not check that this came before the removal,
-as [its account](bug-verdict-counted-seats-across-a-split.md) says it must. Either way the person is listed by that user's last wish. The history that led to that rule was not kept, so it could not be checked.
+as [its account](bugs/bug-verdict-counted-seats-across-a-split.md) says it must. Either way the person is listed by that user's last wish. The history that led to that rule was not kept, so it could not be checked.
 
 **Not listed, and harmless.** The unit tests of epochs and of wear lost an argument. Helpers in `missed_removals.rs` and `lost_devices.rs` take more, and the old cases pass what they had. The fuzzer has the new frame, talks and kind of witness.
 The rule for the other side of a schism also holds for an applied removal. The test of a low port in `ticket.rs` now asks only the rule, and no longer for a ticket.
 
-After that reading, and so with no second reader, the browser tests that tamper with requests in `trouble`, `restart` and `screens` [lost the service worker](bug-a-test-lost-its-hold-on-the-page.md). Nothing else in them has changed.
+After that reading, and so with no second reader, the browser tests that tamper with requests in `trouble`, `restart` and `screens` [lost the service worker](bugs/bug-a-test-lost-its-hold-on-the-page.md). Nothing else in them has changed.
 
 ## A reading of the last changes to the checks
 
@@ -537,24 +537,24 @@ Someone who wrote none of them tried each with forged histories. The browser tes
 
 | what | found |
 |---|---|
-| The browser tests without the service worker | [As strict](bug-a-test-lost-its-hold-on-the-page.md#attempts-to-break-it). |
-| The verdict, on a copy that no life reported | [As strict](bug-verdict-blamed-a-draft.md#attempts-to-break-it), for two more leaks. |
-| The verdict, on a side of later joiners | It believed an author who had [lost the removal with its disk](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md#attempts-to-break-it). Mended. That rule's old test now shares its story with the new one, and demands the same. |
-| The verdict, on a removal of an old seat | The fall must now come before the removal, as [its account](bug-verdict-counted-seats-across-a-split.md) says. |
-| `never_settled` | With expiry it [missed unrest that stops by the end](bug-the-check-took-a-timed-commit-for-unrest.md#attempts-to-break-it). Mended, and the self-test has three such forgeries. |
-| Two cures for false alarms, [in a split](bug-verdict-calls-a-split-group-calm.md#fix) and [for want of an address](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md#fix) | Each let a real fault pass, so neither was kept. Those faults are now tests. |
+| The browser tests without the service worker | [As strict](bugs/bug-a-test-lost-its-hold-on-the-page.md#attempts-to-break-it). |
+| The verdict, on a copy that no life reported | [As strict](bugs/bug-verdict-blamed-a-draft.md#attempts-to-break-it), for two more leaks. |
+| The verdict, on a side of later joiners | It believed an author who had [lost the removal with its disk](bugs/bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md#attempts-to-break-it). Mended. That rule's old test now shares its story with the new one, and demands the same. |
+| The verdict, on a removal of an old seat | The fall must now come before the removal, as [its account](bugs/bug-verdict-counted-seats-across-a-split.md) says. |
+| `never_settled` | With expiry it [missed unrest that stops by the end](bugs/bug-the-check-took-a-timed-commit-for-unrest.md#attempts-to-break-it). Mended, and the self-test has three such forgeries. |
+| Two cures for false alarms, [in a split](bugs/bug-verdict-calls-a-split-group-calm.md#fix) and [for want of an address](bugs/bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md#fix) | Each let a real fault pass, so neither was kept. Those faults are now tests. |
 
 The three mendings only accept less, and have had no second reader.
 
-That reader also wrote one change that accepts more: `sealed_for_removed_witness_away` no longer counts the holders of [a removal that was first made after the loss](bug-the-check-took-a-later-removal-for-a-lost-one.md). It has had no second reader.
+That reader also wrote one change that accepts more: `sealed_for_removed_witness_away` no longer counts the holders of [a removal that was first made after the loss](bugs/bug-the-check-took-a-later-removal-for-a-lost-one.md). It has had no second reader.
 ## A declined group, a leaver's marks and a single holder
 
 Three known issues in `early_updates.rs`, `marks.rs` and `former_holders.rs` pass, and have lost their marks. Their seeds, workloads and limits are the same, and the last also asserts which message is late.
 Two helpers take one more argument, and the old cases pass what they had.
-`camps::nor_is_it_just_after_a_restart` was a known issue, and has lost its mark [with the fix](bug-a-removal-held-only-on-one-side.md#attempts-to-break-it). Nothing else in it has changed.
+`camps::nor_is_it_just_after_a_restart` was a known issue, and has lost its mark [with the fix](bugs/bug-a-removal-held-only-on-one-side.md#attempts-to-break-it). Nothing else in it has changed.
 Two known issues have lost their marks, with the same workloads and limits, and demand more: `app::nor_does_it_give_its_events` and `catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`.
 
-`requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` demanded that a repeated block give up a seat in which the user had written, which is [a bug](bug-a-block-after-a-wipe-left-old-groups.md).
+`requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` demanded that a repeated block give up a seat in which the user had written, which is [a bug](bugs/bug-a-block-after-a-wipe-left-old-groups.md).
 It now demands that of a seat in which they have not written, and the opposite of the other. All before the repeat is as it was, for both.
 
 ## A second reading of the changes since 89409feb
@@ -574,7 +574,7 @@ Someone who wrote none of them read each old test and helper that was changed.
 
 | what | found |
 |---|---|
-| `second_disks::known_issue_a_removal_from_an_old_disk_puts_out_no_guest_of_its_person` | It passed, and is now expected to fail, since [its fix was undone](bug-a-removal-from-a-backup-put-out-guests.md#fix). Its story and its demand are the same, and the README lists it. A new test holds the other side. |
+| `second_disks::known_issue_a_removal_from_an_old_disk_puts_out_no_guest_of_its_person` | It passed, and is now expected to fail, since [its fix was undone](bugs/bug-a-removal-from-a-backup-put-out-guests.md#fix). Its story and its demand are the same, and the README lists it. A new test holds the other side. |
 | `lost_devices::a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness` | Stricter. It runs after 0 to 7 commits, and 0 is the old case. The known issue that shares its helper passes 0. |
 | `disks::no_view_has_a_removal_that_a_hanging_disk_lacks` | Its group was accepted, and is now a colleague's that is not, which is the case that the first fix missed. The demand and the timing are the same. It no longer tries an accepted group. One condition serves both, and on real processes the view waited in both. |
 | `technician::a_name_sends_nothing_to_a_strangers_request_nor_passes_for_anothers_message` | The user no longer has a group of their own, which is the case that the first fix missed. The demands are the same, and the code no longer asks about other groups. |

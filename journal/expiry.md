@@ -14,7 +14,7 @@ the difference that erasing makes. The options below were weighed on paper, and 
 - **A shelf goes as a whole**, since its messages share a key. That needs epochs of bounded age, so such a group commits every three
   thirty-seconds of its time, also when it is silent.
 - A sender must not seal under an epoch that the others have erased. A timestamp in the header would tell, but a node with a wrong clock would then
-  commit before each of its messages. So a node goes by its own commits, or [asks the author](bug-an-old-commit-was-passed-on-as-new.md), and otherwise commits before it writes.
+  commit before each of its messages. So a node goes by its own commits, or [asks the author](bugs/bug-an-old-commit-was-passed-on-as-new.md), and otherwise commits before it writes.
   Two devices that come out of a drawer together were the case that ruled out "new when entered".
 
 ## Whose clock
@@ -24,7 +24,7 @@ the difference that erasing makes. The options below were weighed on paper, and 
 | the sender's wall clock | One wrong clock erases its messages everywhere at once. |
 | a peer's word that a shelf is old | The same, and a liar can stop the repair of fresh messages. |
 | this node's wall clock | A device that starts in 1970 and then finds a GPS fix erases all that it holds. |
-| running time, or two members' wall clocks where both agree | Chosen at first. But clocks that are set together [erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md). |
+| running time, or two members' wall clocks where both agree | Chosen at first. But clocks that are set together [erased saved messages on every node](bugs/bug-setting-the-clocks-erased-saved-messages.md). |
 | **running time alone** | Chosen. A device that is off at night keeps everything twice as long, but late is no loss. |
 
 Counting from the first message, and not the last, keeps a removed member from holding a shelf open with a trickle.

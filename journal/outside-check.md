@@ -142,7 +142,7 @@ We made a minimal Debian 12 with debootstrap, gave it a user with `sudo`, and fo
 Later we did it again, in a new Debian 12 that had only `git` and `sudo`, and lent it no toolchain. `scripts/demo.sh` installed the certificates, the C compiler and
 Debian's `rustc-web` 1.96, built, and served the demo. That version is among the security updates, which a usual installation has; the release's own 1.85 is too old.
 `scripts/test.sh` installed all that it needs, and ran every default part. One of the 70 browser tests found an English "at" on a Spanish screen, which two more runs of it did not
-([a likely cause](bug-english-on-a-spanish-screen.md)). Two Rust tests of the protocol failed, as they did with our own compiler. Rust through rustup, as on Debian 13 and Ubuntu, has still not been tried.
+([a likely cause](bugs/bug-english-on-a-spanish-screen.md)). Two Rust tests of the protocol failed, as they did with our own compiler. Rust through rustup, as on Debian 13 and Ubuntu, has still not been tried.
 
 ## The protocol, as another implementation would read it
 

@@ -66,9 +66,9 @@ For part of the first seed the cores were nearly full, though no run was unusabl
 
 | profile | held | broke | what broke |
 |---|---|---|---|
-| `schism` | 1 | **2** | Promise 6. During a schism, [nodes removed people unasked](bug-a-schism-removes-people-unasked.md): 7 times on seed 302, and 11 on 303. One and two of those stood. Every group ended as one |
-| `single` | 0 | **3** | Promise 7. In one round of each run, [a member with one link](bug-a-member-with-one-link-agrees-late.md) was late: 14.2, 11.7 and 10.2 s on seeds 301, 302 and 303 |
-| `thin` | 0 | **3** | Promise 7. [The channel jammed](bug-small-groups-jam-on-short-queues.md). Seed 301 was late four times (17.6, 11.5, 40.0 and 62.4 s), 302 three times (18.0, 19.4 and 41.4 s), and 303 once (12.6 s) |
+| `schism` | 1 | **2** | Promise 6. During a schism, [nodes removed people unasked](bugs/bug-a-schism-removes-people-unasked.md): 7 times on seed 302, and 11 on 303. One and two of those stood. Every group ended as one |
+| `single` | 0 | **3** | Promise 7. In one round of each run, [a member with one link](bugs/bug-a-member-with-one-link-agrees-late.md) was late: 14.2, 11.7 and 10.2 s on seeds 301, 302 and 303 |
+| `thin` | 0 | **3** | Promise 7. [The channel jammed](bugs/bug-small-groups-jam-on-short-queues.md). Seed 301 was late four times (17.6, 11.5, 40.0 and 62.4 s), 302 three times (18.0, 19.4 and 41.4 s), and 303 once (12.6 s) |
 | `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `thread`, `harsh`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | 3 each | 0 | The slowest agreement took 8.9 s, in `harsh`, and the slowest catch-up 6.8 s |
 
 All three seeds of `thin` drew 256 kbit/s and a queue of 0.5 s. For comparison, cd740aa ran once on each. Its slowest agreements took 50.9, 106.1 and 8.8 s, so the jam is old, and these runs show no clear change. They are not counted above.
@@ -89,9 +89,9 @@ The checker was first [compared with the frozen one](changed-tests.md#a-second-r
 
 | profile | result | what broke |
 |---|---|---|
-| `schism` | **broke** 2, 6 and 7 | A group [ended as two](bug-a-long-split-ends-in-a-schism.md), of 19 and 9, and its sides took 16.9 s to settle, though some node waited 6.6 s for a core in a heal. Nodes [removed people unasked](bug-a-schism-removes-people-unasked.md) 22 times. One member [still lacked saved messages](bug-messages-cross-a-schism-late.md) at the end: 6 were never shown, and 22 only offered ahead. **No earlier pass had that** |
-| `single` | **broke** 7 | In one round, [a member with one link](bug-a-member-with-one-link-agrees-late.md) and its neighbour agreed after up to 10.6 s |
-| `harsh` | **broke** 7 | At 25% loss, [a joiner of a group of five](bug-a-joiner-on-a-lossy-link-enters-late.md) entered its epoch 11.5 s after a heal. It had held in all four runs since the fixes |
+| `schism` | **broke** 2, 6 and 7 | A group [ended as two](bugs/bug-a-long-split-ends-in-a-schism.md), of 19 and 9, and its sides took 16.9 s to settle, though some node waited 6.6 s for a core in a heal. Nodes [removed people unasked](bugs/bug-a-schism-removes-people-unasked.md) 22 times. One member [still lacked saved messages](bugs/bug-messages-cross-a-schism-late.md) at the end: 6 were never shown, and 22 only offered ahead. **No earlier pass had that** |
+| `single` | **broke** 7 | In one round, [a member with one link](bugs/bug-a-member-with-one-link-agrees-late.md) and its neighbour agreed after up to 10.6 s |
+| `harsh` | **broke** 7 | At 25% loss, [a joiner of a group of five](bugs/bug-a-joiner-on-a-lossy-link-enters-late.md) entered its epoch 11.5 s after a heal. It had held in all four runs since the fixes |
 | `thin` | held | This seed drew 1,000 kbit/s, where the three that jammed drew 256. So it says nothing of that jam |
 | `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 8.4 s, in `split`, and the slowest catch-up 4.3 s |
 
@@ -108,7 +108,7 @@ The third **broke** 6 and 7. It ended as two, of 28 and 5, with 29 unasked remov
 
 ### Slow cells, on real processes
 
-[The brake](bug-a-thin-link-stayed-jammed.md) had only been simulated. Here the drill ran each seed both ways, and every run counts. The relay was late by under 0.3 ms at its 99th percentile.
+[The brake](bugs/bug-a-thin-link-stayed-jammed.md) had only been simulated. Here the drill ran each seed both ways, and every run counts. The relay was late by under 0.3 ms at its 99th percentile.
 Every message was shown and saved in every run, and only `convergence` broke. Each list is of seeds 401, 402 and 403, and `short-queues` ran on the first alone.
 
 | scenario | run as | broke | the heal took, s | shown, p99, s | air, MB |
@@ -132,7 +132,7 @@ No run was unusable, and none was repeated.
 
 | profile | result | what broke |
 |---|---|---|
-| `dense` | **broke** 1, 7 and 19, **by an error of the judge** | `saved_too_early` 17 times, `agreed_late` twice and `step_back` twice, in one group. After a kill the disk is read by starting a node on a copy, and that start adds events of its own. The judge took four of those for the real disk's, and so dated 40 s of one node's later events back to that kill. With [that](bug-the-check-dated-events-by-a-copy.md) mended, the same record holds, and its slowest agreement took 2.7 s |
+| `dense` | **broke** 1, 7 and 19, **by an error of the judge** | `saved_too_early` 17 times, `agreed_late` twice and `step_back` twice, in one group. After a kill the disk is read by starting a node on a copy, and that start adds events of its own. The judge took four of those for the real disk's, and so dated 40 s of one node's later events back to that kill. With [that](bugs/bug-the-check-dated-events-by-a-copy.md) mended, the same record holds, and its slowest agreement took 2.7 s |
 | `thin` | held | This seed drew 1,000 kbit/s again. So it says nothing of the jam at 256 |
 | `schism` | held | This seed drew 0.7 updates a second, and no node reported a schism. So it says nothing of those |
 | `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `single`, `thread`, `harsh`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 9.0 s, in `harsh` at 25% loss, and the slowest catch-up 6.1 s |
@@ -151,10 +151,10 @@ Those 22 had 21,207 messages, 6,829 updates, 771 kills, 180 restores and 164 wip
 
 | profile | result | what broke |
 |---|---|---|
-| `harsh` | **broke** 7 | At 35% loss, two groups agreed late five times in three heals, after 14.5 to 27.8 s. It looks like the [known issue](../README.md#known-issues) of very lossy channels, but is slower than the 20 s given there, and was not traced. Up to 17 members differed, so it is more than [a late joiner](bug-a-joiner-on-a-lossy-link-enters-late.md). The judge also marked the run unusable, for a sixth wait, of 11.4 s. Nodes waited at most 1.7 s for cores in a heal, which does not explain the five |
+| `harsh` | **broke** 7 | At 35% loss, two groups agreed late five times in three heals, after 14.5 to 27.8 s. It looks like the [known issue](../docs/known-issues.md) of very lossy channels, but is slower than the 20 s given there, and was not traced. Up to 17 members differed, so it is more than [a late joiner](bugs/bug-a-joiner-on-a-lossy-link-enters-late.md). The judge also marked the run unusable, for a sixth wait, of 11.4 s. Nodes waited at most 1.7 s for cores in a heal, which does not explain the five |
 | `storm` | **unusable** | A heal took 12.2 s, in which nodes waited 9.5 s for cores. So it says nothing of the ten seconds |
 | `schism` | **unusable** | Heals took 10.9 and 16.3 s, in which nodes waited 7.2 and 9.5 s for cores. So it says nothing of the ten seconds either |
-| `thin` | **broke** 7 | It was stopped before its end, and then run once more, beside the tests. At 256 kbit/s [the channel jammed](bug-small-groups-jam-on-short-queues.md), and agreement took 20.8, 28.1 and 41.8 s |
+| `thin` | **broke** 7 | It was stopped before its end, and then run once more, beside the tests. At 256 kbit/s [the channel jammed](bugs/bug-small-groups-jam-on-short-queues.md), and agreement took 20.8, 28.1 and 41.8 s |
 | `expiry` | held | It too was stopped, and run once more. These two are not in the other figures here |
 | `small`, `large`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `revocation` | held | The slowest agreement took 4.5 s, in `split`, and the slowest catch-up 3.5 s |
 
@@ -174,8 +174,8 @@ For some minutes the cores were not fully available: one sample had 12 to 56% of
 
 | profile | result | what broke |
 |---|---|---|
-| `harsh` | **broke** 7 | At 25% loss, after a one-way split, groups of 38 and 15 agreed after 15.2 and 21.6 s. No node waited for a core. In the smaller one, a removal from the side that was cut off was committed 10 s after the heal, and that commit took 11.6 s to reach everyone. It looks like the [known issue](../README.md#known-issues) of very lossy channels, and was not traced further. The judge also marked the run unusable, for two later heals of 15.6 and 11.8 s, in which nodes waited 6.0 and 6.4 s for cores |
-| `thin` | **broke** 7 | At 256 kbit/s [the channel jammed](bug-small-groups-jam-on-short-queues.md) after each of three bursts of talk, and agreement took 14.3, 12.1 and 10.8 s. This seed drew a queue of 2 s, so it does not take a short one |
+| `harsh` | **broke** 7 | At 25% loss, after a one-way split, groups of 38 and 15 agreed after 15.2 and 21.6 s. No node waited for a core. In the smaller one, a removal from the side that was cut off was committed 10 s after the heal, and that commit took 11.6 s to reach everyone. It looks like the [known issue](../docs/known-issues.md) of very lossy channels, and was not traced further. The judge also marked the run unusable, for two later heals of 15.6 and 11.8 s, in which nodes waited 6.0 and 6.4 s for cores |
+| `thin` | **broke** 7 | At 256 kbit/s [the channel jammed](bugs/bug-small-groups-jam-on-short-queues.md) after each of three bursts of talk, and agreement took 14.3, 12.1 and 10.8 s. This seed drew a queue of 2 s, so it does not take a short one |
 | `expiry` | **broke** 16, **by an error of the judge** | `never_settled` once. A group whose messages expire commits by the clock, here every 22 s. One such commit came 1.2 s after the run's end, while events were still being recorded. The judge allows for those commits only up to the end, and counts changes beyond it. No seat had changed, and all ten members entered that epoch within 0.2 s. Without that one epoch's events, the same record holds |
 | `split` | **unusable** | Heals took 10.1 and 16.9 s, in which nodes waited 5.8 and 8.5 s for cores. So it says nothing of the ten seconds. No other clause broke |
 | `schism` | held | This seed drew 6 updates a second. Nodes reported a schism, and both groups ended as one. The slowest agreement took 6.0 s |
@@ -196,8 +196,8 @@ No run was unusable, and none was repeated. No promise about loss, secrecy or or
 
 | profile | result | what broke |
 |---|---|---|
-| `harsh` | **broke** 7 | At 25% loss, after a one-way split, a group of 38 agreed after 10.9 s. The last winning commit came 4.6 s after the heal, and all but one had it by 7.0 s. That one stayed in an epoch from the split, though it was running. Nodes waited at most 0.4 s for cores. It looks like the [known issue](../README.md#known-issues) of very lossy channels, and was not traced further |
-| `dense` | **broke** 7 | A group of seven [ended as two](bug-a-long-split-ends-in-a-schism.md), of 4 and 3. **That split lasted only 8.6 s**, so it does not take a long one. Users asked for eight removals in it, and each of the two groups lists all of the other as removed. All seven said `schism` within 3.1 s of the heal |
+| `harsh` | **broke** 7 | At 25% loss, after a one-way split, a group of 38 agreed after 10.9 s. The last winning commit came 4.6 s after the heal, and all but one had it by 7.0 s. That one stayed in an epoch from the split, though it was running. Nodes waited at most 0.4 s for cores. It looks like the [known issue](../docs/known-issues.md) of very lossy channels, and was not traced further |
+| `dense` | **broke** 7 | A group of seven [ended as two](bugs/bug-a-long-split-ends-in-a-schism.md), of 4 and 3. **That split lasted only 8.6 s**, so it does not take a long one. Users asked for eight removals in it, and each of the two groups lists all of the other as removed. All seven said `schism` within 3.1 s of the heal |
 | `thin` | held | This seed drew 1,000 kbit/s and a queue of 2 s. So it says nothing of the jam at 256 |
 | `catch-up` | held | Narrowly: the slowest catch-up took 9.3 s of the ten, where the last pass had 4.0 s. Nodes hardly waited for cores in its heals. That was not traced |
 | `schism` | held | One node reported a schism, and no group ended as two. The slowest agreement took 4.0 s |
@@ -218,9 +218,9 @@ No run was unusable, and none was repeated. No promise about the loss, secrecy o
 | profile | result | what broke |
 |---|---|---|
 | `schism` | **broke** 15 | `settled_removal_lost` once, after a split of 114 s at 3 updates a second. Node 11 removed node 1, was told that it was settled, and was then restored. After the heal node 1 is a member on node 11's side, by an earlier invitation from across the split. **Nobody was given `removal_fell` or `removal_missed` for it.** Of the 28 others in that epoch, 16 had a question about node 1, among them all who had logged the removal. The other 12 had none. The cause was not traced |
-| | **broke** 7 and 14 | The same group [ended as two](bug-a-long-split-ends-in-a-schism.md), of 29 and 6, and both said `schism`. The larger still lists three of the smaller. That gave `schism`, `never_agreed`, and `agreed_late` twice. Three removals and a join by one of those three are called applied, and do not hold in the larger: `untrue_word` four times. These are [known issues](../README.md#known-issues) |
+| | **broke** 7 and 14 | The same group [ended as two](bugs/bug-a-long-split-ends-in-a-schism.md), of 29 and 6, and both said `schism`. The larger still lists three of the smaller. That gave `schism`, `never_agreed`, and `agreed_late` twice. Three removals and a join by one of those three are called applied, and do not hold in the larger: `untrue_word` four times. These are [known issues](../docs/known-issues.md) |
 | | **broke** 7 | The run's other group agreed 20.1 s after the heal. Its last epoch was made by 4.7 s, but members were still learning that they were out. Nodes waited up to 7.0 s for cores in a heal. That was not traced further |
-| `harsh` | **broke** 7 | At 25% loss, with no split, eight updates at once took a group of 38 11.9 s to agree on. The last winning commit came after 6.6 s, and took 5.4 s to reach everyone. Nodes waited at most 0.3 s for cores. It looks like the [known issue](../README.md#known-issues) of very lossy channels |
+| `harsh` | **broke** 7 | At 25% loss, with no split, eight updates at once took a group of 38 11.9 s to agree on. The last winning commit came after 6.6 s, and took 5.4 s to reach everyone. Nodes waited at most 0.3 s for cores. It looks like the [known issue](../docs/known-issues.md) of very lossy channels |
 | `thin` | held | The slowest agreement took 8.6 s. This seed drew 512 kbit/s and a queue of 0.2 s. So it says nothing of the jam at 256 |
 | `catch-up` | held | The slowest catch-up took 5.8 s, where the last pass had 9.3 s |
 | `small`, `large`, `storm`, `late`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `dense`, `single`, `thread`, `absence`, `turnover`, `stale`, `leave`, `crash`, `disk`, `expiry`, `revocation` | held | The slowest agreement took 7.1 s, in `storm`, where nodes waited up to 3.7 s for cores in a heal |
@@ -239,12 +239,12 @@ No promise about the loss, secrecy or order of messages broke, beyond the excuse
 
 | profile | held | broke | what broke |
 |---|---|---|---|
-| `schism` | 2 | **1** | Promise 15, on seed 1001, after a split of 113 s. [Two settled removals fell](bug-a-settled-removal-fell-in-a-schism.md) when twelve members went over to the other side's ledger, in which both people had seats. Those who had held them had a question. Ten others had none, and **nobody was given `removal_fell` or `removal_missed` for them** |
-| | | | Promises 7 and 14, in the same run. Both groups [ended as two](bug-a-long-split-ends-in-a-schism.md). In one the larger side still lists four of the smaller, and five removals by members of the smaller are called applied and do not hold in the larger |
+| `schism` | 2 | **1** | Promise 15, on seed 1001, after a split of 113 s. [Two settled removals fell](bugs/bug-a-settled-removal-fell-in-a-schism.md) when twelve members went over to the other side's ledger, in which both people had seats. Those who had held them had a question. Ten others had none, and **nobody was given `removal_fell` or `removal_missed` for them** |
+| | | | Promises 7 and 14, in the same run. Both groups [ended as two](bugs/bug-a-long-split-ends-in-a-schism.md). In one the larger side still lists four of the smaller, and five removals by members of the smaller are called applied and do not hold in the larger |
 | `harsh` | 0 | **3** | Promise 7. At 35% loss, seed 1001 was late three times: 14.0, over 28.9 and 38.1 s. In the last, **one member of 42 said `schism` for 24 s though there was none**, and was a commit behind for 27 s. The record does not show why. At 25% loss, 1002 was late twice (11.7 and 11.4 s) and 1003 once (12.8 s) |
-| `thread` | 2 | **1** | Promise 7, on seed 1002. After a split of 60 s, nothing crossed [the single pair](bug-one-pair-takes-a-minute.md) for 13.8 s, and agreement took 18.0 s. No node waited for a core. **It had held in every pass since the first fixes** |
-| `thin` | 2 | **1** | Promise 7. Seed 1002 drew 256 kbit/s and a queue of 0.5 s. [The channel jammed](bug-small-groups-jam-on-short-queues.md), and agreement took 20.7, 41.1 and 62.7 s. The other two drew 1,000 kbit/s |
-| `dense` | 2 | **1** | Promise 9, on seed 1001, **by an error of the judge**: `sealed_for_removed_witness_away` twice. No disk held the wiped sender's removal, and the judge [took a later one for it](bug-the-check-took-a-later-removal-for-a-lost-one.md). With that mended, the same record holds |
+| `thread` | 2 | **1** | Promise 7, on seed 1002. After a split of 60 s, nothing crossed [the single pair](bugs/bug-one-pair-takes-a-minute.md) for 13.8 s, and agreement took 18.0 s. No node waited for a core. **It had held in every pass since the first fixes** |
+| `thin` | 2 | **1** | Promise 7. Seed 1002 drew 256 kbit/s and a queue of 0.5 s. [The channel jammed](bugs/bug-small-groups-jam-on-short-queues.md), and agreement took 20.7, 41.1 and 62.7 s. The other two drew 1,000 kbit/s |
+| `dense` | 2 | **1** | Promise 9, on seed 1001, **by an error of the judge**: `sealed_for_removed_witness_away` twice. No disk held the wiped sender's removal, and the judge [took a later one for it](bugs/bug-the-check-took-a-later-removal-for-a-lost-one.md). With that mended, the same record holds |
 | `disk` | 2 | 0 | Seed 1003 was **unusable**. The check itself failed when it filled a disk: there was less room than it had just measured |
 | `small`, `large`, `storm`, `late`, `catch-up`, `restore`, `restore-large`, `pass-over`, `order`, `split`, `single`, `absence`, `turnover`, `stale`, `leave`, `crash`, `expiry`, `revocation` | 3 each | 0 | The slowest agreement took 7.3 s, in `storm`, where nodes waited up to 4.1 s for cores in a heal. The slowest catch-up took 4.9 s |
 
@@ -264,10 +264,10 @@ No promise about the loss, secrecy or order of messages broke, beyond the excuse
 | profile | held | broke | what broke |
 |---|---|---|---|
 | `restore-large` | 1 | **1** | Promise 7, on seed 1101. **A wiped member of 52 had no group for 12.2 s, on sound links,** and agreed after 12.4 s. All others were paused but one, whom it had just removed, and who did not know. Its messages waited for the witnesses, as they should. A wiped node knows nobody, so it seems to have waited for that one's rounds to reach it. That was not traced further |
-| `schism` | 1 | **1** | Promise 7, on seed 1102, after a split of 113 s. A group [ended as two](bug-a-long-split-ends-in-a-schism.md), and the larger side still listed three of the smaller 103 s after the heal |
+| `schism` | 1 | **1** | Promise 7, on seed 1102, after a split of 113 s. A group [ended as two](bugs/bug-a-long-split-ends-in-a-schism.md), and the larger side still listed three of the smaller 103 s after the heal |
 | | | | The judge also marked that run unusable, since nodes waited 23 s for cores after the last fault. So **it set aside `never_sent`, `untrue_word`, `never_agreed` and `never_settled`** as too soon to say. Those were not traced |
-| `harsh` | 1 | **1** | Promise 7. At 35% loss, seed 1101 was late four times: 12.4, 15.0, and twice over 28.9 s. In one of those, ten members each committed the same join within 4 s. Nobody said `schism`. It looks like the [known issue](../README.md#known-issues) of very lossy channels. Seed 1102 drew 25% |
-| `thin` | 1 | **1** | Promise 7. Seed 1102 drew 256 kbit/s and a queue of 0.5 s, where [the channel jams](bug-small-groups-jam-on-short-queues.md). Agreement took 29.3, over 43.8 and 55.7 s. Seed 1101 drew 1,000 kbit/s |
+| `harsh` | 1 | **1** | Promise 7. At 35% loss, seed 1101 was late four times: 12.4, 15.0, and twice over 28.9 s. In one of those, ten members each committed the same join within 4 s. Nobody said `schism`. It looks like the [known issue](../docs/known-issues.md) of very lossy channels. Seed 1102 drew 25% |
+| `thin` | 1 | **1** | Promise 7. Seed 1102 drew 256 kbit/s and a queue of 0.5 s, where [the channel jams](bugs/bug-small-groups-jam-on-short-queues.md). Agreement took 29.3, over 43.8 and 55.7 s. Seed 1101 drew 1,000 kbit/s |
 | `crash` | 1 | **1** | Promise 14, on seed 1102, **by an error of the judge**: `untrue_word` once. A node was killed before it answered a refresh, and was asked again with the same retry key. The judge dates the refresh from the retry, and so took the new key for the old. The record shows that the key did change. The judge was not mended for this pass |
 | `restore`, `pass-over`, `order`, `split`, `dense`, `turnover`, `stale`, `leave`, `disk`, `expiry`, `revocation` | 2 each | 0 | The slowest agreement took 4.1 s, in `split` |
 | `small`, `large`, `storm`, `late`, `catch-up`, `single`, `thread`, `absence` | 1 each | 0 | Narrowly: agreement took 9.6 s in `single`, and 8.6 s in `storm`, where nodes waited up to 4.9 s for cores in a heal. The slowest catch-up took 7.4 s |

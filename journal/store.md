@@ -105,7 +105,7 @@ the model takes a folder's sync to cover that.
 
 ## Where it stops
 
-- Each journal record is [written twice, in different pages, and counted](bug-flipped-bit-dropped-a-confirmed-message.md). The loss of both copies of the last one
+- Each journal record is [written twice, in different pages, and counted](bugs/bug-flipped-bit-dropped-a-confirmed-message.md). The loss of both copies of the last one
   and of its count looks like a torn write. The node then starts a little behind. Damage elsewhere sets the
   store aside, at opening or when a read meets it. Nothing checks pages that are never read.
 - A disk that lies about syncs, or spoils neighbouring bytes when it loses power, is not covered.
@@ -114,4 +114,4 @@ the model takes a folder's sync to cover that.
 - The store wipes its own keys and buffers, and SQLCipher its keys, but not its page cache.
   `cipher_memory_security` would, for the whole process; it took a get from 28-39 µs to 139-166 µs.
 - A store can't be opened, even to read, while its disk is full or read-only.
-- A backup is good if the node is stopped, killed or frozen. A copy of a running node's folder [may be set aside](bug-copy-of-a-running-folder-passed-for-sound.md).
+- A backup is good if the node is stopped, killed or frozen. A copy of a running node's folder [may be set aside](bugs/bug-copy-of-a-running-folder-passed-for-sound.md).

@@ -1,0 +1,317 @@
+# Bugs
+
+One file for each: who found it, how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+Those that are not wholly fixed are among [the known issues](../../docs/known-issues.md).
+
+## Open
+
+| kind | bug |
+|---|---|
+| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
+| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
+| wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
+| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
+| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
+| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
+| hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
+| lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
+| lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
+| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
+| lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
+| lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
+| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
+| wrong answer, of the checker | [The check of the promises dates a retried refresh from the retry, and calls a true word untrue](bug-the-check-dates-a-refresh-from-its-retry.md) |
+| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
+| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
+
+## Partly fixed
+
+| kind | bug |
+|---|---|
+| security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
+| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
+| security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
+| security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
+| security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
+| security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
+| loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
+| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
+| loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
+| loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
+| wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
+| wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
+| wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
+| wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
+| wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
+| wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
+| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
+| wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
+| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
+| wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
+| wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
+| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
+| hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
+| hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
+| hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
+| hang | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md) |
+| hang | [Saved messages took over 90 s to reach a member on the other side of a schism](bug-messages-cross-a-schism-late.md) |
+| hang | [Thousands kept a thin link full for good, since most of them knew of no crowd](bug-thousands-jam-a-link-that-each-hardly-uses.md) |
+| hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
+| lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
+| lateness | [After a heal a backlog crossed a thin pipe dozens of times, and a guest's keys waited for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
+| lateness | [After a heal the nodes fill the channel with their own talk, and keys wait in it](bug-keys-wait-in-a-full-channel.md) |
+| lateness | [After a split, a single pair that came into reach took up to a minute](bug-one-pair-takes-a-minute.md) |
+| lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
+| lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
+| lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
+| other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
+
+## Fixed
+
+| kind | bug |
+|---|---|
+| security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
+| security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
+| security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
+| security | [A message that waited while expiry was turned off was kept for good](bug-a-waiting-message-outlived-its-time.md) |
+| security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
+| security | [A name revoked an old device once more, if the new one had been enrolled as no replacement](bug-a-name-revoked-a-lost-device-once-more.md) |
+| security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
+| security | [A node that had lost its disk passed for a newcomer on the other side of a split](bug-lost-life-passed-for-a-newcomer.md) |
+| security | [A node that lost its disk again while in doubt stopped waiting for its witness](bug-a-second-loss-forgot-the-first-doubt.md) |
+| security | [A phone that was paired with another node sent its last owner's messages in the new owner's name](bug-a-phone-sent-for-its-last-owner.md) |
+| security | [A removal slipped past a restored node between two answers](bug-removal-slipped-between-answers.md) |
+| security | [A removal was called applied, and its person stayed in and read on](bug-a-removal-missed-a-later-seat.md) |
+| security | [A removed member had an honest one sign other people's seats away](bug-repeat-signs-away-seats.md) |
+| security | [A removed member removed anyone, though all knew of its removal](bug-removed-member-removes-by-a-reinstatement.md) |
+| security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
+| security | [A restored node wrote to a revoked device](bug-a-restored-node-forgot-a-revocation.md) |
+| security | [A revocation reached no group in the officer's own camp](bug-a-revocation-stopped-at-silent-contacts.md) |
+| security | [A stranger could silence a sender's alarms, since a replacement counted in every group](bug-a-replacement-counted-in-every-group.md) |
+| security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
+| security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
+| security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
+| security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
+| security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
+| security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
+| security | [A wiped node did not wait for a witness whose own removal a summary hid](bug-witness-hidden-by-a-summary.md) |
+| security | [A wiped node went without its organisation's revocations](bug-a-wiped-node-lacked-the-revocations.md) |
+| security | [A wiped or restored node sealed for someone whom it had removed](bug-lost-disk-sealed-for-the-removed.md) |
+| security | [After a ruling, an officer's thief could still put out members, by dating an upheld loss earlier](bug-a-thief-dated-an-upheld-loss-earlier.md) |
+| security | [An expired message's text stayed on the disk, in its draft](bug-expired-text-stayed-in-a-draft.md) |
+| security | [An identity stayed unlocked in a kit, and behind a link](bug-an-identity-stayed-unlocked.md) |
+| security | [An image from between two lost disks passed for a restart](bug-image-from-between-two-losses.md) |
+| security | [An image of a running node passed for a restart, though members had seen what it did later](bug-image-of-a-running-node-was-not-found-out.md) |
+| security | [An image of a whole disk passed for a restart, though members had seen later runs of it](bug-image-was-not-found-out.md) |
+| security | [An image that kept losing power as it started was rid of the marks that gave it away](bug-an-image-that-kept-losing-power-hid-itself.md) |
+| security | [An invitation that waited after a restore undid a later leave](bug-a-waiting-invitation-undid-a-leave.md) |
+| security | [An officer who had been off revoked a person's old device by name, and the new one read on](bug-an-officer-who-was-off-revoked-the-old-device.md) |
+| security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
+| security | [Making one admin made another again, who had been unmade while the dialog was open](bug-an-open-dialog-made-an-old-admin-again.md) |
+| security | [One member could hold up everyone's messages again and again, and nobody could tell who](bug-a-member-silenced-a-group-unseen.md) |
+| security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
+| security | [People who were enrolled in the field heard of no revocation once their officer was gone](bug-a-field-team-hung-on-its-officer.md) |
+| security | [Someone who was blocked could put a user back in a group that they had left](bug-a-blocked-person-could-invite-again.md) |
+| security | [Someone who was reported lost stayed in the groups that came back later](bug-a-lost-device-stayed-in-groups-that-came-back.md) |
+| security | [The example bot accepted any group for its user, even a blocked person's](bug-a-bot-let-a-blocked-person-in.md) |
+| security | [The example bot gave the token to whoever took a killed node's port](bug-the-example-bot-gave-its-token-away.md) |
+| security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
+| security | [The question about a fallen removal lapsed, and its starter wrote to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
+| security | [The text of an unsent message never expired](bug-an-unsent-text-never-expired.md) |
+| security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
+| security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
+| security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
+| security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
+| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
+| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| loss | [A colleague's group turned into a silent request, and a block then erased it](bug-a-colleagues-group-became-a-request.md) |
+| loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
+| loss | [A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost](bug-a-hello-spoke-of-what-was-not-synced.md) |
+| loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
+| loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
+| loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
+| loss | [A message was called saved on receipts for another sealing of it](bug-receipts-counted-for-another-sealing.md) |
+| loss | [A node whose disk was unmounted made a new store under the mount point](bug-an-unmounted-disk-got-a-new-store.md) |
+| loss | [A pause made a saved message expire at once](bug-a-pause-made-a-message-expire-at-once.md) |
+| loss | [A peer that was restored while it listed its shelves had them written off](bug-a-restore-between-two-pages-hid-messages.md) |
+| loss | [A replacement got no history from members who had once been wiped](bug-wiped-holders-gave-an-heir-no-history.md) |
+| loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
+| loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
+| loss | [A saved message was erased early, because its sender had been pushed an old epoch](bug-pushed-epoch-erases-early.md) |
+| loss | [An acknowledgement was lost when its giver left and deleted the group](bug-an-acknowledgement-went-with-a-deleted-group.md) |
+| loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
+| loss | [Drafts, read marks, dismissals and `discovery off` were answered before a sync](bug-answered-before-a-sync.md) |
+| loss | [Holders erased saved messages that a member lacked, once any message of the group had expired](bug-a-write-off-hid-what-a-reader-lacked.md) |
+| loss | [Holders who left and deleted a group each relied on the others, and all erased it](bug-leavers-relied-on-each-other.md) |
+| loss | [Leaving and deleting a group destroyed saved messages](bug-deleting-a-group-destroyed-saved-messages.md) |
+| loss | [One device's draft replaced another's unseen](bug-one-devices-draft-replaced-anothers.md) |
+| loss | [One failed read threw away a sound store](bug-failed-read-threw-away-a-sound-store.md) |
+| loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
+| loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
+| loss | [To block a colleague left and deleted a group that had been no request](bug-a-block-left-a-shared-group.md) |
+| loss | [What waited on the page vanished without a word when the node came back from a backup](bug-a-locked-page-hid-what-waited.md) |
+| loss | [What waited on the page was given up when its node came back without its store](bug-what-waited-on-the-page-was-lost-with-the-store.md) |
+| loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
+| loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
+| wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
+| wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
+| wrong answer | [A draft that readers had been given as late was called saved when its backup was put back again](bug-a-late-draft-was-called-saved.md) |
+| wrong answer | [A draft that was called unsent came from an earlier life, and was shown after its successor](bug-an-unsent-draft-came-back-out-of-order.md) |
+| wrong answer | [A guest who had deleted an invitation that fell left again, unseen, when invited anew](bug-a-deleted-invitation-hid-the-next.md) |
+| wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
+| wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
+| wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
+| wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
+| wrong answer | [A message that had been called unsent, and had gone out, was never called saved](bug-an-unsent-message-that-had-gone-out-was-never-saved.md) |
+| wrong answer | [A message that landed out of view was marked read unseen](bug-a-late-message-was-read-unseen.md) |
+| wrong answer | [A message that was refused still accepted a stranger's group](bug-a-refused-message-accepted-a-request.md) |
+| wrong answer | [A message was called unsent before the log had that](bug-unsent-was-said-before-the-log-had-it.md) |
+| wrong answer | [A name or a certificate that fell with a seat was never given to the group again](bug-a-fallen-name-was-not-given-again.md) |
+| wrong answer | [A newcomer's first messages stood above all of the history](bug-a-newcomer-wrote-above-all-history.md) |
+| wrong answer | [A plain restart had an invitation that waited called already done](bug-a-restart-dropped-a-waiting-invitation.md) |
+| wrong answer | [A removal that was called already done was carried out from a backup, and ended a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
+| wrong answer | [A removal was refused as already done, though its person had a seat](bug-already-done-was-untrue.md) |
+| wrong answer | [A replacement that was added before it was confirmed had the wrong pins, and could not acknowledge](bug-a-replacement-that-was-added-first-had-the-wrong-pins.md) |
+| wrong answer | [A replacement that was added first was shown old messages after new ones](bug-an-heir-was-shown-old-messages-after-new.md) |
+| wrong answer | [A restored or wiped sender's messages were shown out of order, with every holder in reach](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md) |
+| wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
+| wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
+| wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
+| wrong answer | [A revocation that was recorded on an old ledger put out the lost device's rightful guests, and nobody was offered them](bug-a-record-from-across-a-split-overturned-guests.md) |
+| wrong answer | [A revoked device handed on a message that was then shown out of order](bug-a-revoked-device-handed-on-a-message-out-of-order.md) |
+| wrong answer | [A roll call said that a replacement could never read an order which it had been shown](bug-a-roll-call-left-out-a-replacement.md) |
+| wrong answer | [A second replacement, or one that was wiped after a summary, had the wrong orders pinned](bug-a-second-replacement-had-the-wrong-pins.md) |
+| wrong answer | [A wiped sender did not follow a message that its only holder was withholding](bug-a-wiped-sender-missed-a-withheld-message.md) |
+| wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
+| wrong answer | [After a lost disk, a retry key took another text and refused its own](bug-a-retry-key-was-forgotten-with-the-disk.md) |
+| wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
+| wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
+| wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
+| wrong answer | [An admin who invited a refused guest was put out by a removal that it had refused](bug-a-refused-guest-put-out-the-admin.md) |
+| wrong answer | [An honest former member's messages were marked, if their device had been started over 16 times](bug-a-removal-spoke-for-sixteen-random-runs.md) |
+| wrong answer | [An honest member behind a thin link was taken for a liar, and messages were shown out of order](bug-a-slow-holder-was-taken-for-a-liar.md) |
+| wrong answer | [An honest member was reported to have tried to remove someone](bug-removal-replayed-from-another-group.md) |
+| wrong answer | [An honest member's messages were marked as possibly a thief's](bug-an-honest-member-was-marked.md) |
+| wrong answer | [An image wrote before its own older message, since the holder was found down just after it was heard](bug-a-holder-who-was-heard-was-found-down.md) |
+| wrong answer | [An old acknowledgement never reached a sender who had lost its disk, nor any from someone who then left](bug-acknowledgements-were-lost.md) |
+| wrong answer | [An old message of a member who was back was marked, if its remover had joined after it](bug-an-old-message-of-a-member-who-is-back-was-marked.md) |
+| wrong answer | [An order that nobody had tapped could pass for acknowledged](bug-order-passed-for-acknowledged.md) |
+| wrong answer | [An order that was acknowledged while it was marked was pinned for good](bug-an-acknowledged-order-was-pinned-for-good.md) |
+| wrong answer | [At the end of a chain, a message that everyone had was never called saved](bug-never-saved-at-the-end-of-a-chain.md) |
+| wrong answer | [During a schism, nodes removed people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
+| wrong answer | [Five more small faults in the clients](bug-five-more-untruths-in-the-clients.md) |
+| wrong answer | [Four small untruths in the clients](bug-four-small-untruths-in-the-clients.md) |
+| wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
+| wrong answer | [In an old group, a wiped member marked all messages of someone who had left long ago, and had no name for them](bug-a-wiped-member-marked-an-old-leaver.md) |
+| wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
+| wrong answer | [Old messages lost their sender's name](bug-old-messages-lost-their-senders-name.md) |
+| wrong answer | [Seven more small untruths in the clients](bug-seven-more-untruths-in-the-clients.md) |
+| wrong answer | [Someone who had left was put back for good, and a new name was lost, if admins were chosen meanwhile](bug-a-leave-was-undone-by-admins.md) |
+| wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
+| wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
+| wrong answer | [The app gave a member's old name in every group that was not open](bug-the-app-kept-an-old-name.md) |
+| wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
+| wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
+| wrong answer | [The page did not notice a paused node, and what was sent vanished from it](bug-the-page-missed-a-paused-node.md) |
+| wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
+| wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |
+| wrong answer | [The removal of the last other member was called settled, though no other disk had it](bug-the-last-members-removal-was-called-settled.md) |
+| wrong answer | [Those who joined a side as it fell stayed in it for good, and their rosters and words were wrong](bug-a-removal-was-applied-and-still-listed.md) |
+| wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
+| wrong answer | [Turning expiry off left a sender *ahead* for ever](bug-turning-expiry-off-left-a-sender-ahead.md) |
+| wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
+| wrong answer | [Two who had been removed made a third side of their stale ledgers](bug-two-who-were-out-made-a-third-side.md) |
+| wrong answer | [What arrived behind a dialog was marked read](bug-what-arrived-behind-a-dialog-was-read.md) |
+| wrong answer | [When a lost device's rightful guest left, everyone whom that guest had invited was removed](bug-a-rightful-guests-leave-put-out-its-guests.md) |
+| wrong answer | [With admins, members stayed in different epochs for good, and all said "member"](bug-members-stayed-apart-with-admins.md) |
+| wrong answer | [`tidewater read` never took back its word that a message was not sent](bug-read-never-took-back-not-sent.md) |
+| wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
+| hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
+| hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
+| hang | [A lying member could keep a restarted node from sending until its user acted](bug-a-liar-holds-up-a-restart.md) |
+| hang | [A member signed merges without end](bug-merges-without-end.md) |
+| hang | [A new device whose first start had failed was taken for a wiped one for good](bug-a-failed-first-start-made-a-device-wiped.md) |
+| hang | [A node that had deleted a group gave no answer, so a wiped member waited for it for ever, and it missed what it was owed](bug-a-deleted-group-gave-no-answer.md) |
+| hang | [A past in short stretches made a node's requests and writes grow without bound](bug-short-stretches-made-long-requests.md) |
+| hang | [A stranger hung any node for good with 4 KB](bug-stranger-hangs-a-node.md) |
+| hang | [A stranger stopped a node from sending in all its groups, with 2 KB a second](bug-stranger-stops-sending.md) |
+| hang | [A stranger took 2.5 GB of a node's memory with 2 MB, at every start](bug-chain-of-heirs-exhausts-memory.md) |
+| hang | [A stranger's hellos were kept whole, outside any bound](bug-hellos-kept-their-lists.md) |
+| hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
+| hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
+| hang | [A wiped member of a large group, or a roll call, could miss the one relay for over a minute](bug-a-lot-missed-the-one-relay.md) |
+| hang | [A wiped node never tried the one member who heard an outpost](bug-a-silent-guide-was-never-tried.md) |
+| hang | [A wiped node's message waited for minutes, since it could not find a member whom only one other heard](bug-a-wiped-node-never-found-an-outpost.md) |
+| hang | [Acknowledgements and roll calls did not cross the one link between two camps](bug-acknowledgements-did-not-cross-a-bridge.md) |
+| hang | [After a long split, one removal was made and undone for minutes](bug-unasked-removals-came-and-went.md) |
+| hang | [After a plain restart, accepted messages were never sent](bug-restart-never-sent.md) |
+| hang | [An update that was made beside a month of history was never taken](bug-an-update-beside-a-month-of-history-was-never-taken.md) |
+| hang | [One bad sector in the tally or the journal kept a node from starting](bug-a-bad-sector-stopped-the-start.md) |
+| hang | [One busy group kept the page from sending in any other](bug-a-busy-group-held-up-the-page.md) |
+| hang | [Something was kept in memory of people who had left long ago](bug-those-who-left-long-ago-stayed-in-memory.md) |
+| hang | [Soundings kept a deep queue full for good](bug-probes-keep-a-deep-queue-full.md) |
+| hang | [Strangers could keep out a colleague's invitation that a summary stood for](bug-strangers-keep-out-an-old-invitation.md) |
+| hang | [Strangers' groups took gigabytes, and kept out colleagues' invitations](bug-strangers-groups-escape-their-bounds.md) |
+| hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
+| hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
+| hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
+| lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
+| lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
+| lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
+| lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
+| lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
+| lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
+| lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
+| other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
+| other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
+| other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
+| other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |
+| other | [The check of the promises lost a race to fill a disk](bug-the-check-lost-a-race-to-fill-a-disk.md) |
+| other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
+| other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
+| other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
+| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
+| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
+| wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
+| wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
+| wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
+| wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
+| wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
+| wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
+| wrong answer, of the checker | [The verdict called a true word untrue, when its starter was back in the group within the same sync](bug-verdict-misread-a-word-beside-a-return.md) |
+| wrong answer, of the checker | [The verdict excused a node that had lost its disk whenever its witness was out of reach](bug-verdict-excused-a-lost-disk.md) |
+| wrong answer, of the checker | [The verdict held a sender to a removal that its user had withdrawn](bug-verdict-missed-a-withdrawal.md) |
+| wrong answer, of the checker | [The verdict held one side of a split to the seats of the other](bug-verdict-counted-seats-across-a-split.md) |
+| wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
+| wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
+
+## No fix is possible
+
+| kind | bug |
+|---|---|
+| security | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
+| security | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
+| security | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
+| security | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
+| security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
+| security | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
+| security | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
+| security | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
+| security | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
+| loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
+| loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
+| wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
+| wrong answer | [A wiped or restored reader is shown its messages again](bug-a-wiped-reader-is-shown-things-again.md) |
+| wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| wrong answer | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
+| wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
+| hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
+| hang | [A member that is wiped and moved at once does not get back by itself](bug-a-wiped-and-moved-member-is-not-found.md) |
+| hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |
+| hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
+| hang | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md) |
