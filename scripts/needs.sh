@@ -1,6 +1,8 @@
 # shellcheck shell=bash
 # Installs what a fresh Debian or Ubuntu machine lacks. The other scripts source this file.
 
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+target=$(cd "$root" && realpath -m "${CARGO_TARGET_DIR:-target}")
 missing=()
 
 # need PACKAGES COMMAND...: notes PACKAGES as missing unless COMMAND succeeds.
@@ -77,6 +79,28 @@ install_test_tools() {
         unpack_yggdrasil || echo "Yggdrasil could not be had, so its test will be skipped." >&2
     fi
     install_missing
+}
+
+# Node.js, and the packages that web/package-lock.json pins.
+install_web_packages() {
+    need "nodejs npm" command -v npm
+    install_missing || return
+    # Playwright and ESLint refuse the Node.js 18 of Debian 12 and Ubuntu 24.04, so npm fetches a later one.
+    if ! is_at_least 20.19 "$(node -p process.versions.node)"; then
+        [ -x "$target/node/node_modules/.bin/node" ] || npm install --silent --prefix "$target/node" node@20
+        PATH=$target/node/node_modules/.bin:$PATH
+    fi
+    (cd "$root/web" && { [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent; })
+}
+
+# install_python_packages FOLDER PACKAGE...: a virtual environment of that name in the target folder.
+install_python_packages() {
+    local venv=$target/$1
+    [ "$(cat "$venv/installed" 2>/dev/null)" != "${*:2}" ] || return 0
+    need "python3 python3-venv" python3 -c 'import ensurepip, venv'
+    install_missing && python3 -m venv "$venv" &&
+        "$venv/bin/pip" install --quiet --disable-pip-version-check "${@:2}" &&
+        echo "${*:2}" >"$venv/installed"
 }
 
 # Installing the package would enable its service, and so put this machine on an overlay network.
