@@ -1,8 +1,6 @@
 //! Driving the transport: datagrams in and out, and its events to the groups. A new network layer
 //! replaces this file.
 
-use std::net::SocketAddr;
-
 use super::Node;
 use crate::{
     addresses::Relay,
@@ -10,28 +8,28 @@ use crate::{
     codec,
     group::Group,
     net::{self, Transmit},
+    surroundings::{Arrival, Surroundings},
     time::{Instant, Now, earliest},
 };
 
 impl Node {
     /// Takes in a datagram from anyone.
-    pub fn receive(&mut self, now: Now, from: SocketAddr, datagram: &[u8]) {
-        self.receive_with_ttl(now, from, None, datagram);
+    pub fn receive(&mut self, now: Now, arrival: impl Into<Arrival>, datagram: &[u8]) {
+        self.cx.set_time(now);
+        self.cx.transport.net.receive_as(now.instant, arrival.into(), datagram);
+        self.drain_net();
     }
 
-    /// The same, with the TTL that it arrived with. That shows whether the mesh has routers.
-    pub fn receive_with_ttl(
-        &mut self,
-        now: Now,
-        from: SocketAddr,
-        ttl: Option<u8>,
-        datagram: &[u8],
-    ) {
-        // Systems begin at 64, 128 or 255.
-        let routers = ttl.map(|ttl| if ttl > 128 { 255 - ttl } else { (128 - ttl) % 64 });
+    /// Takes what the device reads of its place from now on. After a roam, a driver calls this
+    /// before [`Node::set_addresses`], and also if the addresses have stayed the same.
+    pub fn set_surroundings(&mut self, now: Now, surroundings: Surroundings) {
         self.cx.set_time(now);
-        self.cx.transport.net.receive_through(now.instant, from, routers, datagram);
-        self.drain_net();
+        self.cx.transport.surroundings = surroundings;
+    }
+
+    /// What it was last told of its place.
+    pub fn surroundings(&self) -> &Surroundings {
+        &self.cx.transport.surroundings
     }
 
     /// Everyone whom this node has tried to talk to.

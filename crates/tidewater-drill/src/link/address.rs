@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tidewater_core::IpNet;
 
 use crate::{
     NodeIndex, chance,
@@ -98,6 +99,12 @@ impl Addresses {
             Numbering::Routed { host_of, .. } => host_of[&address],
         };
         Ipv4Addr::from_bits(((FIRST_SUBNET + host / HOSTS) << 8) + 1 + host % HOSTS)
+    }
+
+    /// The subnet that it is in.
+    pub fn subnet(&self, address: Address) -> IpNet {
+        let prefix = if self.is_routed() { 24 } else { 8 };
+        IpNet::new_assert(self.ip(address).into(), prefix).trunc()
     }
 
     /// As a socket address.

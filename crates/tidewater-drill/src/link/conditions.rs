@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::{ChannelId, Layout};
+use tidewater_core::{SiteLabel, Surroundings};
+
+use super::{Address, ChannelId, Layout};
 use crate::{
-    NodeIndex,
+    NodeIndex, chance,
     scenario::{Between, CellIndex, ChannelKeys, LinkKeys, NodeSet},
     time::{self, Micros},
 };
@@ -120,6 +122,20 @@ impl Conditions {
         let cells = self.cells(from, to).filter(|_| self.layout.addresses.is_routed());
         let routers = cells.map_or(0, |(from, to)| self.layout.tree.uplinks(from, to).len());
         FIRST_TTL.saturating_sub(routers).max(1) as u8
+    }
+
+    /// The name that a node is told of its cell. It says nothing of where in the tree that is.
+    pub fn site(&self, node: NodeIndex) -> Option<String> {
+        let cell = self.places.get(node as usize).filter(|_| self.layout.labelled)?;
+        Some(format!("{:016x}", chance::stream(self.layout.seed, "site", *cell as u64).u64(..)))
+    }
+
+    /// What a node with this address can read of its place.
+    pub fn surroundings(&self, address: Address) -> Surroundings {
+        Surroundings {
+            subnets: vec![self.layout.addresses.subnet(address)],
+            site: self.site(address.node).map(|name| SiteLabel::of(name.as_bytes())),
+        }
     }
 
     /// The cap on what one node sends, and on what it receives.

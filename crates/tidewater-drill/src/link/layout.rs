@@ -21,6 +21,8 @@ pub struct Layout {
     pub between: Vec<Between>,
     /// The cells.
     pub tree: Tree,
+    /// Whether each node is told a name of its cell.
+    pub labelled: bool,
     /// The numbers of the addresses.
     pub addresses: Arc<Addresses>,
 }
@@ -29,13 +31,15 @@ impl Layout {
     /// A mesh with no cells, in which every pair has this link.
     pub fn flat(seed: u64, nodes: NodeIndex, link: LinkKeys) -> Layout {
         let addresses = Arc::new(Addresses::flat(seed, nodes));
-        Layout { nodes, seed, link, between: Vec::new(), tree: Tree::default(), addresses }
+        let (between, tree) = Default::default();
+        Layout { nodes, seed, link, between, tree, labelled: false, addresses }
     }
 
     /// A scenario's mesh.
     pub fn of(scenario: &Scenario) -> Layout {
         let mut layout = Layout::flat(scenario.seed, scenario.nodes, scenario.link);
         (layout.between, layout.tree) = (scenario.between.clone(), scenario.tree());
+        layout.labelled = scenario.labelled;
         if scenario.is_routed() {
             let (cells, leases) = (layout.tree.cells.len(), scenario.leases());
             layout.addresses = Arc::new(Addresses::routed(scenario.seed, cells, &leases));

@@ -57,6 +57,9 @@ pub struct Scenario {
     /// Whether all cells are one subnet, with no routers between them.
     #[serde(default)]
     pub bridged: bool,
+    /// Whether each node is told a name of its cell.
+    #[serde(default)]
+    pub labelled: bool,
     /// The link between every pair of nodes.
     #[serde(default)]
     pub link: LinkKeys,

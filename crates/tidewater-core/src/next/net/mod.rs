@@ -178,6 +178,8 @@ pub struct Net<T> {
     hints: Allowance,
     /// The routers that the datagram in hand has passed.
     routers: Option<u8>,
+    /// How long that datagram lay in the socket.
+    pub waited: Duration,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
     /// The counts that concern datagrams.
@@ -196,6 +198,7 @@ impl<T: Clone> Net<T> {
             acks: VecDeque::new(),
             hints: Allowance::per_second(tuning::HINTS_PER_S),
             routers: None,
+            waited: Duration::ZERO,
             ticket: 0,
             stats: Stats::default(),
         }

@@ -16,26 +16,20 @@ use super::{
     },
     ways::Place,
 };
-use crate::{MAX_DATAGRAM_BYTES, WIRE_VERSION, ids::PersonId, time::Instant};
+use crate::{Arrival, MAX_DATAGRAM_BYTES, WIRE_VERSION, ids::PersonId, time::Instant};
 
 impl<T: Clone> Net<T> {
     /// Takes in a datagram from anyone.
     pub fn receive(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
-        self.receive_through(now, from, None, bytes);
+        self.receive_as(now, from.into(), bytes);
     }
 
-    /// The same, if its TTL shows through how many `routers` it has come.
-    pub fn receive_through(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        routers: Option<u8>,
-        bytes: &[u8],
-    ) {
+    /// The same, with all that the system says of how it came.
+    pub fn receive_as(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]) {
         self.set_time(now);
-        self.routers = routers;
+        (self.routers, self.waited) = (arrival.routers(), arrival.waited);
         if bytes.len() <= MAX_DATAGRAM_BYTES
-            && self.on_datagram(now, &Way::Direct(from), bytes).is_some()
+            && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {
             self.stats.datagrams_received += 1;
             self.stats.bytes_received += bytes.len() as u64;

@@ -16,6 +16,7 @@ use crate::{
     ids::{GroupId, PersonId},
     net::{Class, Hop, Net, Outgoing, Reach},
     records::{Key, Records, Table},
+    surroundings::Surroundings,
     time::Instant,
     tuning,
     wire::{Frame, Talk},
@@ -27,6 +28,8 @@ pub struct Transport {
     pub now: Instant,
     pub me: PersonId,
     pub net: Net<Token>,
+    /// What the device reads of its place.
+    pub surroundings: Surroundings,
     /// What the group that is at work has said. It may have to wait for that group's writes.
     pub unsent: Vec<Unsent>,
     /// The revoked keys. No group says anything to them, or hears anything from them.
@@ -46,9 +49,9 @@ impl Transport {
     ) -> Transport {
         let book = Book::new(records.scan::<(PersonId, Entry)>(&entries_key(), usize::MAX));
         let outreach = Outreach::new(now, records.get(&contacts_key()).unwrap_or_default(), own);
-        let (unsent, shut_out, keys_first) = Default::default();
+        let (surroundings, unsent, shut_out, keys_first) = Default::default();
         let mut transport =
-            Transport { now, me, net, unsent, shut_out, book, outreach, keys_first };
+            Transport { now, me, net, surroundings, unsent, shut_out, book, outreach, keys_first };
         transport.net.set_home(now, &own.addresses);
         transport.name_gateways();
         transport
