@@ -5,6 +5,14 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+const TOO_NEW: &str =
+    "a later version of Tidewater has written it, so run that one. Nothing was changed";
+const TOO_OLD: &str = "\
+    run the version of Tidewater that wrote it; or move the folder `store` out of the data \
+    folder, and keep it. The node then starts empty, and no message comes back unless a member \
+    has it in the new format: if everyone upgrades, all groups and messages are left behind. \
+    So first save them with the old version: `tidewater read > messages.txt`";
+
 /// Why a store can't be opened, or can't sync any more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -17,11 +25,8 @@ pub enum Error {
     InUse(PathBuf),
     /// The files were written by another version of the program. They were left as they are.
     #[error(
-        "the data is in disk format {found}, and this program reads format {expected}: \
-         run the version of Tidewater that wrote it; or move the folder `store` out of the data \
-         folder, and keep it. The node then starts empty, and no message comes back unless a member \
-         has it in the new format: if everyone upgrades, all groups and messages are left behind. \
-         So first save them with the old version: `tidewater read > messages.txt`"
+        "the data is in disk format {found}, and this program reads format {expected}: {}",
+        if found > expected { TOO_NEW } else { TOO_OLD }
     )]
     Version {
         /// The format of the files.
@@ -29,6 +34,13 @@ pub enum Error {
         /// [`FORMAT_VERSION`](crate::FORMAT_VERSION).
         expected: u32,
     },
+    /// The files are sound, and the program can't make sense of a row. They were left as they are.
+    #[error(
+        "{0} can't be read, by a fault in Tidewater. Nothing was changed, so keep this folder. If you \
+         have just upgraded, run the version before. Or move the folder `store` out of the data \
+         folder: the node then starts empty, and fetches what other members have"
+    )]
+    Unreadable(String),
     /// The files were encrypted under another key. They were left as they are.
     #[error(
         "the data folder belongs to another identity: \

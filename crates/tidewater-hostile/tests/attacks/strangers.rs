@@ -207,6 +207,17 @@ fn a_ledger_that_will_not_load_costs_no_other_group_and_is_fetched_again() {
     assert_eq!(alone.restart().groups(), alone.node.groups());
 }
 
+/// The node's own rows are kept under that ID, and would not decode as a group's.
+#[test]
+fn a_hello_about_the_group_whose_id_is_all_zeros_stops_no_node() {
+    let mut alone = Alone::start();
+    let own = alone.node.create_group(at(alone.now), "own").unwrap();
+    let ledger = Whole::from_summary(&alone.stranger.identity, &alone.stranger.summary(0));
+    alone.stranger.offer(GroupId::default(), ledger);
+    alone.pass(SETTLE);
+    assert_eq!(alone.node.groups(), [own]);
+}
+
 #[test]
 fn a_chain_of_replacements_takes_memory_in_proportion_to_its_length() {
     for is_chained in [false, true] {

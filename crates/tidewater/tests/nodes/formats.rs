@@ -9,7 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater_core::{DISK_VERSION, api::Group, layout};
+use tidewater_core::{DISK_VERSION, Disk, Row, api::Group, layout};
 use tidewater_store::Store;
 
 use crate::{
@@ -17,9 +17,7 @@ use crate::{
     organisation::Office,
 };
 
-const RENEW: &str = "\
-    What is stored has changed. If this disk format has been released, raise DISK_VERSION first. \
-    Then make the kept folder anew: RENEW_FOLDER=1 cargo test -p tidewater --test nodes formats::a_folder_that_is_written";
+const ADVICE: &str = "What is stored has changed, and needs a step in migrations.rs.";
 
 fn kept(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/folders").join(name)
@@ -33,15 +31,15 @@ fn copy_of(folder: &Path) -> TempDir {
 
 /// The tables of the rows that don't decode.
 fn undecodable(data: &Path) -> Vec<String> {
-    let store = Store::open(data, &key_of(data, "database")).expect(RENEW);
-    assert!(store.set_aside().is_none(), "{:?}\n{RENEW}", store.set_aside());
+    let store = Store::open(data, &key_of(data, "database")).expect(ADVICE);
+    assert!(store.set_aside().is_none(), "{:?}\n{ADVICE}", store.set_aside());
     let rows = store.disk().scan(&[], &[0xff], usize::MAX);
     assert!(rows.len() > 100);
     rows.iter().filter_map(|(key, value)| layout::check(key, value).err()).collect()
 }
 
-/// A node that has done some of everything, and was killed with a message waiting. And its events.
-fn busy_node(office: &Office) -> (Node, Value) {
+/// A node that has done some of everything, and was killed with a message waiting.
+fn busy_node(office: &Office) -> Node {
     let rows = ["Base,Chief,yes,River", "Boat,,,River", "Medic,,,River", "Radio,,,River"];
     let (_, [mut base, boat, medic, radio]) = office.kit("kit", rows);
     let (stranger, spare) = (Node::start(), Node::start());
@@ -77,27 +75,17 @@ fn busy_node(office: &Office) -> (Node, Value) {
     base.stop();
     base.start_again();
     base.send(river, "Waiting");
-    let events = json!(base.events());
     base.kill();
-    (base, events)
+    base
 }
 
 /// So `layout` is in step with the code, and the next test goes by the types that are in use.
 #[test]
 fn a_folder_that_is_written_now_has_only_rows_that_the_layout_lists() {
     let office = Office::open();
-    let (node, events) = busy_node(&office);
+    let node = busy_node(&office);
     let unlisted = undecodable(copy_of(&node.data).path());
-    assert!(unlisted.is_empty(), "layout.rs lacks the types of {unlisted:?}. {RENEW}");
-    if std::env::var_os("RENEW_FOLDER").is_some() {
-        let folder = kept("present");
-        fs::remove_dir_all(&folder).ok();
-        for (name, bytes) in lasting_files(&node.data) {
-            fs::create_dir_all(folder.join("store")).unwrap();
-            fs::write(folder.join(name), bytes).unwrap();
-        }
-        fs::write(folder.join("events.json"), format!("{events}\n")).unwrap();
-    }
+    assert!(unlisted.is_empty(), "layout.rs lacks the types of {unlisted:?}. {ADVICE}");
 }
 
 /// The identity and the store, but for what SQLite makes anew at each opening.
@@ -120,15 +108,53 @@ fn covers(now: &Value, then: &Value) -> bool {
 #[test]
 fn every_row_of_the_kept_folder_decodes_and_its_events_mean_what_they_did() {
     let copy = copy_of(&kept("present"));
-    let undecodable = undecodable(copy.path());
-    assert!(undecodable.is_empty(), "rows of {undecodable:?} don't decode. {RENEW}");
-
-    let node = Node::start_in(copy.path(), &PRIVATE);
+    let mut node = Node::start_in(copy.path(), &PRIVATE);
     let then = fs::read(copy.path().join("events.json")).unwrap();
     let (then, now): (Vec<Value>, _) =
         (serde_json::from_slice(&then).unwrap(), json!(node.events()));
     for (at, event) in then.iter().enumerate() {
-        assert!(covers(&now[at], event), "{event} has become {}. {RENEW}", now[at]);
+        assert!(covers(&now[at], event), "{event} has become {}. {ADVICE}", now[at]);
+    }
+    node.stop();
+    let undecodable = undecodable(copy.path());
+    assert!(undecodable.is_empty(), "rows of {undecodable:?} don't decode. {ADVICE}");
+}
+
+/// Every row, once `change` has been made to them.
+fn rows_after(data: &Path, change: impl FnOnce(&mut dyn Disk)) -> Vec<Row> {
+    let store = Store::open(data, &key_of(data, "database")).unwrap();
+    change(&mut *store.disk());
+    store.commit().wait().unwrap();
+    store.disk().scan(&[], &[0xff], usize::MAX)
+}
+
+const STAMP: [u8; 21] = [0; 21];
+
+#[test]
+fn a_folder_of_a_later_release_is_refused_untouched() {
+    let copy = copy_of(&kept("present"));
+    let later = DISK_VERSION + 1;
+    let before = rows_after(copy.path(), |disk| disk.put(&STAMP, &[later as u8, 1, 2, 3]));
+    let advice =
+        format!("disk format {later}, and this program reads format {DISK_VERSION}: a later");
+    fails_saying(tidewater(copy.path()).arg("node").args(PRIVATE), &advice);
+    assert!(rows_after(copy.path(), |_| {}) == before && !copy.path().join("damaged-1").exists());
+}
+
+/// Such a row once read as absent, which could end a doubt or have a ledger erased.
+#[test]
+fn a_row_that_will_not_decode_is_named_and_leaves_every_row_as_the_release_before_had_it() {
+    for (table, name) in [(1, "Own"), (7, "Update"), (12, "Head"), (31, "Outgoing"), (45, "Doubt")]
+    {
+        let copy = copy_of(&kept("present"));
+        let before = rows_after(copy.path(), |disk| {
+            for (key, row) in disk.scan(&[table], &[table + 1], usize::MAX) {
+                disk.put(&key, &[&row[..], &[0]].concat());
+            }
+        });
+        let advice = format!("in the table {name} can't be read");
+        fails_saying(tidewater(copy.path()).arg("node").args(PRIVATE), &advice);
+        assert!(rows_after(copy.path(), |_| {}) == before, "{name}");
     }
 }
 

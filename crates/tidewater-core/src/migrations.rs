@@ -1,0 +1,41 @@
+//! Brings the rows that an earlier release wrote up to date.
+//!
+//! The steps run in [`Node::open`](crate::Node::open), before anything is loaded. They, the new
+//! stamp and the loading share the first sync, which is all or nothing, and nothing is sent before
+//! it. So a power cut, or a row that can't be read, leaves the folder as the earlier release had it.
+//!
+//! To change a stored type, add a step to the end of [`STEPS`], and the new type to `layout`.
+//!
+//! - A step keeps its own copies of the types that it reads and writes, since today's will change.
+//! - A group that is put away is listed in [`Table::PutAway`], and not in [`Table::Group`].
+//! - A secret row is written with [`Records::replace_secret`].
+//! - All that a step writes is in memory at once. So messages and events are never rewritten: their
+//!   enums gain variants at the end. Nor can what is signed change.
+//! - A new table, row or variant needs no step, but for one in each release: an empty step is what
+//!   makes the release before refuse the folder.
+
+use crate::{
+    ids::PersonId,
+    records::{Key, Records, Table},
+};
+
+/// Takes the rows from one version to the next.
+type Step = fn(&mut Records);
+
+/// The version of the first release's rows. Earlier ones are refused.
+pub const OLDEST_VERSION: u32 = 8;
+
+/// The first leads on from [`OLDEST_VERSION`]. One that has been released is never changed.
+const STEPS: &[Step] = &[
+    // To 9: new rows and variants.
+    |_| {},
+];
+
+/// The version of the disk format that this program writes.
+pub const DISK_VERSION: u32 = OLDEST_VERSION + STEPS.len() as u32;
+
+/// Runs the steps that rows of version `found` lack, and stamps them.
+pub fn upgrade(records: &mut Records, found: u32, owner: PersonId) {
+    STEPS[(found - OLDEST_VERSION) as usize..].iter().for_each(|step| step(records));
+    records.put(&Key::own(Table::Stamp), &(DISK_VERSION, owner));
+}
