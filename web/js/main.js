@@ -3,14 +3,17 @@
 import { ringForPins, watchForAlerts } from "./alerts.js";
 import { renewWakeLock, startWorker } from "./device.js";
 import { followNode } from "./node/follow.js";
+import { keepSoundReady } from "./sound.js";
 import { onChange } from "./state.js";
 import { language } from "./strings/index.js";
 import { html, render } from "./ui.js";
 import { App } from "./views/app.js";
 
+document.getElementById("too-old").remove();
 document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
 followNode(watchForAlerts, ringForPins);
+keepSoundReady();
 startWorker();
 renewWakeLock();
 document.addEventListener("visibilitychange", renewWakeLock);

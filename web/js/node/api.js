@@ -139,7 +139,7 @@ async function call(method, path, body) {
 export const api = {
   get(path, query = {}) {
     const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-    return call("GET", search.size ? `${path}?${search}` : path);
+    return call("GET", String(search) ? `${path}?${search}` : path);
   },
   post: (path, body) => call("POST", path, body),
   put: (path, body) => call("PUT", path, body),

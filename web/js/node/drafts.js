@@ -2,6 +2,7 @@
 // browser's storage is not. That is used only for what the node could not be given.
 
 import { change, onChange, state } from "../state.js";
+import { wellFormed } from "../words/text.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
 
@@ -103,7 +104,7 @@ async function takeInOthers(group) {
   const theirs = all.find((each) => each.group === group)?.draft?.content;
   const { content, over } = pending(group) ?? {};
   if (!content || !theirs?.text || over.includes(digest(theirs.text))) return;
-  const text = content.text.toWellFormed();
+  const text = wellFormed(content.text);
   if (theirs.text === text) return;
   const mentions = [...new Set([...theirs.mentions, ...content.mentions])];
   const both = { ...content, text: `${theirs.text}\n${text}`, mentions };
@@ -114,7 +115,7 @@ async function give(group) {
   if (pending(group)?.isLate) await takeInOthers(group);
   const [draft, stored] = [pending(group), storedText(group)];
   if (!draft) return;
-  const content = { ...draft.content, text: draft.content.text.toWellFormed() };
+  const content = { ...draft.content, text: wellFormed(draft.content.text) };
   try {
     await api.put(`/app/conversations/${group}/draft`, content);
   } catch (error) {

@@ -515,7 +515,8 @@ export default {
   lockedPhoneNote:
     "Urgent messages and orders ring while this app is on the screen, once you have touched it, if the volume is up. Behind another app, or with the screen off, the phone soon puts it to sleep, and without internet nothing can wake it. Nothing is lost: they are at the top when you come back.",
   stayAwake: "Keep the screen on",
-  stayAwakeNote: "So that it rings while this app is open. It uses more battery.",
+  stayAwakeNote:
+    "So that it rings while this app is open. It uses more battery. On an iPhone's home screen it needs iOS 18.4.",
   notifications: {
     granted: "Until it is put to sleep, this app also shows urgent messages over other apps.",
     denied: "This browser does not let the app show urgent messages over other apps.",

@@ -521,7 +521,8 @@ export default {
   lockedPhoneNote:
     "Los mensajes urgentes y las órdenes suenan mientras esta aplicación está en pantalla, si ya la has tocado y hay volumen. Detrás de otra, o con la pantalla apagada, el teléfono pronto la suspende, y sin internet nada puede despertarla. No se pierde nada: estarán arriba cuando vuelvas.",
   stayAwake: "Mantener la pantalla encendida",
-  stayAwakeNote: "Para que suene mientras esta aplicación esté abierta. Gasta más batería.",
+  stayAwakeNote:
+    "Para que suene mientras esta aplicación esté abierta. Gasta más batería. En la pantalla de inicio de un iPhone necesita iOS 18.4.",
   notifications: {
     granted: "Hasta que se suspende, también muestra lo urgente sobre otras aplicaciones.",
     denied: "Este navegador no le permite mostrar lo urgente sobre otras aplicaciones.",

@@ -38,12 +38,17 @@ function edge(child, parent, bottom) {
  * `tag(epoch)` gives its label, if it has one.
  */
 export function EpochTree({ epochs, most, nameOf, live, tag }) {
-  const rows = layOut(epochs.toSorted((a, b) => byRank(a.id, b.id)).slice(0, most));
+  const rows = layOut(
+    epochs
+      .slice()
+      .sort((a, b) => byRank(a.id, b.id))
+      .slice(0, most),
+  );
   const byHash = new Map(rows.map((row) => [row.id.hash, row]));
   const width = Math.max(LANE_PX, ...rows.map(({ x }) => x)) + LANE_PX / 2;
   const height = rows.length * ROW_PX;
   // Live branches are drawn last, so that they lie on top.
-  const drawn = rows.toSorted((a, b) => live(a) - live(b));
+  const drawn = rows.slice().sort((a, b) => live(a) - live(b));
   const line = (row) =>
     html`<path
       class=${classes({ live: live(row) })}

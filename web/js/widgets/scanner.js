@@ -26,7 +26,8 @@ export async function readCode(source, timeLimit = PICTURE_SEARCH_MS) {
     const picture = await createImageBitmap(source);
     const scale = Math.min(1, PICTURE_PX / Math.max(picture.width, picture.height));
     const [width, height] = [picture.width, picture.height].map((px) => Math.round(px * scale));
-    const pen = new OffscreenCanvas(width, height).getContext("2d");
+    const canvas = Object.assign(document.createElement("canvas"), { width, height });
+    const pen = canvas.getContext("2d", { willReadFrequently: true });
     pen.drawImage(picture, 0, 0, width, height);
     picture.close();
     const { data } = pen.getImageData(0, 0, width, height);

@@ -74,7 +74,7 @@ export const whom = (group, id) =>
 
 /** "A, B and C", or "A, B, C and 12 more". The user comes first, and so is never among the more. */
 export function listOf(group, ids, most = 3) {
-  const ordered = ids.toSorted((a, b) => isMe(b) - isMe(a));
+  const ordered = [...ids].sort((a, b) => isMe(b) - isMe(a));
   const names = ordered.slice(0, most).map((id) => whom(group, id));
   if (ids.length > most) names.push(t.others(ids.length - most));
   return lists.format(names);

@@ -20,7 +20,7 @@ const ANGLE = String.raw`(-?\d+(?:\.\d+|(?:[°\s]+\d+(?:['\s]+\d+)?(?:\.\d+)?))?
 const PAIRS = [
   String.raw`^${ANGLE}(?<ns>[NS])[,;\s]*${ANGLE}(?<ew>[EWO])$`,
   String.raw`^(?<ns>[NS])\s*${ANGLE}[,;\s]*(?<ew>[EWO])\s*${ANGLE}$`,
-  String.raw`^${ANGLE}(?:;|,\s|(?<=[°'"]|\.\d+),)\s*${ANGLE}$`,
+  String.raw`^(?!-?\d+(?:[°'\s]+\d+)*,\S)${ANGLE}[;,]\s*${ANGLE}$`,
   String.raw`^(-?\d+(?:\.\d+)?)°?\s+(-?\d+(?:\.\d+)?)°?$`,
 ].map((source) => new RegExp(source));
 

@@ -17,6 +17,9 @@ export function isolated(text) {
   return `\u2068${plain.replace(/[\s\u115f\u1160\u2800\u3164\uffa0]+/gu, " ").trim()}\u2069`;
 }
 
+/** Without the halves of characters that an editor may leave, which the node would refuse. */
+export const wellFormed = (text) => text.replace(/\p{Surrogate}/gu, "\ufffd");
+
 const PLAIN_LETTERS = { ς: "σ", ø: "o", ł: "l", đ: "d", ı: "i" };
 
 /** Without case or accents, as the node's search takes it. */
