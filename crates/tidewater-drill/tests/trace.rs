@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-/// The trace and the history of cells.toml.
+/// The trace or the tables, and the history of cells.toml.
 fn run(options: &str) -> (String, String) {
     let out = tempfile::tempdir().unwrap();
     let mut drill = Command::new(env!("CARGO_BIN_EXE_tidewater-drill"));
@@ -14,7 +14,7 @@ fn run(options: &str) -> (String, String) {
     let run = drill.arg(out.path()).args(options.split_whitespace()).output().unwrap();
     assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
     let read = |name| fs::read_to_string(out.path().join(name)).unwrap_or_default();
-    (read("trace.txt"), read("history.jsonl"))
+    (read("trace.txt") + &read("tables.txt"), read("history.jsonl"))
 }
 
 #[test]
@@ -39,4 +39,15 @@ fn a_trace_can_leave_out_other_groups() {
     let [both, one] = ["--trace 0..8", "--trace 0..8 --group 1"].map(|options| run(options).0);
     assert!(both.contains(" g0 ") && !both.contains("datagram "));
     assert!(one.contains(" g1 ") && one.contains("Suffered(Kill)") && !one.contains(" g0 "));
+}
+
+#[test]
+fn tables_leave_the_run_as_it_was_and_count_only_their_seconds() {
+    let [all, some] = ["--tables", "--tables --seconds 1..2"].map(run);
+    assert!(all.1 == run("").1);
+    let kilobytes = |tables: &str| -> u64 {
+        tables.split_once(" s: ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap()
+    };
+    assert!((1..kilobytes(&all.0)).contains(&kilobytes(&some.0)), "{}{}", all.0, some.0);
+    assert!(all.0.contains("Uplink(") && all.0.contains("The busiest node"), "{}", all.0);
 }

@@ -3,6 +3,7 @@
 
 use super::Node;
 use crate::{
+    Cargo,
     addresses::Relay,
     api::{self, Stats},
     codec,
@@ -45,6 +46,18 @@ impl Node {
     pub fn stats(&self) -> Stats {
         let Stats { commits_made, commits_processed, old_states_max, .. } = self.cx.stats;
         Stats { commits_made, commits_processed, old_states_max, ..self.cx.transport.net.stats }
+    }
+
+    /// What the last datagram was for.
+    pub fn last_cargo(&self) -> Cargo {
+        let (kind, frame) = self.cx.transport.net.last_sent();
+        let Some(frame) = frame.and_then(|it| codec::decode(&it)) else {
+            return Cargo { kind, ..Cargo::default() };
+        };
+        let (cargo, short) = Cargo::of(&frame);
+        let group = self.groups.iter().find(|it| Some(it.id().short()) == short);
+        let people = group.map_or(0, |it| it.people().count());
+        Cargo { is_repeat: kind == "repeat", people, ..cargo }
     }
 
     /// The next datagram to send.

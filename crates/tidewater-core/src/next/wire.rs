@@ -24,7 +24,7 @@ pub enum MeshTalk {
 
 impl MeshTalk {
     /// A later one of the same kind makes this one needless.
-    pub(super) fn kind(&self) -> &'static str {
+    pub(crate) fn kind(&self) -> &'static str {
         match self {
             MeshTalk::WhoHears(_) => "who hears",
         }

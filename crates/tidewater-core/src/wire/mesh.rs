@@ -22,7 +22,7 @@ pub enum MeshTalk {
 
 impl MeshTalk {
     /// A later one of the same kind makes this one needless.
-    pub(super) fn kind(&self) -> &'static str {
+    pub(crate) fn kind(&self) -> &'static str {
         match self {
             MeshTalk::Survey => "survey",
         }

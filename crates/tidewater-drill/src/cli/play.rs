@@ -13,6 +13,7 @@ use clap::Args;
 use tidewater_drill::{
     GroupIndex,
     director::{HISTORY_FILE, Log},
+    link::Tables,
     processes::{Cluster, Heard, Options, Run},
     scenario::{NodeSet, Scenario},
     sim::{self, Focus, Trace},
@@ -51,6 +52,9 @@ pub struct Play {
     /// Adds each frame, and what became of each datagram.
     #[arg(long, requires = "trace", help_heading = TRACING)]
     wire: bool,
+    /// Writes what the busiest channels carry in those seconds, by kind, to tables.txt.
+    #[arg(long, requires = "simulated", help_heading = TRACING)]
+    tables: bool,
     /// The folder for the nodes' disks and logs [default: nodes, in the folder of --out].
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -101,8 +105,15 @@ impl Play {
     fn simulate(&self, scenario: &Scenario) -> Result<PathBuf> {
         sim::trace_if_asked();
         let (history, mut progress) = (self.out.join(HISTORY_FILE), Progress::new());
-        let (log, _) = sim::run(scenario, Log::create(&history)?, |line| progress.show(line))?;
+        let mut tables = self.tables.then(|| Tables::new(self.seconds.clone()));
+        let (log, mesh) = sim::run_watched(scenario, Log::create(&history)?, |mesh, line| {
+            tables.take().into_iter().for_each(|tables| mesh.keep_tables(tables));
+            progress.show(line);
+        })?;
         log.close()?;
+        if let Some(tables) = mesh.tables() {
+            fs::write(self.out.join("tables.txt"), tables.to_string())?;
+        }
         Ok(history)
     }
 

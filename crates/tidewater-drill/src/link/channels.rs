@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tidewater_verdict::history::Offered;
 
-use super::{Flight, Layout, Stage, queue::Queue};
+use super::{Flight, Layout, Stage, Tables, queue::Queue};
 use crate::scenario::{Between, CellIndex, ChannelKeys, NodeSet};
 
 /// One of the channels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ChannelId {
     /// One direction of the pipe of the `[[between]]` at this position. Traffic that could be
     /// called either counts as from `a`, so two sets that are the same share one pipe.
@@ -25,6 +25,7 @@ pub(crate) struct Channels {
     pipes: Vec<[Option<Channel>; 2]>,
     airs: Vec<Option<Channel>>,
     uplinks: Vec<Option<Channel>>,
+    pub tables: Option<Tables>,
 }
 
 struct Channel {
@@ -46,6 +47,7 @@ impl Channels {
             pipes: layout.between.iter().map(pipes).collect(),
             airs: layout.tree.cells.iter().map(|cell| open(cell.air)).collect(),
             uplinks: layout.tree.cells.iter().map(|cell| open(cell.uplink)).collect(),
+            tables: None,
         }
     }
 
@@ -54,7 +56,13 @@ impl Channels {
         let Stage::Channels { ahead, lost } = &mut flight.stage else { return Some(flight) };
         let id = ahead.pop_front()?;
         let Channel { keys, queue } = self.get(id)?;
-        flight.at = queue.admit(flight.at, &flight.datagram, keys, format_args!("{id:?}"))?;
+        let before = queue.offered();
+        let leaves = queue.admit(flight.at, &flight.datagram, keys, format_args!("{id:?}"));
+        let offered = queue.offered() - before;
+        if let Some(tables) = &mut self.tables {
+            tables.on_crossing((flight.at, id), &flight.datagram, offered, leaves);
+        }
+        flight.at = leaves?;
         if ahead.is_empty() {
             flight.stage = (!*lost).then_some(Stage::Downlink)?;
         }

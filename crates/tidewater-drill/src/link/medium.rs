@@ -68,7 +68,7 @@ mod tests {
             LinkKeys { delay_ms: Some(20.0), node_kbit_s: Some(8000.0), ..LinkKeys::default() };
         let mut medium = Medium::new(1, 2, link);
         medium.change(&LinkFault::EndSetUp);
-        let sent = Datagram { from: Address::first(0), to: Address::first(1), bytes: vec![7; 972] };
+        let sent = Datagram::new(Address::first(0), Address::first(1), vec![7; 972]);
         medium.send(0, sent.clone());
         assert_eq!(medium.receive(21_999), None);
         assert_eq!(medium.receive(22_000), Some(sent));

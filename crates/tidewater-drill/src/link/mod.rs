@@ -16,6 +16,7 @@ mod layout;
 mod medium;
 mod queue;
 mod radio;
+mod tables;
 #[cfg(test)]
 mod tests;
 
@@ -31,6 +32,8 @@ pub use medium::Medium;
 pub use radio::Air;
 pub(crate) use radio::Radio;
 use serde::{Deserialize, Serialize};
+pub use tables::Tables;
+use tidewater_core::Cargo;
 
 use crate::time::Micros;
 
@@ -46,9 +49,17 @@ pub struct Datagram {
     pub to: Address,
     /// The payload.
     pub bytes: Vec<u8>,
+    /// What it is for, if [`Tables`] are kept.
+    #[serde(skip)]
+    pub cargo: Cargo,
 }
 
 impl Datagram {
+    /// One of which it is not said what it is for.
+    pub fn new(from: Address, to: Address, bytes: Vec<u8>) -> Datagram {
+        Datagram { from, to, bytes, cargo: Cargo::default() }
+    }
+
     /// Says in a trace what became of it. Its last two bytes tell it from the others.
     pub(crate) fn trace(&self, at: Micros, fate: impl fmt::Display) {
         let (n, to, len) = (self.from.node, self.to.node, self.bytes.len());
@@ -57,7 +68,7 @@ impl Datagram {
         tracing::trace!(n, t = at, to, "datagram {mark:04x} of {len} bytes {fate}");
     }
 
-    fn air_bytes(&self) -> u64 {
+    pub(crate) fn air_bytes(&self) -> u64 {
         self.bytes.len() as u64 + HEADER_BYTES
     }
 }

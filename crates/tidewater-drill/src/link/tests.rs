@@ -48,7 +48,7 @@ impl Bench {
     }
 
     fn send(&mut self, now: Micros, from: NodeIndex, to: NodeIndex, bytes: Vec<u8>) {
-        let datagram = Datagram { from: Address::first(from), to: Address::first(to), bytes };
+        let datagram = Datagram::new(Address::first(from), Address::first(to), bytes);
         self.radios[from as usize].send(now, &self.links, datagram, &mut self.flights);
     }
 

@@ -182,6 +182,8 @@ pub struct Net<T> {
     pub waited: Duration,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
+    /// What the last datagram was, and its length.
+    last: (Kind, usize),
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -200,6 +202,7 @@ impl<T: Clone> Net<T> {
             routers: None,
             waited: Duration::ZERO,
             ticket: 0,
+            last: (Kind::Ack, 0),
             stats: Stats::default(),
         }
     }
@@ -364,6 +367,20 @@ impl<T: Clone> Net<T> {
         }
     }
 
+    /// What the last datagram was, and its first frame. It is only for the simulator's tables.
+    pub fn last_sent(&self) -> (&'static str, Option<Arc<[u8]>>) {
+        let frame = || self.table.shared.last_frame.as_ref()?.upgrade();
+        match self.last {
+            (Kind::First | Kind::Digest, _) => ("frame", frame()),
+            (Kind::Retry, _) => ("repeat", frame()),
+            (Kind::Ack, _) => ("ack", None),
+            (Kind::Probe, ..session::noise::OVERHEAD_BYTES) => ("knock or echo", None),
+            (Kind::Probe, _) => ("probe", None),
+            (Kind::Handshake, _) => ("handshake", None),
+            (Kind::Forwarded, _) => ("forwarded", None),
+        }
+    }
+
     fn first_timer(&self) -> Option<Instant> {
         let peers = self.table.first_timer().map(|(at, _)| at);
         earliest([peers, self.knocks.deadline(), self.watch.deadline()])
@@ -413,6 +430,7 @@ impl<T: Clone> Net<T> {
             }
         };
         tracing::trace!(bytes = bytes.len(), "{kind:?}");
+        self.last = (kind, bytes.len());
         let sent = &mut self.stats.sent;
         let volume = match kind {
             Kind::First => &mut sent.first_sends,

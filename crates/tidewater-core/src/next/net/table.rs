@@ -29,6 +29,8 @@ pub struct Shared {
     pub owners: BTreeMap<Index, PersonId>,
     /// Replies and probes, which have been paid for and take no room in a window.
     pub ready: VecDeque<Parcel>,
+    /// The first frame of the last datagram that had any, for [`super::Net::last_sent`].
+    pub last_frame: Option<std::sync::Weak<[u8]>>,
 }
 
 impl Shared {
@@ -87,6 +89,7 @@ impl<T: Clone> Table<T> {
             handshakes,
             owners,
             ready,
+            last_frame: None,
         };
         let (peers, lines, labels, timers, busy, totals, events, opens_at) = Default::default();
         Table { peers, shared, lines, labels, timers, busy, totals, events, opens_at, rng }

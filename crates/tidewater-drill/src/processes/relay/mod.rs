@@ -220,7 +220,7 @@ impl Relay {
         let mut end = self.end(link::private_node(*caught.from.ip())?)?.lock();
         // A node may speak, and be answered, before it has told its keeper where it listens.
         end.port = Some(caught.from.port());
-        let datagram = Datagram { from: end.address, to, bytes };
+        let datagram = Datagram::new(end.address, to, bytes);
         end.radio.send(sent_at, &self.links.read(), datagram, &mut flights);
         drop(end);
         flights.into_iter().for_each(|flight| self.route(flight));
@@ -281,7 +281,7 @@ impl Relay {
                 return None;
             }
         }
-        let Datagram { from, to, bytes } = flight.datagram;
+        let Datagram { from, to, bytes, .. } = flight.datagram;
         let port = Some(end.lock()).filter(|end| end.address == to)?.port?;
         let private = SocketAddrV4::new(link::private_ip(to.node), port);
         let ttl = self.links.read().ttl(from.node, to.node);

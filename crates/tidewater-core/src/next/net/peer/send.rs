@@ -51,6 +51,7 @@ impl<T: Clone> Peer<T> {
             true => Kind::Digest,
             false => Kind::First,
         };
+        shared.last_frame = frames().next().map(|it| std::sync::Arc::downgrade(&it.bytes));
         let is_vital = kind == Kind::First && frames().any(|it| it.is_vital);
         let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
         let parcel = Parcel { way, bytes, kind };
