@@ -1,7 +1,7 @@
 //! What a datagram was for, so that the simulator can say what fills a channel. Nothing that a node
 //! does depends on it.
 
-use crate::wire::{Frame, Hello, Item, Short, Talk};
+use super::{Frame, Hello, Item, Short, Talk};
 
 /// What one datagram carries. One with several frames counts as its first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
