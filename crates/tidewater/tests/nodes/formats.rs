@@ -1,4 +1,4 @@
-//! Data folders that an earlier program wrote. Two are kept in `tests/folders`.
+//! Data folders that an earlier program wrote. They are kept in `tests/folders`.
 
 use std::{
     collections::BTreeMap,
@@ -19,11 +19,11 @@ use crate::{
 
 const ADVICE: &str = "What is stored has changed, and needs a step in migrations.rs.";
 
-fn kept(name: &str) -> PathBuf {
+pub fn kept(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/folders").join(name)
 }
 
-fn copy_of(folder: &Path) -> TempDir {
+pub fn copy_of(folder: &Path) -> TempDir {
     let copy = TempDir::new().unwrap();
     succeeds(Command::new("cp").arg("-R").arg(folder.join(".")).arg(copy.path()));
     copy
@@ -96,10 +96,13 @@ fn lasting_files(data: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// Whether `now` says all that `then` did. The API may have gained fields.
-fn covers(now: &Value, then: &Value) -> bool {
+pub fn covers(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(_), Value::Object(then)) => {
             then.iter().all(|(key, it)| covers(&now[key], it))
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| covers(now, then))
         }
         _ => now == then,
     }
@@ -121,14 +124,14 @@ fn every_row_of_the_kept_folder_decodes_and_its_events_mean_what_they_did() {
 }
 
 /// Every row, once `change` has been made to them.
-fn rows_after(data: &Path, change: impl FnOnce(&mut dyn Disk)) -> Vec<Row> {
+pub fn rows_after(data: &Path, change: impl FnOnce(&mut dyn Disk)) -> Vec<Row> {
     let store = Store::open(data, &key_of(data, "database")).unwrap();
     change(&mut *store.disk());
     store.commit().wait().unwrap();
     store.disk().scan(&[], &[0xff], usize::MAX)
 }
 
-const STAMP: [u8; 21] = [0; 21];
+pub const STAMP: [u8; 21] = [0; 21];
 
 #[test]
 fn a_folder_of_a_later_release_is_refused_untouched() {

@@ -12,15 +12,20 @@ use tempfile::TempDir;
 
 use crate::harness::{Node, PRIVATE, succeeds, tidewater};
 
-static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/nodes/shim.c");
-    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join("node-shim.so");
+static SHIM: LazyLock<PathBuf> = LazyLock::new(|| build("tests/nodes/shim.c", "node-shim.so"));
+
+/// Compiles a library to preload.
+pub fn build(source: &str, name: &str) -> PathBuf {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(source);
+    let library = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     // Another process may be running these tests, and a node that finds no library runs without it.
     let draft = library.with_extension(std::process::id().to_string());
-    succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&draft));
+    succeeds(
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&draft, &source]).arg("-ldl"),
+    );
     std::fs::rename(draft, &library).unwrap();
     library
-});
+}
 
 /// A node under the shim.
 pub struct Shimmed {

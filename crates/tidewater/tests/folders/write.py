@@ -1,0 +1,243 @@
+#!/usr/bin/env python3
+"""Has a release's own program write the data folders of a team and of an organisation.
+
+    write.py PROGRAM OUT team|organisation [--freeze]
+
+Each folder gets a `shown.json`: what its node last answered, and what the tests need to know of it. With
+`--freeze`, the files that mean nothing after a stop are left out. See README.md.
+"""
+
+import http.client
+import json
+import random
+import shutil
+import ssl
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+PROGRAM, OUT = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
+# Loopback addresses that nothing else uses, so that a node finds its own free again.
+NET, PORT = f"127.{random.randint(100, 250)}.{random.randint(1, 250)}", 14747
+NODES = []
+
+
+def until(what, holds):
+    deadline = time.monotonic() + 90
+    while not (result := holds()):
+        assert time.monotonic() < deadline, f"it never came about that {what}"
+        time.sleep(0.05)
+    return result
+
+
+def request(link, method, path, body, token):
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    link.request(method, path, None if body is None else json.dumps(body), headers)
+    answer = link.getresponse()
+    return answer.status, json.loads(answer.read())
+
+
+class Node:
+    def __init__(self, name):
+        self.name, self.data, self.ip = name, OUT / name.lower(), f"{NET}.{len(NODES) + 1}"
+        self.process, self.retries, self.phone = None, [], None
+        NODES.append(self)
+
+    def start(self):
+        flags = ["--listen", f"{self.ip}:{PORT}", "--api", "127.0.0.1:0", "--no-discovery", "--log", "error"]
+        self.process = subprocess.Popen([PROGRAM, "--data", self.data, "node", *flags], stdout=subprocess.PIPE)
+        assert self.process.stdout.readline(), f"{self.name} did not start"
+        self.api = json.loads((self.data / "api.json").read_text())
+        self.id = self.get("/v1/me")["id"]
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait() == 0
+
+    def attempt(self, method, path, body=None):
+        link = http.client.HTTPConnection(self.api["url"].removeprefix("http://"))
+        return request(link, method, path, body, self.api["token"])
+
+    def call(self, method, path, body=None):
+        status, answer = self.attempt(method, path, body)
+        assert status == 200, (self.name, path, answer)
+        return answer
+
+    def get(self, path):
+        return self.call("GET", path)
+
+    def cli(self, *words):
+        return subprocess.check_output([PROGRAM, "--data", self.data, *words], text=True).strip()
+
+    def once(self, path, body):
+        """A request with a retry key, which has to give the same answer after an upgrade."""
+        answer = self.call("POST", path, body)
+        self.retries.append({"path": path, "body": body, "answer": answer})
+        return answer["id"]
+
+    def group(self, group):
+        return self.attempt("GET", f"/v1/groups/{group}")[1]
+
+    def found(self, name, *guests):
+        group = self.once(f"/v1/groups?retry_key={name}", {"name": name})
+        self.call("POST", f"/v1/groups/{group}/members", {"cards": [it.get("/v1/me")["card"] for it in guests]})
+        for guest in guests:
+            guest.join(group)
+        return group
+
+    def join(self, group):
+        until(f"{self.name} is a member", lambda: self.group(group).get("standing") == "member")
+        self.call("POST", f"/v1/groups/{group}/accept")
+
+    def send(self, group, text, **more):
+        return self.once(f"/v1/groups/{group}/messages", {"text": text, "retry_key": text, **more})
+
+    def say(self, group, readers, text, **more):
+        sent = self.send(group, text, **more)
+        for reader in readers:
+            until(f"{reader.name} has {text!r}", lambda it=reader: text in json.dumps(it.events(), ensure_ascii=False))
+        return sent
+
+    def events(self):
+        events = []
+        while page := self.get(f"/v1/events?after={events[-1]['cursor'] if events else 0}"):
+            events += page
+        return events
+
+    def acknowledge(self, group, sender, order):
+        self.call("POST", f"/v1/groups/{group}/messages/{order}/acknowledge")
+        is_noted = lambda it: isinstance(it, dict) and it.get("acknowledged") == {"id": order, "by": self.id}  # noqa: E731
+        until("it is acknowledged", lambda: any(is_noted(it["what"]) for it in sender.events()))
+
+    def read_all(self, group):
+        page = self.get(f"/v1/app/conversations/{group}/entries")
+        seen = {"seen": [it["place"] for it in page["entries"]], "as_of": page["as_of"]}
+        self.call("POST", f"/v1/app/conversations/{group}/read", seen)
+
+    def pair(self, name):
+        self.call("PUT", "/v1/phone-listener", {"address": f"{self.ip}:{PORT}"})
+        code = self.call("POST", "/v1/phones", {"name": name})["link"].split("#pair=")[1]
+        authority = ssl.PEM_HEADER + "\n" + self.get("/v1/phones")["listener"]["certificate"] + "\n" + ssl.PEM_FOOTER
+        link = http.client.HTTPSConnection(self.ip, PORT, context=ssl.create_default_context(cadata=authority))
+        self.phone = request(link, "POST", "/pair", {"code": code}, "")[1]["token"]
+
+    def note(self):
+        groups = self.get("/v1/groups")
+        paths = ["/v1/me", "/v1/app/conversations", "/v1/blocked", "/v1/phones", "/v1/organisation/revocations"]
+        for group in groups:
+            paths += [f"/v1/groups/{group['id']}", f"/v1/groups/{group['id']}/updates"]
+        for retry in self.retries:
+            if "acknowledge" in retry["body"]:
+                paths.append(f"{retry['path']}/{retry['answer']['id']}/roll-call")
+        shown = {"listen": self.api["listen"], "phone": self.phone, "retries": self.retries}
+        shown |= {"answers": {path: self.get(path) for path in paths}, "events": self.events()}
+        (self.data / "shown.json").write_text(json.dumps(shown, ensure_ascii=False, separators=(",", ":")) + "\n")
+
+
+def agree(group, *nodes):
+    views = lambda: [it.group(group) for it in nodes]  # noqa: E731
+    is_settled = lambda it: all(one["state"] == "applied" for one in it.get(f"/v1/groups/{group}/updates"))  # noqa: E731
+    until("all is applied", lambda: all(map(is_settled, nodes)))
+    until("they agree", lambda: len({json.dumps([it["name"], it["epoch"]]) for it in views()}) == 1)
+
+
+def team():
+    ana, ben, cruz, dee = everyone = [Node(name) for name in ["Ana", "Ben", "Cruz", "Dee"]]
+    for node in everyone:
+        node.start()
+        node.cli("name", node.name)
+    river = ana.found("River", ben, cruz, dee)
+    dee.say(river, [ana, ben, cruz], "Dee is at the north ramp")
+    order = ana.say(river, [ben, cruz, dee], "Report your fuel", acknowledge="everyone", urgent=True)
+    ben.acknowledge(river, ana, order)
+    position = {"lat_e7": 297600000, "lon_e7": -953700000}
+    ben.say(river, [ana, cruz], "Топливо: 40 л", reply_to=order, mentions=[ana.id], position=position)
+    # Enough to have the ledger folded.
+    for number in range(80):
+        ana.cli("group", "rename", river, f"River {79 - number}".removesuffix(" 0"))
+        agree(river, *everyone)
+    ana.cli("group", "admins", "River", "Ana", "Ben")
+    ana.cli("group", "remove", "River", "Dee")
+    until("Dee is out", lambda: dee.group(river)["standing"] == "out")
+    ben.cli("group", "refresh", "River")
+    agree(river, ana, ben, cruz)
+    dee.note()
+    dee.stop()
+
+    ferry = ben.found("Ferry", ana, cruz)
+    ben.cli("group", "keep", "Ferry", "30d")
+    ben.say(ferry, [ana, cruz], "This is kept for a month")
+    ana.cli("block", dee.id)
+    ana.pair("Ana's phone")
+    for node in (ana, cruz):
+        node.read_all(river)
+    ben.say(river, [ana, cruz], "Nobody has read this")
+    ana.call("PUT", f"/v1/app/conversations/{river}/draft", {"text": "Half a thought", "urgent": True})
+
+    for node in (ana, cruz):
+        node.stop()
+    ben.send(river, "Sent, and not yet saved")
+    ben.note()
+    ben.stop()
+    # Cruz's folder is put back from a backup, and is in doubt until the others have answered.
+    shutil.copytree(cruz.data, OUT / "backup")
+    shutil.rmtree(cruz.data)
+    (OUT / "backup").rename(cruz.data)
+    cruz.start()
+    cruz.send(river, "Waiting in doubt")
+    until("it misses the others", lambda: all(len(cruz.group(it)["unheard"]) == 2 for it in (river, ferry)))
+    cruz.note()
+    cruz.stop()
+    # Ana's device dies with a message waiting, and with its journal not folded.
+    ana.start()
+    ana.send(river, "Waiting for anyone")
+    ana.note()
+
+
+def organisation():
+    base, boat, medic, radio = everyone = [Node(name) for name in ["Base", "Boat", "Medic", "Radio"]]
+    office = OUT / "office"
+    office.mkdir()
+    (office / "words").write_text("dry socks")
+    rows = "".join(f"{it.ip}:{PORT},{it.name},{it.name} crew,{'yes' * (it is base)},River\n" for it in everyone)
+    (office / "people.csv").write_text("Address,Name,Role,Officer,Groups\n" + rows)
+    run = lambda *words: subprocess.check_output([PROGRAM, *words, "--passphrase-file", "words"], cwd=office)  # noqa: E731
+    run("charter", "relief", "create", "Tidewater Relief")
+    made = json.loads(run("provision", "people.csv", "--out", "kit", "--charter", "relief", "--json"))
+    river = made["groups"][0]["id"]
+    for node, person in zip(everyone, made["people"], strict=True):
+        (office / person["folder"]).rename(node.data)
+        node.start()
+    shutil.rmtree(office)
+    for node in everyone:
+        node.join(river)
+    radio.say(river, [base, boat, medic], "Radio check")
+    order = base.say(river, [boat, medic], "Return to base", acknowledge="everyone")
+    medic.acknowledge(river, base, order)
+    radio.stop()
+    NODES.remove(radio)
+    shutil.rmtree(radio.data)
+    base.cli("lost", "Radio")
+    for node in NODES:
+        until("it is revoked", lambda it=node: it.get("/v1/organisation/revocations"))
+        is_out = lambda view: all(it["id"] != radio.id or it["seat"] != "standing" for it in view["members"])  # noqa: E731
+        until("Radio is out", lambda it=node: is_out(it.group(river)))
+    boat.say(river, [base, medic], "After the revocation")
+    agree(river, *NODES)
+    for node in NODES:
+        node.note()
+        node.stop()
+
+
+OUT.mkdir(parents=True)
+try:
+    {"team": team, "organisation": organisation}[sys.argv[3]]()
+finally:
+    for process in filter(None, (it.process for it in NODES)):
+        process.kill()
+        process.wait()
+if "--freeze" in sys.argv:
+    for pattern in ["api*", "*lock", "*-shm", "space.json"]:
+        for file in OUT.rglob(pattern):
+            file.unlink()
