@@ -4,6 +4,8 @@ It shares no code with the node, nor any library: signatures are libsodium's, an
 cipher are on OpenSSL. What a node must refuse raises `Refused`.
 """
 
+import io
+
 import nacl.exceptions
 import nacl.signing
 import pyhpke
@@ -38,6 +40,7 @@ CONTENT = record(
     urgent=BOOL, mentions=listof(PERSON), acknowledge=optional(choice(Everyone=UNIT, Mentioned=UNIT)),
 )
 BODY = record(content=CONTENT, clock=U64, sent_at_unix_s=U64, set_back_s=U64, retry_tag=optional(array(12)))
+EXTENSIONS = listof(sequence(U16, BYTES))
 
 HPKE = pyhpke.CipherSuite.new(pyhpke.KEMId(0x0020), pyhpke.KDFId(0x0001), pyhpke.AEADId(0x0003))
 
@@ -147,7 +150,7 @@ class Epoch:
 
     def seal_message(self, seed, key, body, is_in_time, **envelope):
         envelope |= {"epoch": self.tag, "sender": self.roster.index(person_of(seed))}
-        ciphertext = _cipher(key, envelope).encrypt(bytes(12), BODY.encode(body), None)
+        ciphertext = _cipher(key, envelope).encrypt(bytes(12), plaintext_of(body), None)
         signature = sign(seed, "message", self._signed_part(envelope, ciphertext))
         sealed = {"envelope": envelope, "ciphertext": ciphertext, "signature": signature}
         return SEALED.encode(sealed | {"is_in_time": is_in_time})
@@ -163,12 +166,12 @@ class Epoch:
             plaintext = _cipher(key, envelope).decrypt(bytes(12), ciphertext, None)
         except InvalidTag:
             raise Refused("it opens") from None
-        body = decode(BODY, plaintext)
+        body = body_in(plaintext)
         if body["retry_tag"] is not None:
             named = self.header["group"] + sender + body["retry_tag"] + CONTENT.encode(body["content"])
-            return sender, hashed(16, "retried message id", named), body
+            return sender, _extended(hashed(16, "retried message id", named), body), body
         named = self.header["group"] + sender + NUMBER.encode(envelope["number"]) + BODY.encode(body)
-        return sender, hashed(16, "message id", named), body
+        return sender, _extended(hashed(16, "message id", named), body), body
 
     def _info(self, leaf):
         return hashed(32, "door", self.header["group"] + self.hash + leaf_hash(leaf))
@@ -177,6 +180,26 @@ class Epoch:
         name = {"height": self.header["height"], "hash": self.hash}
         digest = hashed(32, "ciphertext", BYTES.encode(ciphertext))
         return sequence(EPOCH_ID, ENVELOPE, array(32)).encode((name, envelope, digest))
+
+
+def plaintext_of(body):
+    return BODY.encode(body) + (EXTENSIONS.encode(body["extensions"]) if "extensions" in body else b"")
+
+
+def body_in(plaintext):
+    """It has `extensions` only if there are some."""
+    stream = io.BytesIO(plaintext)
+    body = BODY.read(stream)
+    if rest := stream.read():
+        body["extensions"] = decode(EXTENSIONS, rest)
+        require(body["extensions"] and len(rest) <= 12_288, "extensions are some, and at most 12 KiB")
+    return body
+
+
+def _extended(plain_id, body):
+    if "extensions" not in body:
+        return plain_id
+    return hashed(16, "extended id", plain_id + EXTENSIONS.encode(body["extensions"]))
 
 
 def _cipher(key, envelope):

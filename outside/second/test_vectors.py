@@ -29,7 +29,7 @@ def header(serials=SERIALS, **changes):
 
 
 def messages(epoch):
-    """The two of them, each with its body."""
+    """The three of them, each with its body."""
     run, earlier = b"\x05" * 5, dict(run=b"\x06" * 5, count=9)
     content = dict(
         text="Bridge is out", reply_to=None, position=None, urgent=False, mentions=[], acknowledge=None
@@ -39,6 +39,7 @@ def messages(epoch):
         SEEDS[1], KEY, body, is_in_time=False, number=dict(run=run, count=2),
         after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False, generation=0,
     )
+    extended = body | dict(extensions=[(40_000, b"depth 2 m"), (900, b"")])
     content = dict(
         text="¿Dónde estás?", reply_to=VECTORS["message_id"], urgent=True, mentions=[ALICE],
         position=dict(lat_e7=-334_489_000, lon_e7=1_512_093_000), acknowledge=("Mentioned", None),
@@ -48,6 +49,10 @@ def messages(epoch):
         SEEDS[1], KEY, body, is_in_time=True, number=dict(run=run, count=1000),
         after=("Messages", [earlier]), exceptions=[(epoch.roster.index(CAROL), ("Nothing", None))],
         run_ends=[earlier], urgent=True, is_leftover=True, generation=3,
+    )
+    yield extended, epoch.seal_message(
+        SEEDS[1], KEY, extended, is_in_time=False, number=dict(run=run, count=3),
+        after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False, generation=0,
     )
 
 
@@ -62,7 +67,7 @@ class Vectors(unittest.TestCase):
 
     def test_it_makes_the_same_bytes_as_the_node(self):
         epoch = Epoch(GROUP, header(), SERIALS)
-        (_, message), (_, full_message) = messages(epoch)
+        (_, message), (_, full_message), (_, extended) = messages(epoch)
         crowd = {number.to_bytes(2, "big") * 16: number for number in range(499)} | {ALICE: 0}
         made = {
             "leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], BOBS_LEAF),
@@ -76,6 +81,8 @@ class Vectors(unittest.TestCase):
             "message_id": epoch.open_message(KEY, message)[1],
             "full_message": full_message,
             "full_message_id": epoch.open_message(KEY, full_message)[1],
+            "extended_message": extended,
+            "extended_message_id": epoch.open_message(KEY, extended)[1],
         }
         self.assertEqual(made.keys(), VECTORS.keys())
         for name, data in made.items():
@@ -85,9 +92,14 @@ class Vectors(unittest.TestCase):
     def test_it_reads_the_nodes_messages_with_nothing_but_a_leafs_secret(self):
         leaf = protocol.read_signed(LEAF, "leaf", "person", VECTORS["leaf"])
         key = self.epoch.open_key(VECTORS["sealed_key"], leaf, SECRET)
-        for name, (body, _) in zip(["message", "full_message"], messages(self.epoch)):
+        for name, (body, _) in zip(["message", "full_message", "extended_message"], messages(self.epoch)):
             read = self.epoch.open_message(key, VECTORS[name])
             self.assertEqual(read, (BOB, VECTORS[f"{name}_id"], body))
+
+    def test_a_list_of_extensions_that_is_empty_cut_short_or_too_long_does_not_open(self):
+        body = next(messages(self.epoch))[0]
+        for tail in [b"\0", b"\1\7\2x", protocol.EXTENSIONS.encode([(1, bytes(12_285))])]:
+            self.assertRaises(Refused, protocol.body_in, protocol.plaintext_of(body) + tail)
 
     def test_no_byte_can_be_changed_but_the_one_that_is_not_signed(self):
         for data in damaged(VECTORS["header"]):

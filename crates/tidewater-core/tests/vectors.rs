@@ -6,7 +6,7 @@ use data_encoding::HEXLOWER;
 use rand::{TryCryptoRng, TryRng};
 use tidewater_core::{
     EpochHash, GroupId, Identity, Number, PersonId, UpdateId,
-    api::{Addressees, Content, EpochId, Position},
+    api::{Addressees, Content, EpochId, Part, Position},
     codec,
     epochs::{
         door::SealedKey,
@@ -82,7 +82,7 @@ fn epoch(parent: Option<EpochId>, listed: BTreeMap<PersonId, u64>) -> Epoch {
     Epoch::new(&people()[0], draft, &key())
 }
 
-fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
+fn messages(epoch: &Epoch) -> [(Envelope, Body); 3] {
     let [alice, bob, carol] = people().map(|person| person.id());
     let (number, earlier) = (Number { run: [5; _], count: 2 }, Number { run: [6; _], count: 9 });
     let envelope = Envelope {
@@ -97,8 +97,14 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
         generation: 0,
     };
     let content = Content { text: "Bridge is out".into(), ..Content::default() };
-    let body =
-        Body { content, clock: 7, sent_at_unix_s: 1_800_000_000, set_back_s: 0, retry_tag: None };
+    let body = Body {
+        content,
+        clock: 7,
+        sent_at_unix_s: 1_800_000_000,
+        set_back_s: 0,
+        retry_tag: None,
+        extensions: Vec::new(),
+    };
     let full_envelope = Envelope {
         number: Number { count: 1000, ..number },
         after: After::Messages(vec![earlier]),
@@ -117,8 +123,12 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 2] {
         mentions: vec![alice],
         acknowledge: Some(Addressees::Mentioned),
     };
-    let full_body = Body { content, set_back_s: 60, retry_tag: Some([7; _]), ..body };
-    [(envelope, body), (full_envelope, full_body)]
+    let full_body = Body { content, set_back_s: 60, retry_tag: Some([7; _]), ..body.clone() };
+    let parts = [(40_000, &b"depth 2 m"[..]), (900, &[])];
+    let extensions = parts.map(|(kind, bytes)| Part { kind, bytes: bytes.into() }).into();
+    let extended_envelope = Envelope { number: Number { count: 3, ..number }, ..envelope.clone() };
+    let extended = (extended_envelope, Body { extensions, ..body.clone() });
+    [(envelope, body), (full_envelope, full_body), extended]
 }
 
 fn child() -> Epoch {
@@ -134,10 +144,11 @@ fn root() -> Epoch {
 #[test]
 fn the_node_makes_the_documents_vectors() {
     let ([_, bob, _], (leaf, _), child) = (people(), leaf(), child());
-    let [(message, id), (mut full, full_id)] = messages(&child).map(|(envelope, body)| {
-        let id = body.id(GROUP, bob.id(), envelope.number);
-        (Sealed::new(&bob, &child, &key(), envelope, &body), id)
-    });
+    let [(message, id), (mut full, full_id), (extended, extended_id)] =
+        messages(&child).map(|(envelope, body)| {
+            let id = body.id(GROUP, bob.id(), envelope.number);
+            (Sealed::new(&bob, &child, &key(), envelope, &body), id)
+        });
     full.is_in_time = true;
     let sealed_key = SealedKey::new(&child, &key(), &leaf, &[], Repeat(0x0e)).unwrap();
     let made = [
@@ -152,6 +163,8 @@ fn the_node_makes_the_documents_vectors() {
         ("message_id", id.0.into()),
         ("full_message", codec::encode(&full)),
         ("full_message_id", full_id.0.into()),
+        ("extended_message", codec::encode(&extended)),
+        ("extended_message_id", extended_id.0.into()),
     ];
     let made = made.map(|(name, bytes)| (name, HEXLOWER.encode(&bytes)));
     made.iter().for_each(|(name, hex)| println!("{name} {hex}"));
@@ -168,7 +181,9 @@ fn the_node_opens_the_documents_vectors() {
     let key =
         read::<SealedKey>("sealed_key").open(header.id().hash, &leaf, &self::leaf().1).unwrap();
     assert_eq!(header.commitment_for(&key), header.commitment);
-    for (name, (_, body)) in ["message", "full_message"].into_iter().zip(messages(&child())) {
+    for (name, (_, body)) in
+        ["message", "full_message", "extended_message"].into_iter().zip(messages(&child()))
+    {
         let sealed: Sealed = read(name);
         assert_eq!((sealed.verify(&child()), sealed.open(&key)), (Some(leaf.person), Some(body)));
     }

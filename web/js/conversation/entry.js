@@ -115,6 +115,7 @@ function Message({ group, entry, message, continues, onShow }) {
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto">${content.text}</p>`}
+                ${message.extensions?.some((it) => it.unknown) && html`<p class="quote">${t.unknownPart}</p>`}
                 ${entry.pin === "asked" && html`<${Acknowledge} entry=${entry} />`}
               `
         }

@@ -183,6 +183,7 @@ export default {
   afterRemoval: (name) =>
     `Perhaps sent after ${name} was removed or left, and by someone else. Open it to read.`,
   fromFormerMember: "From a former member",
+  unknownPart: "This message has something that this version of Tidewater can't show.",
   quoteMissing: "Replies to a message that is not on this device.",
 
   // Notices in a conversation.

@@ -184,6 +184,7 @@ export default {
   afterRemoval: (name) =>
     `Quizá enviado por otra persona, cuando ${name} ya no era miembro. Ábrelo para leerlo.`,
   fromFormerMember: "De un antiguo miembro",
+  unknownPart: "Este mensaje tiene algo que esta versión de Tidewater no puede mostrar.",
   quoteMissing: "Responde a un mensaje que no está en este equipo.",
 
   // Notices in a conversation.

@@ -142,6 +142,7 @@ fn envelope(epoch: &Epoch, count: u32) -> Envelope {
 
 fn empty_body() -> Body {
     Body {
+        extensions: Vec::new(),
         content: Content::default(),
         clock: 1,
         sent_at_unix_s: 0,

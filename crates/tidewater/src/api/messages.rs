@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Addressees, Content, Delivery, DeliveryState, Position, RollCall},
+    api::{Addressees, Content, Delivery, DeliveryState, Extension, Position, RollCall},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -40,6 +40,9 @@ pub struct Draft {
     /// Who is asked to acknowledge it.
     #[serde(default)]
     pub acknowledge: Option<Addressees>,
+    /// What it carries beside that: at most 12,288 bytes, as they are sealed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub extensions: Vec<Extension>,
     /// Makes the send safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
@@ -56,10 +59,12 @@ pub struct Accepted {
 #[utoipa::path(post, path = "/v1/groups/{group}/messages", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
-    let Draft { text, reply_to, position, urgent, mentions, acknowledge, retry_key } = draft;
+    let Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key } =
+        draft;
     let content = Content { text, reply_to, position, urgent, mentions, acknowledge };
-    let id =
-        api.node.command(move |node, now| node.send(now, group, content, retry_key.as_deref()));
+    let id = api.node.command(move |node, now| {
+        node.send_with(now, group, content, &extensions, retry_key.as_deref())
+    });
     Ok(Json(Accepted { id: id.await? }))
 }
 

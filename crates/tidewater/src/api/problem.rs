@@ -88,7 +88,9 @@ impl From<Error> for Problem {
             Error::GroupFull => (StatusCode::CONFLICT, "group_full"),
             Error::LedgerFull => (StatusCode::CONFLICT, "ledger_full"),
             Error::UnknownCursor => (StatusCode::CONFLICT, "unknown_cursor"),
-            Error::MessageTooLong(_) => (StatusCode::PAYLOAD_TOO_LARGE, "message_too_long"),
+            Error::MessageTooLong(_) | Error::ExtensionsTooLong(_) => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "message_too_long")
+            }
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         };

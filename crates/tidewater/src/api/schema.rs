@@ -48,6 +48,11 @@ pub(super) fn complete(routes: openapi::OpenApi) -> Value {
     }
     let mut document = serde_json::to_value(document).expect("the document is plain data");
     mend_formats(&mut document);
+    // An object that names a variant takes nothing beside it, which the library does not say.
+    let variants = document.pointer_mut("/components/schemas/Extension/oneOf");
+    for variant in variants.and_then(Value::as_array_mut).into_iter().flatten() {
+        variant["additionalProperties"] = false.into();
+    }
     document
 }
 

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_core::{
     GroupId, PersonId,
-    api::{DeliveryState, Happening, Message, Position},
+    api::{DeliveryState, Extension, Happening, Message, Position},
 };
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -165,6 +165,10 @@ fn notes(entry: &Entry, message: &Message) -> impl Iterator<Item = &'static str>
         (message.content.acknowledge.is_some(), "to be acknowledged"),
         (matches!(entry.what, Happening::Ahead(_)), "an earlier message is missing"),
         (message.after_removal, "perhaps sent after the sender's removal"),
+        (
+            message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_))),
+            "has something that this version can't show",
+        ),
         (message.left_out > 0, "not sent to all members"),
         (matches!(state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent)), "not sent"),
     ];

@@ -235,8 +235,12 @@ mod tests {
 
     impl Log {
         fn new(first: u64, length: u64) -> Log {
-            let event =
-                |n| Event { cursor: first + n, group: GROUP, what: shown(1, n + 1, "text") };
+            let event = |n| Event {
+                cursor: first + n,
+                group: GROUP,
+                at_unix_s: None,
+                what: shown(1, n + 1, "text"),
+            };
             Log { events: (0..length).map(event).collect(), reads: Cell::new(0) }
         }
 
@@ -309,7 +313,7 @@ mod tests {
             // This last event makes no entry, and so changes only the page that has the cursor.
             let mut log = Log::new(1, all);
             let what = api::Happening::Standing(api::Standing::Joining);
-            log.events.push(Event { cursor: all + 1, group: GROUP, what });
+            log.events.push(Event { cursor: all + 1, group: GROUP, at_unix_s: None, what });
             ask(&mut file, &log, |_| Ok(()));
             take("conversations.db-wal");
             assert_eq!(unread(&copy, &log), all, "{copied}, {missed} and {logged}");
@@ -328,7 +332,12 @@ mod tests {
 
         let api::Happening::Shown(first) = &log.events[0].what else { panic!() };
         let dated = api::Dated { id: first.id, clock: 9, steady_unix_s: first.steady_unix_s };
-        log.events.push(Event { cursor: 4, group: GROUP, what: api::Happening::Dated(dated) });
+        log.events.push(Event {
+            cursor: 4,
+            group: GROUP,
+            at_unix_s: None,
+            what: api::Happening::Dated(dated),
+        });
         ask(&mut file, &log, |_| Ok(()));
         checkpoint(&mut file, &log);
         let [old, new] = [&copy, &folder].map(|it| it.path().join("conversations.db"));
@@ -336,7 +345,7 @@ mod tests {
         mixed.splice(newer_bytes.., fs::read(&old).unwrap().split_off(newer_bytes));
         fs::write(old, mixed).unwrap();
         let what = api::Happening::Standing(api::Standing::Joining);
-        log.events.push(Event { cursor: 5, group: GROUP, what });
+        log.events.push(Event { cursor: 5, group: GROUP, at_unix_s: None, what });
         let right = ask(&mut file, &log, last);
         take("conversations.db-wal");
         assert!(ask(&mut file_in(&copy), &log, last) == right, "the copy has missed a change");
@@ -384,7 +393,12 @@ mod tests {
         };
         let lookup = || lookup_in(Arc::new(log.events.clone().into()));
         assert!(file_in(&copy).ask(cut_off, lookup, |_| Ok(())).is_err());
-        log.events.push(Event { cursor: 5001, group: GROUP, what: shown(2, 5, "late") });
+        log.events.push(Event {
+            cursor: 5001,
+            group: GROUP,
+            at_unix_s: None,
+            what: shown(2, 5, "late"),
+        });
         let seen = |folder| {
             let it = ask(&mut file_in(folder), &log, |it| it.conversation(GROUP));
             (it.unread, it.late, it.pinned_count, it.draft.map(|it| it.content))

@@ -9,7 +9,8 @@ use anyhow::{Result, bail};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{
-        Content, Delivery, DeliveryState, Event, Happening, Message, RollCall, SeatState, Twins,
+        Content, Delivery, DeliveryState, Event, Extension, Happening, Message, RollCall,
+        SeatState, Twins,
     },
 };
 use unicode_security::skeleton;
@@ -41,7 +42,9 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
         Some(text) => text,
         None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
     };
-    let draft = Draft { text, reply_to, position, urgent, mentions, acknowledge, retry_key };
+    let extensions = Vec::new();
+    let draft =
+        Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key };
     // It is still taken, since a ruling may take the revocation back.
     if let Some(warning) = revocation_warning(client)? {
         writeln!(io::stderr(), "WARNING  {warning}").ok();
@@ -278,6 +281,8 @@ fn describe(message: &Message) -> String {
     parts.extend(position.map(|at| {
         format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
     }));
+    let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
+    parts.extend(has_unknown.then(|| "(WITH SOMETHING THAT THIS VERSION CAN'T SHOW)".to_owned()));
     // Indented, so that a line of the text can't pass for someone else's message.
     parts.push(text.replace('\n', "\n    "));
     parts.join(" ")

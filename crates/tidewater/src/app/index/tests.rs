@@ -20,6 +20,7 @@ pub fn message(sender: u8, clock: u64, text: &str) -> Message {
         steady_unix_s: u64::MAX,
         after_removal: false,
         left_out: 0,
+        extensions: Vec::new(),
     }
 }
 
@@ -55,7 +56,12 @@ impl Fixture {
 
     fn add_in(&mut self, group: GroupId, happenings: impl IntoIterator<Item = Happening>) {
         let cursors = self.index.cursor().unwrap() + 1..;
-        let events = cursors.zip(happenings).map(|(cursor, what)| Event { cursor, group, what });
+        let events = cursors.zip(happenings).map(|(cursor, what)| Event {
+            cursor,
+            group,
+            what,
+            at_unix_s: None,
+        });
         let events: Vec<_> = events.collect();
         self.log.lock().unwrap().extend(events.clone());
         self.index.record(&events).unwrap();

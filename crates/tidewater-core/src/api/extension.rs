@@ -1,0 +1,143 @@
+//! What a message carries beside its [`Content`](super::Content).
+//!
+//! It is sealed and stored as a list of [`Part`]s, and read as [`Extension`]s each time that it is
+//! given to a client. So a release that learns a kind reads it in the messages that it already has.
+//!
+//! To add a kind: give [`Extension`] a variant, and that a number in [`Extension::known`] and
+//! [`Extension::part`]. Its type is frozen once released. If the app's index acts on it, raise that
+//! index's layout, so that it reads the log again.
+
+use std::collections::BTreeMap;
+
+use data_encoding::BASE64;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use super::Error;
+use crate::codec;
+
+/// The longest that a message's extensions may be together, as they are encoded.
+pub const MAX_EXTENSION_BYTES: usize = 12 * 1024;
+
+/// Something that a message carries beside its content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Extension {
+    /// Its kind is not known to this release, is repeated in the message, or is malformed.
+    Unknown(Part),
+}
+
+/// An extension as it is sealed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    /// Those from 32,768 on are for other programs, and no release gives them a meaning.
+    #[cfg_attr(feature = "schema", schema(maximum = 65535))]
+    pub kind: u16,
+    /// In base64.
+    #[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")]
+    #[cfg_attr(feature = "schema", schema(value_type = String, format = Byte))]
+    pub bytes: Vec<u8>,
+}
+
+impl Extension {
+    /// What each of a message's parts means, in their order.
+    pub fn read_all(parts: &[Part]) -> Vec<Extension> {
+        read_by(parts, Extension::known, Extension::Unknown)
+    }
+
+    /// What a part means, if it is of a known kind and well formed.
+    fn known(_: &Part) -> Option<Extension> {
+        None
+    }
+
+    /// The reverse.
+    pub fn part(&self) -> Part {
+        match self {
+            Extension::Unknown(part) => part.clone(),
+        }
+    }
+}
+
+/// Neither of two parts of one kind counts, so no two readers can pick differently.
+fn read_by<T>(parts: &[Part], known: fn(&Part) -> Option<T>, unknown: fn(Part) -> T) -> Vec<T> {
+    let mut counts = BTreeMap::<u16, usize>::new();
+    parts.iter().for_each(|part| *counts.entry(part.kind).or_default() += 1);
+    let meaning = |part: &Part| known(part).filter(|_| counts[&part.kind] == 1);
+    parts.iter().map(|part| meaning(part).unwrap_or_else(|| unknown(part.clone()))).collect()
+}
+
+impl Part {
+    /// Whether a message may carry these.
+    pub fn check_all(parts: &[Part]) -> Result<(), Error> {
+        let bytes = if parts.is_empty() { 0 } else { codec::encode(parts).len() };
+        (bytes <= MAX_EXTENSION_BYTES).then_some(()).ok_or(Error::ExtensionsTooLong(bytes))
+    }
+}
+
+/// Parts that follow something else. With none, that is encoded and hashed as it would be alone.
+pub(crate) struct Tail<'a>(pub &'a [Part]);
+
+impl Serialize for Tail<'_> {
+    fn serialize<S: Serializer>(&self, s: S) -> Result<S::Ok, S::Error> {
+        if self.0.is_empty() { s.serialize_unit() } else { self.0.serialize(s) }
+    }
+}
+
+fn write_bytes<S: Serializer>(bytes: &[u8], s: S) -> Result<S::Ok, S::Error> {
+    if s.is_human_readable() {
+        s.serialize_str(&BASE64.encode(bytes))
+    } else {
+        s.serialize_bytes(bytes)
+    }
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(d: D) -> Result<Vec<u8>, D::Error> {
+    if d.is_human_readable() {
+        let text = String::deserialize(d)?;
+        BASE64.decode(text.as_bytes()).map_err(|_| de::Error::custom("expected base64"))
+    } else {
+        serde_bytes::deserialize(d)
+    }
+}
+
+/// For a field that clients get, of a type that is also in stored rows. It takes no byte of those.
+pub(super) mod unstored {
+    use super::*;
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, s: S) -> Result<S::Ok, S::Error> {
+        if s.is_human_readable() { value.serialize(s) } else { s.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        d: D,
+    ) -> Result<T, D::Error> {
+        if d.is_human_readable() { T::deserialize(d) } else { Ok(T::default()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn part(kind: u16, bytes: &[u8]) -> Part {
+        Part { kind, bytes: bytes.to_vec() }
+    }
+
+    #[test]
+    fn an_unknown_repeated_or_malformed_kind_is_kept_as_it_came_beside_those_that_count() {
+        let known = |it: &Part| codec::decode::<bool>(&it.bytes).filter(|_| it.kind < 9).map(Ok);
+        let parts = [part(1, &[1]), part(2, &[1]), part(9, &[1]), part(3, &[7]), part(2, &[0])];
+        let kept = parts.iter().skip(1).cloned().map(Err);
+        assert_eq!(read_by(&parts, known, Err), Vec::from_iter([Ok(true)].into_iter().chain(kept)));
+    }
+
+    #[test]
+    fn the_limit_is_on_the_list_as_it_is_encoded() {
+        let of_length = |bytes: usize| Part::check_all(&[part(1, &vec![0; bytes - 4])]);
+        assert_eq!(of_length(MAX_EXTENSION_BYTES), Ok(()));
+        assert_eq!(of_length(12_289), Err(Error::ExtensionsTooLong(12_289)));
+        assert!(Part::check_all(&vec![part(1, &[]); 7000]).is_err());
+    }
+}
