@@ -221,8 +221,7 @@ def organisation():
     base.cli("lost", "Radio")
     for node in NODES:
         until("it is revoked", lambda it=node: it.get("/v1/organisation/revocations"))
-        is_out = lambda view: all(it["id"] != radio.id or it["seat"] != "standing" for it in view["members"])  # noqa: E731
-        until("Radio is out", lambda it=node: is_out(it.group(river)))
+        until("Radio is out", lambda it=node: radio.id not in it.group(river)["epoch"]["roster"])
     boat.say(river, [base, medic], "After the revocation")
     agree(river, *NODES)
     for node in NODES:
