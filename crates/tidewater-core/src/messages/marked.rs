@@ -1,4 +1,5 @@
-//! Takes the mark `after_removal` off messages whose sender's join was only slow to come.
+//! Takes the mark `after_removal` off messages whose sender's join was only slow to come, or who was
+//! in question and has been let stay.
 //!
 //! A message waits for the updates that its epoch names, but not for ever, since they may be on no
 //! disk. Once they are here, it is judged as it would have been had it waited. A thief whose victim is
@@ -21,8 +22,8 @@ use crate::{
 pub struct Marked {
     group: GroupId,
     senders: BTreeMap<PersonId, Sender>,
-    /// The ledger that they were last held against.
-    ledger: Option<LedgerDigest>,
+    /// The ledger and the questions that they were last held against.
+    ledger: Option<(LedgerDigest, Vec<PersonId>)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +55,8 @@ impl Marked {
         known: &Known,
     ) {
         let generation = generation_of(book, person);
-        if generation.is_some() && book.has_all(records, &known.epoch.header.ledger) {
+        let is_final = generation.is_some() && !book.is_in_question(person);
+        if is_final && book.has_all(records, &known.epoch.header.ledger) {
             return;
         }
         let sender = self.senders.entry(person).or_insert(Sender { person, epochs: Vec::new() });
@@ -75,15 +77,19 @@ impl Marked {
 
     /// Clears what the ledger now allows. It pauses whenever the disk has to catch up.
     pub fn poll(&mut self, desk: &mut Desk) {
-        let (group, ledger) = (self.group, Some(desk.keys.book.digest()));
+        let (group, book) = (self.group, &desk.keys.book);
+        let asked = self.senders.keys().copied().filter(|&it| book.is_in_question(it));
+        let ledger = Some((book.digest(), asked.collect()));
         if self.ledger == ledger {
             return;
         }
         self.senders.retain(|&person, sender| {
             let (book, count) = (&desk.keys.book, sender.epochs.len());
             let (latest, stands) = (generation_of(book, person), book.seats().stands(person));
+            let is_asked = book.is_in_question(person);
             sender.epochs.retain(|&(tag, generation)| {
-                let is_due = (stands || latest > generation)
+                let is_due = !is_asked
+                    && (stands || latest > generation)
                     && (generation.is_none() || has_updates_of(desk, tag));
                 !(is_due && {
                     let ended = generation.filter(|_| latest > generation);
