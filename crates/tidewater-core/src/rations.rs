@@ -9,7 +9,7 @@ use crate::{ids::PersonId, time::Instant, tuning};
 /// How something came to this node.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
-    /// By the push, or from someone without a seat.
+    /// By the push, or from someone who is not cleared.
     Unvouched,
     /// In the answer of this member, who holds it.
     Member(PersonId),

@@ -8,7 +8,7 @@ use crate::{ids::PersonId, ledger::Ledger};
 
 /// Whether a node may seal under the epoch that it is in. As far as it knows:
 ///
-/// - everyone whom the epoch lists must stand, or a rebase onto a branch that lacks a removal
+/// - everyone whom the epoch lists must be cleared, or a rebase onto a branch that lacks a removal
 ///   would let the removed member read on;
 /// - the serial that it lists for each must be current for their `latest` leaf, so none of them has
 ///   refreshed since;
@@ -25,9 +25,9 @@ pub fn is_open(
     latest: impl Fn(PersonId) -> Serial,
     mut awaited: impl Iterator<Item = PersonId>,
 ) -> bool {
-    let stands = |person| ledger.seats().stands(person);
+    let seats = ledger.seats();
     ledger.holds_all(&epoch.header.ledger)
         && epoch.header.keep_s == keep_s
-        && epoch.members().all(|(it, listed)| stands(it) && is_current(listed, latest(it)))
-        && awaited.all(|person| epoch.roster.lists(person) || !stands(person))
+        && epoch.members().all(|(it, listed)| seats.clears(it) && is_current(listed, latest(it)))
+        && awaited.all(|person| epoch.roster.lists(person) || !seats.stands(person))
 }

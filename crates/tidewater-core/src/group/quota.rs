@@ -207,7 +207,7 @@ impl Quota {
         let seats = book.seats();
         let removes = |update: &SignedUpdate| match update.action {
             Action::Remove { person, generation, .. } => {
-                seats.stands_under(update.author, update.under).then_some((person, generation))
+                seats.clears_under(update.author, update.under).then_some((person, generation))
             }
             _ => None,
         };
@@ -298,7 +298,7 @@ fn built_on_by_others(book: &Book, updates: &[SignedUpdate]) -> Vec<bool> {
         let mut later = builders.remove(&update.id()).unwrap_or_default();
         let is_built_on = later.iter().any(|&it| it != update.author);
         later.extend(
-            book.seats().stands_under(update.author, update.under).then_some(update.author),
+            book.seats().clears_under(update.author, update.under).then_some(update.author),
         );
         for id in update.predecessors() {
             let known = builders.entry(id).or_default();

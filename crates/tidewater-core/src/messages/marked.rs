@@ -85,11 +85,11 @@ impl Marked {
         }
         self.senders.retain(|&person, sender| {
             let (book, count) = (&desk.keys.book, sender.epochs.len());
-            let (latest, stands) = (generation_of(book, person), book.seats().stands(person));
+            let (latest, is_cleared) = (generation_of(book, person), book.seats().clears(person));
             let is_asked = book.is_in_question(person);
             sender.epochs.retain(|&(tag, generation)| {
                 let is_due = !is_asked
-                    && (stands || latest > generation)
+                    && (is_cleared || latest > generation)
                     && (generation.is_none() || has_updates_of(desk, tag));
                 !(is_due && {
                     let ended = generation.filter(|_| latest > generation);
