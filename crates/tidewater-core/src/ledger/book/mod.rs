@@ -1,0 +1,545 @@
+//! A ledger on disk, with what belongs beside it: profiles and open questions.
+
+mod change;
+mod linking;
+mod marks;
+mod news;
+mod past;
+mod questions;
+mod recalls;
+mod work;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Ledger, LedgerDigest, Offer,
+    backfill::Backfill,
+    deeds::Deed,
+    history::History,
+    pages::{Gathering, Holdings},
+    people::People,
+    seats::Seat,
+    unlinked::Unlinked,
+    unrecalled::Unrecalled,
+    update::{Action, SignedUpdate},
+    wavering::Wavering,
+};
+use crate::{
+    api::Authority,
+    identity::{Card, CardTag, Profile, Signed},
+    ids::{GroupId, PersonId, UpdateId},
+    organisation::Rulings,
+    rations::Rations,
+    records::{Key, Records, Table},
+    time::Instant,
+    tuning,
+};
+
+/// The account for the work of looking for chores, which is nobody's key. After a long split that can
+/// use up a whole ration, and the ledgers of those who are out must not wait for it.
+const CHORES: PersonId = PersonId([0; 32]);
+
+/// What has to outlast the updates that a node drops when it is out.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Aside {
+    /// The latest seats whose removal this node had applied, and the group lacks.
+    questions: BTreeMap<PersonId, u32>,
+    /// Those of them whose removal the ledger does not hold. It can't show whether a later seat was
+    /// given in knowledge of that, so any is in question, until the removal is repeated or withdrawn.
+    unrepeated: BTreeMap<PersonId, u32>,
+    /// The last join that this node stood under and lost.
+    lost: Option<UpdateId>,
+    /// The latest removals that this node has dropped, or has been told that another has.
+    untold: Vec<SignedUpdate>,
+    /// This node's latest joins and removals that counted when they left memory, with their depths.
+    own: BTreeMap<UpdateId, u32>,
+    /// Whether this node may have been told anything about the past, though it kept its seat: the group
+    /// knew it before it had this disk, or it has given up its ledger on a member's word.
+    has_hearsay: bool,
+    /// The card tags that this disk, and any that it is a copy of, has had in the group.
+    cards: BTreeSet<CardTag>,
+    /// Those whom the ledger has named each time that this node lost a seat. One that is out takes
+    /// a ledger from whoever invites it, and a newcomer its first, so any one of them may be false.
+    acquainted: BTreeSet<PersonId>,
+}
+
+/// What a whole offer has to do with this node's ledger.
+pub enum Linked {
+    /// It goes on from the ledger, which has been unfolded as far as that takes.
+    Offer(Offer),
+    /// It is of this ledger, which begins at a summary that nothing here leads to or from.
+    Apart(Offer, Box<Ledger>),
+    /// It is of this ledger, which branches off long ago, and which no member is behind.
+    Refused(Offer, Box<Ledger>),
+    /// It is forged, or there is no time for it now.
+    PutOff,
+}
+
+/// One group's ledger and its surroundings.
+pub struct Book {
+    group: GroupId,
+    ledger: Ledger,
+    aside: Aside,
+    unrecalled: Unrecalled,
+    /// Those who are in question only on the word of a ledger that is apart, with its heads.
+    unlinked: Unlinked,
+    history: History,
+    people: People,
+    gathering: Gathering,
+    backfill: Backfill,
+    wavering: Wavering,
+    /// The ledger in which a chore was last looked for.
+    checked: Option<LedgerDigest>,
+    doubts_own_word: bool,
+    /// Since when, in this run, someone has claimed to be an admin and no admin has signed anything.
+    claimed_at: Option<Instant>,
+    believes_claim: bool,
+    rulings: Rulings,
+    /// From when to when this ledger has been seen to have a removal that one apart from it lacks.
+    apart_span: Option<(Instant, Instant)>,
+    /// The steps that each member's offers have cost. All others share this node's own account.
+    work: Rations,
+    /// When the ledger was last unfolded, and at whose cost, while that offer is being looked at.
+    unfolded_for: Option<(Instant, PersonId)>,
+    /// The authors of the updates that have fallen, or have come after all, since this was last taken.
+    pub overruled: BTreeSet<PersonId>,
+    /// Whether this node has a seat, and has done listening.
+    pub has_heard_all: bool,
+    /// Whether it has dropped an update since this was last taken.
+    pub has_shrunk: bool,
+    /// Whether it has been unfolded since this was last taken.
+    pub has_unfolded: bool,
+    /// The group's name, if this node had given it, and has dropped that while its seat stands.
+    pub fallen_name: Option<String>,
+    /// What its new updates have done since this was last taken. The first ledger has none.
+    pub deeds: Vec<Deed>,
+}
+
+impl std::ops::Deref for Book {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+/// As much of a ledger as is needed to say what a change has done, and cheap to note.
+struct Before {
+    len: usize,
+    overturned: usize,
+    name: String,
+    keep_s: Option<u32>,
+    standing: Vec<PersonId>,
+    my_seat: Option<Seat>,
+    authority: Option<Authority>,
+}
+
+impl Book {
+    /// Loads a book, which is empty for a group that is new to this node.
+    pub fn load(group: GroupId, records: &Records) -> Book {
+        let (history, ledger) = History::load(group, records);
+        Book {
+            group,
+            aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
+            unrecalled: Unrecalled::load(group, records),
+            unlinked: Unlinked::load(group, records),
+            history,
+            people: People::load(group, records, &ledger),
+            ledger,
+            gathering: Gathering::default(),
+            backfill: Backfill::default(),
+            wavering: Wavering::default(),
+            checked: None,
+            doubts_own_word: false,
+            claimed_at: None,
+            believes_claim: false,
+            rulings: Rulings::default(),
+            apart_span: None,
+            work: Rations::new(tuning::WORK_RATION.per_s),
+            unfolded_for: None,
+            overruled: BTreeSet::new(),
+            has_heard_all: false,
+            has_shrunk: false,
+            has_unfolded: false,
+            fallen_name: None,
+            deeds: Vec::new(),
+        }
+    }
+
+    /// Who signed the join by which this person has their latest seat, if that is on the disk. A
+    /// summary's word on it is anyone's.
+    pub fn inviter_of(&self, records: &Records, person: PersonId) -> Option<PersonId> {
+        let id = self.people.told.get(&person)?.join;
+        let base = self.base.as_ref().filter(|_| id.0 == self.group.0);
+        let founding = base.and_then(|base| base.official.updates.first().cloned());
+        let join = founding.or_else(|| self.history.get(records, &self.ledger, id))?;
+        join.invites().iter().any(|it| it.profile.person == person).then_some(join.author)
+    }
+
+    /// Erases a ledger that could not be loaded, so that it can be fetched anew.
+    pub fn erase(group: GroupId, records: &mut Records) {
+        records.erase_all(&Key::of(Table::Update, group));
+        records.erase_all(&Key::of(Table::Aside, group));
+    }
+
+    /// Whether it has all of these updates, in memory or not.
+    pub fn has_all(&self, records: &Records, ids: &[UpdateId]) -> bool {
+        let holdings = self.history.holdings(records, &self.ledger);
+        ids.iter().all(|&id| holdings.has(id))
+    }
+
+    /// Goes by a ledger that is apart from this one: see [`Ledger::start_over`].
+    pub fn start_over(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: (PersonId, bool),
+        theirs: (&Offer, &Ledger),
+    ) -> Vec<SignedUpdate> {
+        let lost = self.aside.lost;
+        let start = |ledger: &mut Ledger| ledger.start_over((me, lost), peer, theirs);
+        self.metered(now, me, |book| book.change(records, me, start)).unwrap_or_default()
+    }
+
+    /// Goes by a ledger that is apart from this one, since this one is disowned. Either may be the false one.
+    pub fn go_over(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        theirs: &Ledger,
+    ) -> Vec<SignedUpdate> {
+        self.aside.has_hearsay = true;
+        let (heads, asked) = (self.heads(), self.aside.questions.clone());
+        let untold = self.aside.untold.clone();
+        let new = self.change(records, me, |it| Some(std::mem::replace(it, theirs.clone())));
+        // Its removals have not fallen. They are a liar's, or will be back.
+        self.aside.untold = untold;
+        records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        let is_only_so = |it: &PersonId| !asked.contains_key(it) || self.unlinked.has(*it);
+        let people = self.aside.questions.keys().copied().filter(is_only_so).collect();
+        self.unlinked.note(records, heads, people);
+        new
+    }
+
+    /// Notes whether the ledger knows this node by the card of a disk that was wiped. It may then have
+    /// been told anything about the past.
+    pub fn note_card(&mut self, records: &mut Records, own: &Profile) {
+        let is_new = self.updates().next().is_some() && self.aside.cards.insert(own.card);
+        let cards = &self.aside.cards;
+        let is_older = |it: &Signed<Profile>| it.person == own.person && !cards.contains(&it.card);
+        let has_hearsay = self.aside.has_hearsay || self.named().any(is_older);
+        if is_new || has_hearsay != self.aside.has_hearsay {
+            self.aside.has_hearsay = has_hearsay;
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+    }
+
+    /// Whether this node knows at first hand that someone was a member. Its ledger must have had the
+    /// `heads` of the epoch that is asked for, and what it has been told since it was out is hearsay.
+    ///
+    /// One that was wiped, or has gone over, knows as much once it has heard every member, if hashes
+    /// tie its present history to those heads. No summary can then be false, since the epoch's author
+    /// had all that came before them, and this node has checked all that came after.
+    pub fn bears_out(&self, records: &Records, heads: &[UpdateId], member: PersonId) -> bool {
+        let Aside { has_hearsay, lost, acquainted, .. } = &self.aside;
+        let had =
+            |&id: &UpdateId| self.has_all(records, &[id]) || records.has(&self.dropped_key(id));
+        let is_checked = match has_hearsay {
+            true => {
+                self.has_heard_all
+                    && self.questions().next().is_none()
+                    && self.has_all(records, heads)
+            }
+            false => heads.iter().all(had),
+        };
+        is_checked && (lost.is_none() || acquainted.contains(&member))
+    }
+
+    /// The removals that ended a seat, in memory or not.
+    pub fn all_removals(
+        &self,
+        records: &Records,
+        person: PersonId,
+        generation: u32,
+    ) -> impl Iterator<Item = SignedUpdate> + '_ {
+        let folded =
+            self.base.as_ref().map(|_| self.history.removals(records, (person, generation)));
+        self.removals(person, generation).cloned().chain(folded.into_iter().flatten())
+    }
+
+    /// Whether this join or removal of this node's own counted when it left memory.
+    pub fn has_counted(&self, id: UpdateId) -> bool {
+        !self.holds(id) && self.aside.own.contains_key(&id)
+    }
+
+    /// The last join that this node stood under and lost.
+    #[cfg(test)]
+    pub fn lost(&self) -> Option<UpdateId> {
+        self.aside.lost
+    }
+
+    /// Forgets what is kept only for a while.
+    pub fn expire(&mut self, now: Instant) {
+        self.gathering.expire(now);
+        self.backfill.expire(now);
+        self.work.expire(now);
+    }
+
+    /// Takes what it may of an offer, and returns the updates that are new.
+    pub fn take(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) -> Vec<SignedUpdate> {
+        if self.seats().stands(me) && offer.updates.iter().all(|update| self.holds(update.id())) {
+            return Vec::new();
+        }
+        if !self.seats.stands(me) && self.wavering.holds_out(peer, offer.digest()) {
+            return Vec::new();
+        }
+        let (lost, heads) = (self.aside.lost, self.heads());
+        self.ledger.has_claim_lasted = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        self.ledger.rulings = self.rulings.clone();
+        let take = |ledger: &mut Ledger| ledger.take((me, lost), peer, offer);
+        let account = self.account(me, peer);
+        let new = self.metered(now, account, |book| book.change(records, me, take));
+        if self.seats.stands(me) {
+            self.wavering = Wavering::default();
+        } else if !self.holds_all(&heads) {
+            self.wavering.on_turn(peer, offer.digest());
+        }
+        new.unwrap_or_default()
+    }
+
+    /// See [`Wavering::lets_go`].
+    pub fn lets_go(&mut self, is_down: impl Fn(PersonId) -> bool) -> bool {
+        self.wavering.lets_go(is_down)
+    }
+
+    /// Goes by a rival's ledger: see [`Ledger::cross_over`].
+    pub fn cross_over(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) -> Vec<SignedUpdate> {
+        let cross = |ledger: &mut Ledger| ledger.cross_over(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, cross)).unwrap_or_default()
+    }
+
+    /// Drops what a member refuses: see [`Ledger::give_way`].
+    pub fn give_way(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        offer: &Offer,
+    ) {
+        let give_way = |ledger: &mut Ledger| ledger.give_way(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, give_way));
+    }
+
+    /// The ledger that an offer comes from, if it can be worked out, and there is time to.
+    pub fn theirs(&mut self, now: Instant, me: PersonId, offer: &Offer) -> Option<Ledger> {
+        self.metered(now, me, |book| book.ledger.theirs(offer))?
+    }
+
+    /// See [`Ledger::is_deadlocked_with`], as either of the two sees it, if there is time to find out.
+    pub fn finds_deadlock(
+        &mut self,
+        now: Instant,
+        me: PersonId,
+        peer: PersonId,
+        theirs: &Ledger,
+    ) -> Option<bool> {
+        let account = self.account(me, peer);
+        let finds = |book: &mut Book| match book.is_apart_from(me, theirs) {
+            true => book.is_deadlocked_with(me, peer, theirs),
+            false => book.seats.stands(peer) && theirs.is_deadlocked_with(peer, me, book),
+        };
+        self.metered(now, account, finds)
+    }
+
+    /// See [`Ledger::is_shut_out_of`]. It is not, if there is no time to find out.
+    pub fn finds_itself_shut_out(&mut self, now: Instant, me: PersonId, theirs: &Ledger) -> bool {
+        self.metered(now, me, |book| book.is_shut_out_of(me, theirs)) == Some(true)
+    }
+
+    /// The next update that the ledger itself calls for from a member: word of a removal that has
+    /// fallen, or a merge. A merge is due if an epoch could not name all the heads that matter, or
+    /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
+    pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
+        self.seats().stands(me).then_some(())?;
+        let claim = self.claim_chore(me, self.has_claim_lasted(now, tuning::CLAIM_WAITS.1));
+        let recall = |removal: &SignedUpdate| self.recall_at_any_seat(removal);
+        let recall = self.unrecalled.all().chain(self.untold()).find_map(recall);
+        let recall = recall.or(claim.map(Action::Set));
+        if recall.is_some() || self.checked == Some(self.digest()) {
+            return recall;
+        }
+        let is_due = self.hides_seats()
+            || self.seats().standing().len() <= tuning::MOST_CHECKING_THEIR_WORD
+                && self.metered(now, CHORES, |book| book.needs_word_of(me))?;
+        self.doubts_own_word = self.metered(now, CHORES, |book| book.exceeds_word_of(me))?;
+        self.checked = Some(self.digest());
+        is_due.then_some(Action::Merge)
+    }
+
+    /// Times any claim to be an admin, and says whether it has just come to be believed.
+    pub fn watch_claim(&mut self, now: Instant) -> bool {
+        self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
+        let is_believed = self.is_usurped || self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        !std::mem::replace(&mut self.believes_claim, is_believed) && is_believed
+    }
+
+    /// Says whether this node takes the admins for a thief's. It then believes any claim at once.
+    pub fn set_usurped(&mut self, is_usurped: bool) {
+        self.ledger.is_usurped = is_usurped;
+    }
+
+    /// Says whom this node takes for a thief's guests, and returns whether any of them is new.
+    pub fn set_intruders(&mut self, intruders: &BTreeSet<PersonId>) -> bool {
+        let has_new = intruders.iter().any(|it| self.intruders.binary_search(it).is_err());
+        self.ledger.intruders = intruders.iter().copied().collect();
+        has_new
+    }
+
+    /// Says which notices have been taken back. They are no grounds for a member who is no admin.
+    pub fn set_rulings(&mut self, rulings: Rulings) {
+        self.checked.take_if(|_| rulings != self.rulings);
+        (self.ledger.rulings, self.rulings) = (rulings.clone(), rulings);
+    }
+
+    /// Whether this member, when it last looked for a chore, held more than it could pass on.
+    pub fn doubts_own_word(&self) -> bool {
+        self.doubts_own_word
+    }
+
+    /// Adds updates that this node vouches for itself, and returns those that are new.
+    pub fn adopt(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        updates: &[SignedUpdate],
+    ) -> Vec<SignedUpdate> {
+        self.change(records, me, |ledger| {
+            ledger.insert_all(updates);
+            None
+        })
+    }
+
+    /// Adds an update of this node's own.
+    pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
+        self.on_repeated(records, update.concerns());
+        self.adopt(records, update.author, std::slice::from_ref(update));
+        records.sync_before_sending();
+    }
+
+    /// Keeps the profiles of those who have had a seat in a ledger that this one has refused, and
+    /// returns the new ones. Only a chain of invitations from the founder gives such a seat. One that
+    /// has been overturned since counts too, since its holder may have written meanwhile.
+    pub fn meet(&mut self, records: &mut Records, theirs: &Ledger) -> Vec<Signed<Profile>> {
+        let seated = theirs.updates().flat_map(|update| update.invites()).map(|it| &it.profile);
+        let earlier = theirs.base.iter().flat_map(|base| &base.seats).map(|(_, profile)| profile);
+        let seated = seated.chain(earlier);
+        self.meet_all(records, seated)
+    }
+
+    /// The same for people whom the caller has found to be vouched for.
+    pub fn meet_all<'a>(
+        &mut self,
+        records: &mut Records,
+        profiles: impl IntoIterator<Item = &'a Signed<Profile>>,
+    ) -> Vec<Signed<Profile>> {
+        let mut met = Vec::new();
+        for profile in profiles {
+            if !self.knows(profile.person) && self.people.strangers() < tuning::MOST_STRANGERS {
+                self.people.keep_stranger(records, profile);
+                met.push(profile.clone());
+            }
+        }
+        met
+    }
+
+    /// About how many bytes it takes up.
+    pub fn weight(&self) -> u64 {
+        self.ledger.weight
+            + tuning::ENTRY_WEIGHT * (self.people.strangers() + self.aside.questions.len()) as u64
+    }
+
+    /// About how many more its people take, and the fallen removals that it keeps.
+    pub fn weight_beside(&self) -> u64 {
+        let untold = self.aside.untold.iter().chain(self.unrecalled.all());
+        let untold = untold.map(|it| it.after.len() * size_of::<UpdateId>());
+        tuning::PERSON_WEIGHT * (self.profiles().len() + untold.clone().count()) as u64
+            + untold.sum::<usize>() as u64
+    }
+
+    /// Whether a person has ever had a seat in the group, by anyone's account.
+    pub fn knows(&self, person: PersonId) -> bool {
+        self.profile(person).is_some() || self.seats().get(person).is_some()
+    }
+
+    /// A person's newest profile, unless they left long ago.
+    pub fn profile(&self, person: PersonId) -> Option<&Signed<Profile>> {
+        self.people.profile(person)
+    }
+
+    /// All of those, in order of ID.
+    pub fn profiles(&self) -> impl ExactSizeIterator<Item = &Signed<Profile>> {
+        self.people.profiles()
+    }
+
+    /// The latest seats of those people.
+    pub fn people(&self) -> &BTreeMap<PersonId, Seat> {
+        &self.people.told
+    }
+
+    /// Those who left too long ago to be among them, as far as this node, or an earlier life, was there.
+    pub fn long_gone(&self, records: &Records) -> Vec<Signed<Profile>> {
+        self.people.long_gone(records)
+    }
+
+    /// Someone has spoken, who may have left long ago.
+    pub fn remember(&mut self, records: &mut Records, me: PersonId, person: PersonId) {
+        self.people.remember(records, &self.ledger, me, person);
+    }
+
+    /// See [`People::unearth`].
+    pub fn unearth(
+        &mut self,
+        records: &mut Records,
+        stretch: &Ledger,
+        found: &BTreeMap<PersonId, Seat>,
+    ) {
+        self.people.unearth(records, (&self.ledger, stretch), found);
+    }
+
+    /// See [`People::keep_awaited`].
+    pub fn keep_awaited(&mut self, records: &mut Records, me: PersonId, these: BTreeSet<PersonId>) {
+        self.people.keep_awaited(records, me, these);
+    }
+
+    /// Those whose profiles have come into memory, or gone from it, since this was last called.
+    pub fn take_moved(&mut self) -> BTreeSet<PersonId> {
+        std::mem::take(&mut self.people.moved)
+    }
+
+    /// A person's card.
+    pub fn card(&self, person: PersonId) -> Option<Card> {
+        Some(Card::of(self.profile(person)?.clone()))
+    }
+
+    fn has_claim_lasted(&self, now: Instant, wait: std::time::Duration) -> bool {
+        self.claimed_at.is_some_and(|since| now - since >= wait)
+    }
+}

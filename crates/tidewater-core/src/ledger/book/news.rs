@@ -1,0 +1,156 @@
+//! What the client is told of a change.
+
+use std::collections::BTreeSet;
+
+use super::{Before, Book};
+use crate::{
+    api::{Authority, FallenRemoval, Happening, Report, SeatChange, SeatState, Succession},
+    ids::PersonId,
+    ledger::{
+        Ledger,
+        seats::{Outcome, Seat},
+        settings::Setting,
+        update::{Action, SignedUpdate, Update},
+    },
+    records::Records,
+};
+
+impl Book {
+    /// What a new update has to tell on the word of the group's organisation. Several members may
+    /// record one loss, which is news only if this is the first record since the key last stood.
+    fn official_news(&self, me: PersonId, update: &SignedUpdate) -> Option<Happening> {
+        let is_official = |it: &Update| self.is_by_organisation(it) && it.puppet().is_none();
+        let notice = update.notices().last().filter(|_| is_official(update))?;
+        let (old, by, officer) = (notice.lost, update.author, notice.signer_name().to_owned());
+        match &update.action {
+            &Action::Remove { generation, .. } => {
+                let mut records = self.removals(old, generation).filter(|it| is_official(it));
+                (records.next() == Some(update))
+                    .then_some(Happening::Lost(Report { person: old, officer }))
+            }
+            Action::Replace { invite, .. } => {
+                let new = invite.profile.person;
+                // The replacement itself is told by its group, of all its forebears.
+                let holds = new != me && self.seats().outcome(new, update.id()) != Outcome::Void;
+                holds.then_some(Happening::Replaced(Succession { old, new, officer, by }))
+            }
+            _ => Some(Happening::Reinstated(Report { person: by, officer })),
+        }
+    }
+
+    /// Tells the client what a change has done, but for seats. `grown` begins with all the entries
+    /// that there were before.
+    pub(super) fn report_news(
+        &self,
+        records: &mut Records,
+        me: PersonId,
+        (grown, before): (&Ledger, &Before),
+        new: &[SignedUpdate],
+    ) {
+        if self.name() != before.name {
+            records.emit(self.group, Happening::Named(self.name().to_owned()));
+        }
+        self.report_authority(records, before.authority.as_ref(), new);
+        for update in new.iter().filter(|_| before.len > 0) {
+            self.official_news(me, update).into_iter().for_each(|it| records.emit(self.group, it));
+            if let Action::Recall { person, generation, by } = update.action
+                && self.seats().stands(person)
+                && self.graph.entries[self.recalled[&(person, generation)]].update == *update
+                && grown.recalled.get(&(person, generation)).is_none_or(|&at| at >= before.len)
+            {
+                records.emit(self.group, Happening::RemovalFell(FallenRemoval { person, by }));
+            }
+        }
+    }
+
+    /// The same for the admins. A claim is told even if its answer came with it.
+    fn report_authority(
+        &self,
+        records: &mut Records,
+        before: Option<&Authority>,
+        new: &[SignedUpdate],
+    ) {
+        let Some(now) = self.settings.admins().map(|_| self.authority()) else { return };
+        let claimant = new.iter().rev().find_map(|update| match update.action {
+            Action::Set(Setting::Claim(claimant)) => claimant,
+            _ => None,
+        });
+        let answered = before
+            .filter(|it| claimant.is_some() && !it.admins.is_empty() && now.claimant.is_none())
+            .map(|it| Authority { claimant, ..it.clone() });
+        let is_news = answered.as_ref().or(before).map_or(!now.admins.is_empty(), |it| {
+            (&it.admins, it.claimant) != (&now.admins, now.claimant)
+        });
+        for authority in answered.into_iter().chain(is_news.then_some(now)) {
+            records.emit_latest(self.group, "authority", Happening::Authority(authority));
+        }
+    }
+
+    /// The same for these people's seats.
+    pub(super) fn report_seats(
+        &self,
+        records: &mut Records,
+        me: PersonId,
+        (grown, before): (&Ledger, &Before),
+        new: &[SignedUpdate],
+        people: &BTreeSet<PersonId>,
+    ) {
+        let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);
+        let without_admin: Vec<_> = new.iter().filter(|it| self.bypasses(admins, it)).collect();
+        let mut tell = |person, generation, state, by| {
+            let had_ended = |was: &Seat| {
+                (generation, SeatState::Removed) == (was.generation, was.state)
+                    || generation < was.generation
+            };
+            let is_undone = state == SeatState::Standing
+                && self.people.told.get(&person).is_some_and(had_ended);
+            let is_without_admin = state != SeatState::Overturned
+                && without_admin
+                    .iter()
+                    .any(|it| it.author == by && it.concerns().any(|it| it == person));
+            let change = SeatChange { person, generation, state, by, is_undone, is_without_admin };
+            records.emit(self.group, Happening::Seat(change));
+        };
+        if before.len == 0 {
+            return;
+        }
+        // A seat can also vanish, with the updates that a node drops when it is out.
+        for &person in &before.standing {
+            let old = self.people.told[&person];
+            if self.seats().get(person).is_none_or(|seat| seat.generation < old.generation) {
+                tell(person, old.generation, SeatState::Overturned, old.inviter);
+            }
+        }
+        // This node's keys and updates go with the join that it acted under, even if it has the
+        // same seat by another.
+        if let Some((old, new)) = before.my_seat.zip(self.seats().standing_seat(me))
+            && old.generation == new.generation
+            && !self.seats().stands_under(me, Some(old.join))
+        {
+            tell(me, old.generation, SeatState::Overturned, old.inviter);
+            tell(me, new.generation, SeatState::Standing, new.inviter);
+        }
+        // Several may remove one person, and each of them did. But once that person is back, one
+        // more removal of the old seat would read as the end of the new.
+        let had_ended =
+            |person, generation| grown.seats.had_ended(person, generation, |at| at < before.len);
+        let mut ended = BTreeSet::new();
+        for update in new {
+            if let Action::Remove { person, generation, .. } = update.action
+                && (!had_ended(person, generation) && ended.insert((person, generation))
+                    || !self.seats().stands(person))
+            {
+                tell(person, generation, SeatState::Removed, update.author);
+            }
+        }
+        let gist = |seat: &Seat| (seat.generation, seat.state);
+        for &person in people {
+            if let Some(seat) = self.seats().get(person).filter(|it| it.state != SeatState::Removed)
+                && self.seats().names(person)
+                && self.people.told.get(&person).map(gist) != Some(gist(&seat))
+            {
+                tell(person, seat.generation, seat.state, seat.inviter);
+            }
+        }
+    }
+}
