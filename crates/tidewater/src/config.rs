@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use tidewater_core::IpNet;
 
 use crate::folder::Folder;
 
@@ -41,6 +42,12 @@ pub struct Settings {
     /// A name for the camp or building that this node stays in. No thin link may lie within one
     #[arg(long, value_name = "NAME")]
     pub site: Option<String>,
+    // Unset by default, since the interfaces have netmasks. The default network layer does not use
+    // it, so no gain was measured. Set it where a netmask is wrong about which addresses are reached
+    // without a router. See `journal/surroundings.md`.
+    /// The addresses that need no router, such as 10.4.7.0/24 [default: by the netmasks]
+    #[arg(long, value_name = "CIDR")]
+    pub subnet: Option<IpNet>,
     /// The loopback address of the app and the HTTP API [default: 127.0.0.1:4748]
     #[arg(long, value_name = "ADDR")]
     pub api: Option<SocketAddr>,
@@ -93,6 +100,7 @@ impl Settings {
             listen: self.listen.or(file.listen),
             advertise: self.advertise.or(file.advertise),
             site: self.site.or(file.site),
+            subnet: self.subnet.or(file.subnet),
             api: self.api.or(file.api),
             no_discovery: self.no_discovery || file.no_discovery,
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
@@ -114,15 +122,18 @@ impl Settings {
 
     /// The part that the core needs.
     pub fn for_core(&self, addresses: Vec<SocketAddr>) -> tidewater_core::Config {
-        // Technicians who agree on a site's name need not agree on its capitals.
-        let site =
-            self.site.as_ref().map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty());
+        let site = site_name(self.site.as_deref());
         let mut config = tidewater_core::Config { addresses, site, ..Default::default() };
         if let Some(hours) = self.refresh_hours {
             config.refresh_every = (hours > 0).then(|| Duration::from_hours(hours.into()));
         }
         config
     }
+}
+
+/// Technicians who agree on a site's name need not agree on its capitals.
+pub fn site_name(typed: Option<&str>) -> Option<String> {
+    typed.map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty())
 }
 
 #[cfg(test)]

@@ -43,11 +43,13 @@ pub fn run(folder: Folder, flags: Settings) -> Result<()> {
 }
 
 async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Result<()> {
-    let socket = addresses::bind_mesh(settings)?;
+    let mut socket = addresses::bind_mesh(settings)?;
     let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
     let listen = socket.address();
-    let interfaces = Interfaces::new(listen, settings.advertise);
-    let on_card = interfaces.for_card();
+    let phones = Arc::new(Phones::of(&folder));
+    let interfaces = Interfaces::new(listen, settings, &phones);
+    socket.follow(interfaces.subscribe());
+    let (on_card, surroundings) = (interfaces.for_card(), interfaces.surroundings());
     let api_at = listener.local_addr()?;
     let mut endpoint = Endpoint {
         url: format!("http://{api_at}"),
@@ -64,7 +66,8 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let file = IdentityFile::at(settings.identity_in(&folder));
     let identity = load_identity(&folder, &file, settings)?;
     let stop = stop_signal()?;
-    let config = Config { is_identity_old: !file.is_new(), ..settings.for_core(on_card.clone()) };
+    let config = settings.for_core(on_card.clone());
+    let config = Config { is_identity_old: !file.is_new(), surroundings, ..config };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (mut driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;
@@ -74,8 +77,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let is_findable = !settings.no_discovery && !folder.is_hidden();
     let discovery =
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
-    tokio::spawn(interfaces.clone().follow(node.clone()));
-    let phones = Arc::new(Phones::of(&folder));
+    tokio::spawn(interfaces.clone().follow(node.clone(), phones.clone()));
     if opened.node.is_copy() && !folder.keeps_births() {
         phones.unpair_all();
         claim.distrust_token(&endpoint.token);
@@ -106,17 +108,21 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let servers = Vec::from_iter([listener].into_iter().chain(twin).map(serve));
 
     claim.publish(&endpoint)?;
-    if std::io::stdout().is_terminal() {
-        writeln!(std::io::stdout(), "The node is running. Open its app on this device:").ok();
-    }
-    // Nobody may be reading, and that is no reason to stop.
-    writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
+    print_link(&endpoint);
 
     let outcome = driver.run(opened, stop).await;
     drop(close);
     tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
     outcome
+}
+
+fn print_link(endpoint: &Endpoint) {
+    if std::io::stdout().is_terminal() {
+        writeln!(std::io::stdout(), "The node is running. Open its app on this device:").ok();
+    }
+    // Nobody may be reading, and that is no reason to stop.
+    writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
 }
 
 /// Keeps the files beside the store in step with what the node finds out about its disk.

@@ -21,3 +21,4 @@ pub mod names;
 pub mod phones;
 pub mod random;
 pub mod ticket;
+mod wifi;

@@ -203,7 +203,10 @@ impl Path {
         self.source = Some(from);
         let had_choice = self.other_addresses().next().is_some();
         let is_shown = was_dialled || had_choice || self.address.is_none();
-        (is_shown && (self.address.replace(from) != Some(from) || had_choice)).then_some(from)
+        let is_new = is_shown && (self.address.replace(from) != Some(from) || had_choice);
+        // No card has a link-local address, so only its proof puts it on the disk.
+        let is_unlisted = matches!(from, SocketAddr::V6(it) if it.ip().is_unicast_link_local());
+        (is_new || is_unlisted && self.address == Some(from)).then_some(from)
     }
 
     /// Says whether that is a change.

@@ -31,6 +31,11 @@ impl Node {
         }
     }
 
+    /// Takes the name of the site that is shown to its user.
+    pub fn set_site(&mut self, site: Option<String>) {
+        self.cx.site = site;
+    }
+
     /// A node on one of this node's links has announced this genuine card, from this address.
     pub fn on_nearby(&mut self, now: Now, card: &Card, from: SocketAddr) {
         self.cx.set_time(now);
@@ -66,6 +71,7 @@ impl Node {
             relays: own.relays.iter().map(|&(relay, _)| relay).collect(),
             contacts: outreach.contacts().to_vec(),
             site: self.cx.site.clone(),
+            subnets: self.surroundings().subnets.clone(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    Node, PersonId,
+    IpNet, Node, PersonId,
     api::{Peer, Stats, Whereabouts},
 };
 use utoipa::ToSchema;
@@ -18,6 +18,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .with(|| routes!(me, set_name))
         .with(|| routes!(whereabouts, set_address))
+        .with(|| routes!(set_place))
         .with(|| routes!(stats))
         .with(|| routes!(disk))
         .with(|| routes!(peers))
@@ -71,6 +72,17 @@ pub struct Address {
     pub address: SocketAddr,
 }
 
+/// Where a node is. For what is left out, it goes by its interfaces.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Place {
+    /// The addresses that it reaches without a router.
+    #[schema(value_type = Option<String>, example = "10.4.7.0/24")]
+    pub subnet: Option<IpNet>,
+    /// A name for the camp or building that it is in.
+    pub site: Option<String>,
+}
+
 /// Who this node is.
 #[utoipa::path(get, path = "/v1/me", tag = "node", responses((status = OK, body = Me)))]
 async fn me(api: Api) -> Reply<Me> {
@@ -101,6 +113,14 @@ async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Repl
     }
     api.interfaces.choose(&api.node, address).await?;
     me(api).await
+}
+
+/// Replaces `--subnet` and `--site` until the next start.
+#[utoipa::path(put, path = "/v1/me/place", tag = "node",
+    responses((status = OK, body = Whereabouts)))]
+async fn set_place(api: Api, Json(Place { subnet, site }): Json<Place>) -> Reply<Whereabouts> {
+    api.interfaces.place(&api.node, subnet, site.as_deref()).await?;
+    whereabouts(api).await
 }
 
 /// Counts since the node started.

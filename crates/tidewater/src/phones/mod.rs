@@ -131,6 +131,11 @@ impl Phones {
         }
     }
 
+    /// Where phones are served, while any is paired or expected.
+    pub fn served_at(&self) -> Option<std::net::IpAddr> {
+        self.site.borrow().as_ref().map(|site| site.address.ip())
+    }
+
     /// The server, which answers phones with `router` until it is dropped.
     pub fn server(&self, router: Router) -> impl Future<Output = ()> + use<> {
         server::run(self.site.subscribe(), router)

@@ -4,7 +4,7 @@
 
 use std::{fs, thread, time::Duration};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::lab::{Host, Lease, Node, Wifi, chat, eventually, need, team, timed};
@@ -110,4 +110,63 @@ fn people_on_yggdrasil_chat_though_each_has_an_ipv4_address_that_leads_nowhere()
     timed("Yggdrasil: invited, and chatting", || team(&[&a, &b]));
     a.await_diagnosis("ok", here);
     a.assert_not_called_ok("192.168.7.2");
+}
+
+#[test]
+fn link_local_peers_find_each_other_from_their_disks_alone_on_machines_with_several_links() {
+    need!();
+    let switch = Host::new();
+    let wifi = Wifi::new(&switch, 1, Lease::Nothing);
+    let mut nodes = [(); 2].map(|()| {
+        let host = Host::new();
+        host.sh("ip link add eth0 up type veth peer name printer; ip link set printer up");
+        eventually("the other link has the first route", || {
+            host.sh("ip -6 route").contains("eth0")
+        });
+        wifi.join(&host);
+        Node::start(host)
+    });
+    let group = team(&[&nodes[0], &nodes[1]]);
+    for node in &nodes {
+        node.cli(&["discovery", "off"]);
+    }
+    nodes.iter().for_each(|node| drop(node.cli(&["stop"])));
+    nodes.iter_mut().for_each(Node::restart);
+    timed("link-local only: restarted, and chatting", || chat(group, &[&nodes[0], &nodes[1]]));
+}
+
+#[test]
+fn the_wifi_that_a_pocket_node_runs_for_its_phone_comes_last_on_its_card() {
+    need!();
+    for (own, is_paired) in [("192.168.4.1", false), ("192.168.4.2", true)] {
+        let host = Host::new();
+        host.sh(&format!(
+            "ip link add ap0 up type veth peer name mesh0; ip link set mesh0 up;
+             ip address add {own}/24 dev ap0; ip address add 192.168.10.5/24 dev mesh0"
+        ));
+        let node = Node::start(host);
+        if is_paired {
+            node.serve_phones(own);
+        }
+        let wanted = json!(["192.168.10.5:4747", format!("{own}:4747")]);
+        eventually("the mesh leads", || node.get::<Value>("/v1/me/address")["addresses"] == wanted);
+    }
+}
+
+#[test]
+fn a_node_knows_the_netmasks_of_its_links_as_they_change_unless_it_is_told_its_place() {
+    need!();
+    let router = Host::router();
+    let [here, there] = [1, 2].map(|number| Wifi::new(&router, number, Lease::Ipv4));
+    let node = here.node();
+    let subnets = || node.get::<Value>("/v1/me/address")["subnets"].to_string();
+    assert!(subnets().contains("10.1.0.0/24"), "{}", subnets());
+    there.join(&node.host);
+    eventually("it has the new one", || subnets().contains("10.2.0.0/24"));
+    assert!(!subnets().contains("10.1.0.0/24"));
+
+    let told = node.put("/v1/me/place", json!({ "subnet": "10.2.3.4/16", "site": "Dam" }));
+    assert_eq!([&told["subnets"], &told["site"]], [&json!(["10.2.0.0/16"]), &json!("dam")]);
+    assert_eq!(node.put("/v1/me/place", json!({}))["site"], Value::Null);
+    assert!(subnets().contains("10.2.0.0/24"));
 }

@@ -268,6 +268,16 @@ impl Node {
         self.api(|api| api.get(path).unwrap())
     }
 
+    pub fn put(&self, path: &str, body: Value) -> Value {
+        self.api(|api| api.put(path, body).unwrap())
+    }
+
+    /// Expects a phone at this address.
+    pub fn serve_phones(&self, ip: &str) {
+        self.put("/v1/phone-listener", json!({ "address": format!("{ip}:4749") }));
+        self.api(|api| api.post::<Value>("/v1/phones", json!({ "name": "phone" })).unwrap());
+    }
+
     pub fn card(&self) -> String {
         self.get::<Me>("/v1/me").card
     }

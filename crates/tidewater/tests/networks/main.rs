@@ -11,3 +11,4 @@ mod lab;
 mod load;
 mod moves;
 mod relays;
+mod sockets;

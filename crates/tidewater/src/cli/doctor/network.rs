@@ -21,6 +21,7 @@ use crate::{
     client::Client,
     discovery::{self, Nearby},
     interfaces::source_for,
+    wifi::{self, Radio},
 };
 
 /// The people who are named for one cause.
@@ -38,6 +39,7 @@ pub struct Network {
     missing: Vec<Missing>,
     is_discovering: bool,
     stats: Stats,
+    radios: Vec<Radio>,
 }
 
 /// A member of some group who is out of reach.
@@ -89,6 +91,7 @@ impl Network {
             routes: addresses.filter_map(|to| Some((to, source_for(to)?))).collect(),
             is_discovering: client.get::<Switch>("/v1/discovery")?.enabled,
             stats: client.get("/v1/stats")?,
+            radios: wifi::radios(),
             peers,
             missing,
         })
@@ -178,6 +181,15 @@ impl Findings {
             self.examine_missing(network);
         }
         self.examine_peers(network);
+        for Radio { name, .. } in
+            network.radios.iter().filter(|it| it.saves_power && it.joined.is_some())
+        {
+            let advice = format!(
+                "{name} has Wi-Fi power save on, which can hold messages up for seconds; \
+                 `sudo iw dev {name} set power_save off`, and see the field guide to keep it off"
+            );
+            self.add(Level::Warning, "power_save", advice);
+        }
     }
 
     fn examine_card(&mut self, network: &Network, if_useless: Level) {
@@ -317,6 +329,7 @@ mod tests {
             missing: Vec::new(),
             is_discovering: true,
             stats: Stats::default(),
+            radios: Vec::new(),
         }
     }
 
@@ -331,6 +344,16 @@ mod tests {
     #[test]
     fn a_healthy_node_gets_no_complaint() {
         assert_eq!(complaints(|_| {}), "");
+    }
+
+    #[test]
+    fn power_save_is_pointed_out_on_a_radio_that_is_in_use() {
+        let of = |joined, saves_power| {
+            let radio = Radio { name: "wlan0".into(), joined, saves_power, ..Radio::default() };
+            complaints(|network| network.radios.push(radio))
+        };
+        assert!(of(Some([1; 6]), true).contains("iw dev wlan0 set power_save off"));
+        assert_eq!([of(Some([1; 6]), false), of(None, true)], ["", ""]);
     }
 
     #[test]

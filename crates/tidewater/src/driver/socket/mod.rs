@@ -1,0 +1,238 @@
+//! The node's one UDP socket, for IPv4 and IPv6 alike.
+
+mod neighbours;
+#[cfg(target_os = "linux")]
+#[path = "linux.rs"]
+mod system;
+#[cfg(not(target_os = "linux"))]
+#[path = "elsewhere.rs"]
+mod system;
+
+use std::{
+    collections::BTreeSet,
+    io,
+    net::{SocketAddr, SocketAddrV6},
+    time::{Duration, Instant},
+};
+
+use neighbours::Neighbours;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::{Domain, SockRef, Type};
+use tidewater_core::{Arrival, MAX_DATAGRAM_BYTES};
+use tokio::{io::Interest, net::UdpSocket, sync::watch};
+
+use crate::interfaces::Link;
+
+/// Room for what arrives while the node works on a big commit. The kernel may grant less, and
+/// only uses what is queued.
+const BUFFER_BYTES: usize = 4 << 20;
+/// Datagrams taken in before the node may send. Enough for their acks to share datagrams, and
+/// few enough that a flood can't starve the API.
+const BATCH: usize = 64;
+
+/// A bound UDP socket that never blocks.
+pub struct Socket {
+    inner: UdpSocket,
+    address: SocketAddr,
+    links: watch::Receiver<Vec<Link>>,
+    neighbours: Neighbours,
+    /// When it last had nothing to receive.
+    empty_at: Instant,
+}
+
+impl Socket {
+    /// Binds to `address`. `[::]` takes IPv4 as well.
+    pub fn bind(address: SocketAddr) -> io::Result<Socket> {
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        // Some systems refuse a size over their limit, where Linux caps it. Their default will do.
+        socket.set_recv_buffer_size(BUFFER_BYTES).ok();
+        socket.set_send_buffer_size(BUFFER_BYTES).ok();
+        if let Err(error) = system::prepare(&socket, address.is_ipv6()) {
+            tracing::debug!(%error, "the system won't say how datagrams came");
+        }
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        let inner = UdpSocket::from_std(socket.into())?;
+        let (links, neighbours) = (watch::channel(Vec::new()).1, Neighbours::default());
+        Ok(Socket {
+            address: inner.local_addr()?,
+            inner,
+            links,
+            neighbours,
+            empty_at: Instant::now(),
+        })
+    }
+
+    /// Goes by these links from now on.
+    pub fn follow(&mut self, links: watch::Receiver<Vec<Link>>) {
+        self.links = links;
+    }
+
+    /// Where it is bound, with the port that the system chose if it was 0.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Waits until there may be something to receive.
+    pub async fn readable(&self) {
+        // This fails only if the runtime is gone, and then so is the caller.
+        self.inner.ready(Interest::READABLE | Interest::ERROR).await.ok();
+    }
+
+    /// Hands over one batch of the datagrams that have arrived, and says whether more are waiting.
+    pub fn receive_batch(&mut self, mut take: impl FnMut(Arrival, &[u8])) -> bool {
+        let socket = SockRef::from(&self.inner);
+        let has_complaints = self.inner.try_io(Interest::ERROR, || {
+            system::drop_complaints(&socket).then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
+        });
+        // One byte over, so that a datagram which is too long is not cut to a legal length.
+        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
+        for _ in 0..BATCH {
+            match self.inner.try_io(Interest::READABLE, || system::receive(&socket, &mut buffer)) {
+                Ok((length, mut arrival)) => {
+                    let now = Instant::now();
+                    arrival.from = unmapped(arrival.from);
+                    // The stamp is by the wall clock, which may have been set since.
+                    if arrival.waited > now - self.empty_at {
+                        arrival.waited = Duration::ZERO;
+                    }
+                    self.neighbours.on_heard(now, arrival.from.ip());
+                    take(arrival, &buffer[..length]);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.empty_at = Instant::now();
+                    return has_complaints.is_ok();
+                }
+                Err(error) => tracing::debug!(%error, "could not receive a datagram"),
+            }
+        }
+        true
+    }
+
+    /// Sends without waiting. A full buffer loses the datagram, as any router on the way might:
+    /// waiting would let one unreachable neighbour hold up all the others.
+    pub fn send(&mut self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        let is_there = self.neighbours.on_send(Instant::now(), to.ip());
+        if !is_there && self.is_neighbour(to) && self.is_half_full() {
+            return Err(io::Error::other("too much waits for neighbours who don't answer"));
+        }
+        match (self.address, to) {
+            (SocketAddr::V6(_), SocketAddr::V4(to)) => {
+                self.send_to((to.ip().to_ipv6_mapped(), to.port()).into(), datagram)
+            }
+            (_, SocketAddr::V6(to)) if to.ip().is_unicast_link_local() && to.scope_id() == 0 => {
+                self.send_on_each_link(to, datagram)
+            }
+            _ => self.send_to(to, datagram),
+        }
+    }
+
+    /// An interface's number holds only until it is plugged in again, so neither the disk nor the wire has
+    /// it. The answer brings it.
+    fn send_on_each_link(&self, to: SocketAddrV6, datagram: &[u8]) -> io::Result<()> {
+        let links = self.links.borrow();
+        let scopes =
+            BTreeSet::from_iter(links.iter().filter(|it| it.needs_scope()).map(|it| it.index));
+        let scoped = scopes.into_iter().map(|it| SocketAddrV6::new(*to.ip(), to.port(), 0, it));
+        let sent = scoped.map(|to| self.send_to(to.into(), datagram));
+        sent.fold(Err(io::ErrorKind::NetworkUnreachable.into()), Result::or)
+    }
+
+    fn send_to(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        // Past the runtime, which would refuse until it had once seen the socket writable.
+        let socket = SockRef::from(&self.inner);
+        let send = || socket.send_to(datagram, &to.into()).map(drop);
+        // A failure may be about an earlier datagram, to someone else.
+        send().or_else(|error| if system::drop_complaints(&socket) { send() } else { Err(error) })
+    }
+
+    fn is_neighbour(&self, to: SocketAddr) -> bool {
+        self.links.borrow().iter().filter_map(Link::subnet).any(|it| it.contains(&to.ip()))
+    }
+
+    /// A socket is called writable only while half of its buffer is free.
+    fn is_half_full(&self) -> bool {
+        let mut sockets = [PollFd::new(&self.inner, PollFlags::OUT)];
+        poll(&mut sockets, Some(&Timespec::default())).is_ok()
+            && !sockets[0].revents().contains(PollFlags::OUT)
+    }
+}
+
+/// The node knows an IPv4 peer by one address, whichever kind of socket it came in on.
+fn unmapped(mut address: SocketAddr) -> SocketAddr {
+    address.set_ip(address.ip().to_canonical());
+    address
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_is_taken_in_bounded_batches() {
+        let mut socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        for _ in 0..BATCH + 3 {
+            socket.send(socket.address(), b"junk").unwrap();
+        }
+        socket.readable().await;
+        let mut taken = 0;
+        assert!(socket.receive_batch(|_, _| taken += 1));
+        assert_eq!(taken, BATCH);
+        assert!(!socket.receive_batch(|_, _| taken += 1));
+        assert_eq!(taken, BATCH + 3);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_datagram_says_how_long_it_lay_in_the_socket() {
+        let mut socket = Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (pause, mut waited) = (Duration::from_millis(50), Duration::ZERO);
+        // The kernel begins to stamp a moment after it is first asked to.
+        for _ in 0..200 {
+            let began = Instant::now();
+            socket.send(socket.address(), b"junk").unwrap();
+            std::thread::sleep(pause);
+            socket.readable().await;
+            socket.receive_batch(|arrival, _| waited = arrival.waited);
+            if (pause..=began.elapsed()).contains(&waited) {
+                return;
+            }
+        }
+        panic!("it is said to have waited {waited:?}");
+    }
+
+    #[tokio::test]
+    async fn a_closed_port_costs_no_datagram_to_anyone_else_and_leaves_the_socket_at_rest() {
+        let bind = || Socket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        // It holds its port, and refuses all but its one peer.
+        let closed = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        closed.connect(closed.local_addr().unwrap()).unwrap();
+        let (mut sender, mut reader, mut taken) = (bind(), bind(), 0);
+        for _ in 0..20 {
+            sender.send(closed.local_addr().unwrap(), b"junk").unwrap();
+            sender.send(reader.address(), b"junk").unwrap();
+        }
+        while taken < 20 {
+            reader.readable().await;
+            reader.receive_batch(|_, _| taken += 1);
+        }
+        sender.send(closed.local_addr().unwrap(), b"junk").unwrap();
+        let mut wakes = 0;
+        while tokio::time::timeout(Duration::from_millis(100), sender.readable()).await.is_ok() {
+            sender.receive_batch(|_, _| panic!("nothing was sent to it"));
+            wakes += 1;
+            assert!(wakes < 10, "it spins");
+        }
+    }
+
+    #[test]
+    fn an_ipv4_peer_has_one_address_on_either_kind_of_socket() {
+        let plain: SocketAddr = "192.0.2.7:4747".parse().unwrap();
+        assert_eq!(unmapped("[::ffff:192.0.2.7]:4747".parse().unwrap()), plain);
+        let scoped: SocketAddr = "[fe80::1%3]:4747".parse().unwrap();
+        assert_eq!(unmapped(scoped), scoped);
+    }
+}
