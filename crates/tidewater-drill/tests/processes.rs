@@ -10,6 +10,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tidewater::{client::Client, folder::Folder};
+use tidewater_core::api::Whereabouts;
 
 fn drill(scenario: &Path, out: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-drill"));
@@ -62,6 +64,28 @@ fn the_promises_hold_while_nodes_roam_between_cells() {
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
     let uplink = |figure| report["airtime"]["ap.uplink"][figure].as_f64().unwrap();
     assert!(0.0 < uplink("floor") && uplink("floor") < uplink("offered"), "{report}");
+}
+
+#[test]
+fn labelled_processes_are_told_their_cells_and_a_dead_address_is_counted() {
+    let out = TempDir::new().unwrap();
+    let (scenario, cells) = (out.path().join("it.toml"), include_str!("cells.toml"));
+    let destruction = "[[event]]\nat_s = 1\ndo = 'destroy'\nnodes = '5'";
+    fs::write(&scenario, format!("labelled = true\nbridged = true\n{cells}\n{destruction}"))
+        .unwrap();
+    let mut run = drill(&scenario, out.path()).stdout(Stdio::null()).spawn().unwrap();
+    let site = |node: u32| {
+        let folder = Folder::at(&out.path().join(format!("nodes/{node}/data")));
+        Client::of(&folder).ok()?.get::<Whereabouts>("/v1/me/address").ok()?.site
+    };
+    // Node 0 begins beside node 2, and roams to where node 4 is.
+    wait_until(|| {
+        site(2).is_some() && site(2) != site(4) && site(0).is_some_and(|it| Some(it) == site(4))
+    });
+    assert!(run.wait().unwrap().success());
+    let report = fs::read(out.path().join("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    assert!(report["vain_addresses"].as_u64().unwrap() > 0);
 }
 
 #[test]

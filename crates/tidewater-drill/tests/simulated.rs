@@ -203,3 +203,20 @@ fn words_and_rosters_are_true_after_long_splits_with_much_turnover() {
     };
     assert!(![43, 67, 104].par_iter().any(is_wrong), "a word or a roster is wrong");
 }
+
+#[test]
+fn the_address_of_a_destroyed_or_moved_node_is_tried_in_vain_and_that_of_a_killed_one_is_not() {
+    for (fault, is_dead) in [("destroy", true), ("move", true), ("kill", false)] {
+        let scenario = format!(
+            "nodes = 4\nduration_s = 5\nlink = {{ delay_ms = 20 }}
+            groups = [{{ name = 'ops', size = 4 }}]
+            event = [
+                {{ at_s = 1, do = '{fault}', nodes = '3' }},
+                {{ at_s = 1, do = 'messages', group = 'ops', count = 3, over_s = 0, by = '0..3' }},
+            ]"
+        );
+        let (log, _) = sim::run(&scenario.parse().unwrap(), Log::in_memory(), |_| ()).unwrap();
+        let vain = log.close().unwrap().unwrap().finish().unwrap().vain_addresses;
+        assert!(if is_dead { (1..=3).contains(&vain) } else { vain == 0 }, "{fault}: {vain}");
+    }
+}

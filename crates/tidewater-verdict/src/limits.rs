@@ -33,3 +33,6 @@ pub const WORST_WAITS: usize = 25;
 
 /// The width of a bucket in the plot of waits over time.
 pub const BUCKET_US: Micros = 5 * SECOND_US;
+
+/// A cell with fewer readings than this has no p99 to speak of.
+pub const FEWEST_PAIRS_IN_A_CELL: usize = 100;

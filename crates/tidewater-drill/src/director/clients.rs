@@ -277,6 +277,10 @@ mod tests {
             Air::default()
         }
 
+        fn take_vain(&mut self, _: Micros) -> Vec<history::Vain> {
+            Vec::new()
+        }
+
         fn offered(&self) -> Vec<history::Offered> {
             Vec::new()
         }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_core::{SiteLabel, Surroundings};
+use tidewater_core::{IpNet, SiteLabel, Surroundings};
 
 use super::{Address, ChannelId, Layout};
 use crate::{
@@ -52,6 +52,21 @@ pub(crate) struct Conditions {
     sides: Vec<NodeSet>,
     one_way: bool,
     holds: Vec<NodeSet>,
+}
+
+/// What a node's device would read of its place.
+#[derive(Clone, Debug)]
+pub struct Place {
+    /// That of its address.
+    pub subnet: IpNet,
+    /// A name of its cell, which says nothing of where in the tree that is.
+    pub site: Option<String>,
+}
+
+impl From<Place> for Surroundings {
+    fn from(Place { subnet, site }: Place) -> Surroundings {
+        Surroundings { subnets: vec![subnet], site: site.map(|it| SiteLabel::of(it.as_bytes())) }
+    }
 }
 
 /// The way from one node to another.
@@ -124,18 +139,12 @@ impl Conditions {
         FIRST_TTL.saturating_sub(routers).max(1) as u8
     }
 
-    /// The name that a node is told of its cell. It says nothing of where in the tree that is.
-    pub fn site(&self, node: NodeIndex) -> Option<String> {
-        let cell = self.places.get(node as usize).filter(|_| self.layout.labelled)?;
-        Some(format!("{:016x}", chance::stream(self.layout.seed, "site", *cell as u64).u64(..)))
-    }
-
-    /// What a node with this address can read of its place.
-    pub fn surroundings(&self, address: Address) -> Surroundings {
-        Surroundings {
-            subnets: vec![self.layout.addresses.subnet(address)],
-            site: self.site(address.node).map(|name| SiteLabel::of(name.as_bytes())),
-        }
+    /// What the node with this address is told of its place.
+    pub fn place(&self, address: Address) -> Place {
+        let name = |cell| chance::stream(self.layout.seed, "site", cell as u64).u64(..);
+        let cell = self.places.get(address.node as usize).filter(|_| self.layout.labelled);
+        let site = cell.map(|&cell| format!("{:016x}", name(cell)));
+        Place { subnet: self.layout.addresses.subnet(address), site }
     }
 
     /// The cap on what one node sends, and on what it receives.
@@ -199,12 +208,17 @@ impl Conditions {
 
     /// Whether the partition, or a hold around `to`, loses what `from` sends to it.
     pub(super) fn blocks(&self, from: NodeIndex, to: NodeIndex) -> bool {
+        self.parts(from, to)
+            || self.holds.iter().any(|hold| hold.contains(to) && !hold.contains(from))
+    }
+
+    /// Whether the partition does.
+    pub(super) fn parts(&self, from: NodeIndex, to: NodeIndex) -> bool {
         let side = |node| self.sides.iter().position(|side| side.contains(node));
-        let split = match (side(from), side(to)) {
+        match (side(from), side(to)) {
             (Some(from), Some(to)) => from < to || (from > to && !self.one_way),
             _ => false,
-        };
-        split || self.holds.iter().any(|hold| hold.contains(to) && !hold.contains(from))
+        }
     }
 }
 

@@ -19,6 +19,7 @@ mod radio;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod vain;
 
 use std::{collections::VecDeque, fmt};
 
@@ -26,7 +27,7 @@ pub use address::{Address, Addresses};
 pub(crate) use address::{private_ip, private_node};
 pub(crate) use channels::{ChannelId, Channels};
 pub(crate) use conditions::Conditions;
-pub use conditions::LinkFault;
+pub use conditions::{LinkFault, Place};
 pub use layout::Layout;
 pub use medium::Medium;
 pub use radio::Air;
@@ -34,6 +35,7 @@ pub(crate) use radio::Radio;
 use serde::{Deserialize, Serialize};
 pub use tables::Tables;
 use tidewater_core::Cargo;
+pub(crate) use vain::VainTries;
 
 use crate::time::Micros;
 

@@ -5,7 +5,7 @@ use std::mem;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Datagram, Flight, Stage, conditions::transit, queue::Queue};
+use super::{Conditions, Datagram, Flight, Stage, VainTries, conditions::transit, queue::Queue};
 use crate::{NodeIndex, chance, scenario::LinkKeys, time::Micros};
 
 /// All that was sent, lost or not.
@@ -35,6 +35,8 @@ pub(crate) struct Radio {
     last_lost: FxHashMap<NodeIndex, bool>,
     kept_back: Vec<Datagram>,
     air: Air,
+    /// Of what this node has sent, and of what has ended at it.
+    pub vain: VainTries,
 }
 
 impl Radio {
@@ -46,6 +48,7 @@ impl Radio {
             last_lost: FxHashMap::default(),
             kept_back: Vec::new(),
             air: Air::default(),
+            vain: VainTries::default(),
         }
     }
 
@@ -78,7 +81,11 @@ impl Radio {
     /// Takes a flight that has reached this node through its cap. Flights must come in order of
     /// time.
     pub fn receive(&mut self, links: &Conditions, flight: Flight) -> Option<Flight> {
-        if links.blocks(flight.datagram.from.node, flight.datagram.to.node) {
+        let (from, to) = (flight.datagram.from.node, flight.datagram.to.node);
+        if links.blocks(from, to) {
+            if links.parts(from, to) {
+                self.vain.note(flight.at, &links.layout().addresses, &flight.datagram);
+            }
             flight.datagram.trace(flight.at, "is cut off");
             return None;
         }
@@ -112,6 +119,9 @@ impl Radio {
             .map_or(Some(now), |cap| self.uplink.admit(now, &datagram, &cap, "its sender"));
         let Some(leaves) = leaves else { return };
         if path.cut || links.blocks(from, to) {
+            if path.cut || links.parts(from, to) {
+                self.vain.note(now, &links.layout().addresses, &datagram);
+            }
             datagram.trace(now, "is cut off");
             let stage = |air| Stage::Channels { ahead: [air].into(), lost: true };
             let doomed = links.air_of(from).map(stage);

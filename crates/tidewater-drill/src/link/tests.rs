@@ -238,3 +238,26 @@ fn in_one_subnet_an_address_says_nothing_of_a_nodes_number() {
         assert_eq!(addresses.find(addresses.ip(address)), Some(address));
     }
 }
+
+#[test]
+fn a_pair_in_one_subnet_counts_once_a_second_if_a_partition_or_a_cut_stops_it() {
+    let split = LinkFault::Partition { sides: vec![[0].into(), (1..4).into()], one_way: false };
+    let cut = "[[between]]\na = '0'\nb = '1..4'\ncut = true";
+    for (keys, fault, pairs) in [
+        (TWO_CELLS.to_owned(), &split, vec![1, 1]),
+        (format!("bridged = true\n{TWO_CELLS}"), &split, vec![3, 3]),
+        (cut.to_owned(), &LinkFault::Heal, vec![3, 3]),
+        (String::new(), &LinkFault::Hold((1..4).into()), vec![]),
+        ("[link]\nloss = 1".to_owned(), &LinkFault::Heal, vec![]),
+    ] {
+        let mut bench = Bench::of(&keys);
+        bench.links.apply(fault);
+        for at in [0, SECOND - 1, SECOND, 2 * SECOND] {
+            (1..4).for_each(|to| bench.send(at, 0, to, vec![]));
+        }
+        let mut all = VainTries::default();
+        all.gather(&mut bench.radios[0].vain, 2 * SECOND + 1);
+        let counts = all.count(&bench.links.layout().addresses);
+        assert_eq!(Vec::from_iter(counts.iter().map(|it| it.pairs)), pairs, "{keys}");
+    }
+}

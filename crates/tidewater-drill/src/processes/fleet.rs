@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tidewater_verdict::history::Offered;
+use tidewater_verdict::history::{Offered, Vain};
 use tokio::{
     runtime::{self, Runtime},
     sync::mpsc::{UnboundedSender, unbounded_channel},
@@ -134,6 +134,10 @@ impl Runner for Fleet {
 
     fn take_air(&mut self) -> Air {
         self.shared.relay.take_air()
+    }
+
+    fn take_vain(&mut self, now: Micros) -> Vec<Vain> {
+        self.shared.relay.take_vain(now)
     }
 
     fn offered(&self) -> Vec<Offered> {

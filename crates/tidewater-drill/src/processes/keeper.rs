@@ -181,11 +181,18 @@ impl Keeper {
                 self.set_paused(was_paused)?;
             }
             NodeFault::Restore => self.replace_disk(Home::restore).await?,
-            NodeFault::Wipe | NodeFault::Destroy => self.replace_disk(Home::wipe).await?,
+            NodeFault::Wipe => self.replace_disk(Home::wipe).await?,
+            NodeFault::Destroy => {
+                self.shared.relay.destroy_node(self.node);
+                self.replace_disk(Home::wipe).await?;
+            }
             NodeFault::Move => self.shared.relay.move_node(self.node),
-            NodeFault::Roam { new_address: false, .. } => {}
+            NodeFault::Roam { new_address: false, .. } => {
+                self.assign(Errand::SetPlace(self.shared.relay.place(self.node)));
+            }
             NodeFault::Roam { new_address: true, .. } => {
                 self.shared.relay.move_node(self.node);
+                self.assign(Errand::SetPlace(self.shared.relay.place(self.node)));
                 self.assign(Errand::SetAddress(self.shared.relay.public_address(self.node)));
             }
             NodeFault::Clock(offset_s) => self.home.set_clock(offset_s)?,
@@ -200,6 +207,7 @@ impl Keeper {
         let flags = Flags {
             listen: (link::private_ip(node), 0).into(),
             advertise: relay.public_address(node),
+            place: relay.place(node),
             api_port: setup.steady_api_ports.then(last_port).flatten().unwrap_or(0),
             wrong_clock: setup.wrong_clocks.contains(node),
         };

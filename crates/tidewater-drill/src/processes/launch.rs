@@ -15,6 +15,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::process::{Child, Command};
 
 use super::home::Home;
+use crate::link::Place;
 
 /// The hidden subcommand of `tidewater-drill` that calls [`tether`].
 pub const TETHER_COMMAND: &str = "tether";
@@ -30,6 +31,7 @@ pub(super) struct Launcher {
 pub(super) struct Flags {
     pub listen: SocketAddr,
     pub advertise: SocketAddr,
+    pub place: Place,
     pub api_port: u16,
     /// Whether the node's wall clock is to follow [`Home::clock`].
     pub wrong_clock: bool,
@@ -78,6 +80,8 @@ impl Launcher {
         command.arg("--data").arg(home.data()).arg("--identity").arg(home.identity());
         command.args(["--listen", &flags.listen.to_string()]);
         command.args(["--advertise", &flags.advertise.to_string()]);
+        command.args(["--subnet", &flags.place.subnet.to_string()]);
+        command.args(flags.place.site.iter().flat_map(|site| ["--site", site]));
         command.args(["--api", &format!("127.0.0.1:{}", flags.api_port)]);
         let log = File::options().create(true).append(true).open(home.log())?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);

@@ -21,8 +21,8 @@ pub use updates::{UpdateFacts, Word};
 
 use crate::{
     history::{
-        Call, Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros, Mode, Node,
-        Offered, Outcome, Phase, Record, Recovery, Reply, UpdateKind,
+        Call, CellIndex, Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros,
+        Mode, Node, Offered, Outcome, Phase, Record, Recovery, Reply, UpdateKind, Vain,
     },
     limits::{EVENT_LAG_US, SECOND_US},
 };
@@ -50,6 +50,10 @@ pub struct Facts {
     /// When, bytes and datagrams.
     pub air: Vec<(Micros, u64, u64)>,
     pub cells: Cells,
+    /// When each node that roamed did so, and to where.
+    roams: BTreeMap<Node, Vec<(Micros, CellIndex)>>,
+    /// The pairs that were tried in vain, by second and subnet.
+    pub vain: BTreeMap<(u64, String), u64>,
     /// For each cell.
     pub offered: Vec<Offered>,
     pub old_states_max: u64,
@@ -114,12 +118,22 @@ impl Facts {
             }
             Entry::Air { bytes, datagrams } => self.air.push((now.at, *bytes, *datagrams)),
             Entry::Offered(offered) => self.add_offered(offered),
+            Entry::Vain(Vain { second, subnet, pairs }) => {
+                *self.vain.entry((*second, subnet.clone())).or_default() += pairs;
+            }
             Entry::Unusable(reason) => return Err(reason.clone()),
             Entry::Skipped(_) => self.skipped += 1,
             Entry::Note(note) if self.notes.contains(note) => {}
             Entry::Note(note) => self.notes.push(note.clone()),
         }
         Ok(())
+    }
+
+    /// Where a node was. None if the run has no cells.
+    pub fn cell_of(&self, node: Node, at: Micros) -> Option<CellIndex> {
+        let home = *self.cells.homes.get(node as usize)?;
+        let mut roams = self.roams.get(&node).into_iter().flatten();
+        Some(roams.rfind(|(when, _)| *when <= at).map_or(home, |roam| roam.1))
     }
 
     pub fn node(&self, node: Node) -> &NodeFacts {
@@ -200,6 +214,10 @@ impl Facts {
     }
 
     fn fault(&mut self, fault: &Fault) {
+        if let Fault::Roam { nodes, to, .. } = fault {
+            let roam = (self.now.at, *to);
+            nodes.iter().for_each(|node| self.roams.entry(*node).or_default().push(roam));
+        }
         let now = self.now;
         self.mesh.apply(now, fault);
         for node in fault.nodes() {

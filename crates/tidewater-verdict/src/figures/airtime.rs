@@ -8,7 +8,7 @@ use super::waits::FLOOR_OVERHEAD_BYTES;
 use crate::{
     case::Case,
     facts::Facts,
-    history::{Cell, CellIndex, Channel, Fault, Micros, Node, Phase},
+    history::{Cell, CellIndex, Channel, Phase},
     limits::{HEADER_BYTES, SECOND_US},
 };
 
@@ -27,20 +27,12 @@ pub struct Airtime {
 pub struct Floors {
     air_us: Vec<f64>,
     uplink_us: Vec<f64>,
-    /// When each node that roamed did so, and to where.
-    roams: BTreeMap<Node, Vec<(Micros, CellIndex)>>,
 }
 
 impl Floors {
     pub fn new(run: &Facts) -> Floors {
-        let mut roams = BTreeMap::<Node, Vec<_>>::new();
-        for (at, fault) in &run.faults {
-            if let Fault::Roam { nodes, to, .. } = fault {
-                nodes.iter().for_each(|node| roams.entry(*node).or_default().push((*at, *to)));
-            }
-        }
         let zeros = vec![0.0; run.cells.cells.len()];
-        Floors { air_us: zeros.clone(), uplink_us: zeros, roams }
+        Floors { air_us: zeros.clone(), uplink_us: zeros }
     }
 
     pub fn measure(&mut self, case: &Case) {
@@ -53,11 +45,11 @@ impl Floors {
             };
             let debts = case.debts(message).into_iter().filter(|debt| debt.stands());
             let mut places: Vec<_> =
-                debts.map(|debt| self.cell_of(case.run, debt.reader, call.due)).collect();
+                debts.filter_map(|debt| case.run.cell_of(debt.reader, call.due)).collect();
             if places.is_empty() {
                 continue;
             }
-            places.push(self.cell_of(case.run, message.sender, call.due));
+            places.extend(case.run.cell_of(message.sender, call.due));
             places.iter().for_each(|&cell| self.air_us[cell] += time_us(cells[cell].air));
             for cell in uplinks_joining(cells, places) {
                 self.uplink_us[cell] += time_us(cells[cell].uplink);
@@ -89,11 +81,6 @@ impl Floors {
             (name, Airtime { offered: mean(&offered), most, floor: mean(&floors) })
         };
         channels.into_iter().map(figures).collect()
-    }
-
-    fn cell_of(&self, run: &Facts, node: Node, at: Micros) -> CellIndex {
-        let mut roams = self.roams.get(&node).into_iter().flatten();
-        roams.rfind(|(when, _)| *when <= at).map_or(run.cells.homes[node as usize], |roam| roam.1)
     }
 }
 

@@ -8,8 +8,8 @@ use super::{Distribution, Sample, millis};
 use crate::{
     case::{Case, Debt, Repaid},
     facts::MessageFacts,
-    history::{Group, Id, Micros, Node, Phase},
-    limits::{BUCKET_US, SECOND_US, SETTLE_US, WORST_WAITS},
+    history::{CellIndex, Group, Id, Micros, Node, Phase},
+    limits::{BUCKET_US, FEWEST_PAIRS_IN_A_CELL, SECOND_US, SETTLE_US, WORST_WAITS},
 };
 
 /// What the floor of the air figure allows for each owed pair, besides the text.
@@ -75,6 +75,7 @@ pub struct Waits {
     /// The worst first.
     pub worst: Vec<Wait>,
     by_size: [Sample; 3],
+    by_cell: BTreeMap<CellIndex, Sample>,
     buckets: BTreeMap<u64, [Sample; 2]>,
 }
 
@@ -99,6 +100,13 @@ impl Waits {
     pub fn by_size(&mut self) -> BTreeMap<&'static str, Distribution> {
         let names = SIZE_CLASSES.iter().map(|&(name, _)| name);
         names.zip(self.by_size.iter_mut().map(Sample::distribution)).collect()
+    }
+
+    /// Of the cells with enough readings, the one with the longest p99. It is empty if there is none.
+    pub fn worst_cell(&mut self) -> Distribution {
+        let cells = self.by_cell.values_mut().map(Sample::distribution);
+        let cells = cells.filter(|it| it.n >= FEWEST_PAIRS_IN_A_CELL);
+        cells.reduce(|worst, it| if it.p99 > worst.p99 { it } else { worst }).unwrap_or_default()
     }
 
     pub fn over_time(&mut self) -> Vec<Bucket> {
@@ -135,6 +143,9 @@ impl Waits {
                 self.shown.add(ms);
                 shown_then.add(ms);
                 class.into_iter().for_each(|class| self.by_size[class].add(ms));
+                if let Some(cell) = case.run.cell_of(reader, due) {
+                    self.by_cell.entry(cell).or_default().add(ms);
+                }
                 live.push((ms, reader));
             } else {
                 self.backlog.add(ms);

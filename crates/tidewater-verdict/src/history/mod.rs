@@ -19,7 +19,7 @@ pub use event::{
 };
 pub use file::{Reader, Writer, merge};
 pub use id::{Id, Text};
-pub use world::{Between, Cell, CellIndex, Cells, Channel, Fault, Links, Offered, Recovery};
+pub use world::{Between, Cell, CellIndex, Cells, Channel, Fault, Links, Offered, Recovery, Vain};
 
 /// The version of this format.
 pub const FORMAT: u32 = 1;
@@ -116,6 +116,8 @@ pub enum Entry {
     },
     /// For each cell, what this machine's part of the mesh offered it after set-up.
     Offered(Vec<Offered>),
+    /// What this machine has seen tried in vain in a second that is over.
+    Vain(Vain),
     /// An action found no eligible node. The text says which action.
     Skipped(String),
     /// Something that the report must say, such as that a power loss was only a kill.

@@ -83,6 +83,17 @@ pub struct Offered {
     pub uplink_us: u64,
 }
 
+/// What a partition, a cut or a dead address stopped within one subnet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vain {
+    /// Which second of the drill's clock.
+    pub second: u64,
+    /// Such as `127.64.3.0/24`.
+    pub subnet: String,
+    /// How many pairs of a sender and an address.
+    pub pairs: u64,
+}
+
 /// A scenario's event, naming only the nodes that it really acted on.
 ///
 /// A fault that stops a node is written after the last event read from that process, and one that

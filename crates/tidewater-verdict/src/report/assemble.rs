@@ -57,15 +57,8 @@ impl Judgement {
 
 impl Report {
     pub(crate) fn of(header: &Header, run: &Facts) -> Report {
-        let Judgement {
-            findings,
-            figures,
-            waived,
-            passed_over,
-            parted,
-            turned_away,
-            held_only_by_waiver,
-        } = Judgement::of(run);
+        let judged = Judgement::of(run);
+        let Judgement { findings, figures, waived, passed_over, parted, turned_away, .. } = judged;
         let Figures { mut waits, mut updates, mut rejoins, forks, .. } = figures;
         let air = air(run, waits.floor_bytes);
         let air_over_floor = ratio(air.bytes as f64, air.floor_bytes as f64);
@@ -91,6 +84,7 @@ impl Report {
             updates: updates.counts,
             shown_ms: waits.shown.distribution(),
             shown_ms_by_size: waits.by_size(),
+            shown_ms_worst_cell: waits.worst_cell(),
             backlog_ms: waits.backlog.distribution(),
             never_shown: waits.never_shown,
             saved_ms: waits.saved.distribution(),
@@ -103,13 +97,14 @@ impl Report {
             forks: forks.count,
             air,
             airtime: figures.floors.finish(run),
+            vain_addresses: run.vain.values().copied().max().unwrap_or(0),
             old_states_max: run.old_states_max,
             rss_mb: usage(run, 0),
             cpu_ms_per_s: usage(run, 1),
             disk_mb: usage(run, 2),
             notes: notes(header, run),
             diagnostics: Diagnostics {
-                held_only_by_waiver,
+                held_only_by_waiver: judged.held_only_by_waiver,
                 broken: findings.broken,
                 air_over_floor,
                 load_bytes_per_node_per_s: load_air(run),

@@ -64,6 +64,8 @@ pub struct Report {
     pub shown_ms: Distribution,
     /// The same, by the size of the message's epoch.
     pub shown_ms_by_size: BTreeMap<&'static str, Distribution>,
+    /// The same for the readers in the cell with the longest p99, of those with 100 such pairs.
+    pub shown_ms_worst_cell: Distribution,
     /// The same for all other owed pairs.
     pub backlog_ms: Distribution,
     /// Pairs still owed when the drain ended.
@@ -88,6 +90,8 @@ pub struct Report {
     pub air: Air,
     /// With cells, the use of each kind of channel.
     pub airtime: BTreeMap<String, Airtime>,
+    /// The most pairs of a sender and an address in its subnet that were tried in vain in one second.
+    pub vain_addresses: u64,
     /// The most superseded key states that one node held for one group at once.
     pub old_states_max: u64,
     /// Peak memory, over real processes.

@@ -15,6 +15,7 @@ impl Report {
         sizes.sort_by_key(|(name, _)| name.len());
         let sizes = sizes.into_iter().map(|(name, &waits)| (format!("  {name} members"), waits));
         let rest = [
+            ("shown_ms_worst_cell", self.shown_ms_worst_cell),
             ("backlog_ms", self.backlog_ms),
             ("saved_ms", self.saved_ms),
             ("update_ms", self.update_ms),
@@ -65,11 +66,13 @@ impl Report {
         let old_states = self.old_states_max;
         let epochs = format!("{forks} forks, {schisms} schisms, at most {old_states} old states");
         let air = format!(
-            "{:.2} MB in {} datagrams, {} x the floor; {} B/s a node under load",
+            "{:.2} MB in {} datagrams, {} x the floor; {} B/s a node under load; \
+             at most {} addresses tried in vain",
             self.air.bytes as f64 / 1e6,
             self.air.datagrams,
             self.diagnostics.air_over_floor.map_or("-".into(), |ratio| format!("{ratio:.2}")),
             figure(self.diagnostics.load_bytes_per_node_per_s),
+            self.vain_addresses,
         );
         [("messages", messages), ("updates", updates), ("epochs", epochs), ("air", air)]
     }

@@ -213,3 +213,41 @@ fn the_air_by_kind_leaves_out_set_up_and_adds_up_a_nodes_processes() {
     story.write(counts(1, 500));
     assert_eq!(story.holds().air.by_kind["acks"], Volume { datagrams: 10, bytes: 500 });
 }
+
+#[test]
+fn the_worst_cell_has_the_longest_p99_of_those_with_a_hundred_readings_where_they_were_due() {
+    // Node 1 is shown each message after 10 ms, node 2 after 20 and node 3 after 30.
+    let worst_cell = |messages, roams_after| {
+        let mut story = Story::new();
+        let cell = |parent| Cell { name: "ap".into(), parent, air: None, uplink: None };
+        let cells = vec![cell(None), cell(Some(0)), cell(Some(0))];
+        story.write(Entry::Cells(Cells { cells, homes: vec![0, 0, 0, 1, 0, 0] }));
+        for number in 1..=messages {
+            let message = story.send(0);
+            for reader in [1, 2, 3] {
+                story.wait(10);
+                if (number, reader) == (roams_after, 1) {
+                    story.fault(Fault::Roam { nodes: vec![3], to: 2, new_address: false });
+                }
+                story.show(message, &[reader]);
+            }
+            story.report(message, DeliveryState::Saved, &[1, 2]);
+        }
+        let worst = story.holds().shown_ms_worst_cell;
+        (worst.n, worst.p99)
+    };
+    assert_eq!(worst_cell(49, 0), (0, None));
+    assert_eq!(worst_cell(99, 0), (198, Some(20.0)));
+    assert_eq!(worst_cell(100, 0), (100, Some(30.0)));
+    assert_eq!(worst_cell(110, 100), (100, Some(30.0)));
+    assert_eq!(worst_cell(110, 99), (220, Some(20.0)));
+}
+
+#[test]
+fn vain_addresses_add_up_over_machines_and_not_over_seconds_or_subnets() {
+    let mut story = Story::new();
+    for (second, subnet, pairs) in [(1, "a", 4), (1, "b", 6), (2, "a", 5), (1, "a", 3)] {
+        story.write(Entry::Vain(Vain { second, subnet: subnet.into(), pairs }));
+    }
+    assert_eq!(story.holds().vain_addresses, 7);
+}

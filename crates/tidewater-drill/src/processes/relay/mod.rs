@@ -26,14 +26,14 @@ use lane::Lane;
 use parking_lot::{Mutex, RwLock};
 use socket::Everywhere;
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
-use tidewater_verdict::history::Offered;
+use tidewater_verdict::history::{Offered, Vain};
 
 use super::{Clock, Setup};
 use crate::{
     NodeIndex,
     link::{
         self, Address, Addresses, Air, ChannelId, Channels, Conditions, Datagram, Flight,
-        LinkFault, Radio, Stage,
+        LinkFault, Place, Radio, Stage, VainTries,
     },
     scenario::Tree,
     time::Micros,
@@ -88,6 +88,7 @@ struct End {
     address: Address,
     /// The port of its private address, while it has a process.
     port: Option<u16>,
+    is_destroyed: bool,
 }
 
 impl Relay {
@@ -100,7 +101,12 @@ impl Relay {
         let sockets = Everywhere::bind(setup.relay_port, width)?;
         let end = |node| {
             let radio = Radio::new(setup.layout.seed, node);
-            Mutex::new(End { radio, address: Address::first(node), port: None })
+            Mutex::new(End {
+                radio,
+                address: Address::first(node),
+                port: None,
+                is_destroyed: false,
+            })
         };
         let histogram = || Mutex::new(Histogram::new(2).expect("two digits are allowed"));
         let relay = Arc::new(Relay {
@@ -140,6 +146,12 @@ impl Relay {
         self.addresses.socket(self.own_end(node).lock().address, self.port)
     }
 
+    /// What a node's device would read of its place.
+    pub fn place(&self, node: NodeIndex) -> Place {
+        let address = self.own_end(node).lock().address;
+        self.links.read().place(address)
+    }
+
     /// Says on which port of its private address a node listens, or that it has stopped.
     pub fn attach(&self, node: NodeIndex, port: Option<u16>) {
         self.own_end(node).lock().port = port;
@@ -149,6 +161,11 @@ impl Relay {
     pub fn move_node(&self, node: NodeIndex) {
         let mut end = self.own_end(node).lock();
         end.address = end.address.moved();
+    }
+
+    /// Nothing arrives at a node's address any more.
+    pub fn destroy_node(&self, node: NodeIndex) {
+        self.own_end(node).lock().is_destroyed = true;
     }
 
     pub fn change_links(&self, fault: &LinkFault) {
@@ -170,6 +187,12 @@ impl Relay {
 
     pub fn take_air(&self) -> Air {
         self.ends.iter().flatten().map(|end| end.lock().radio.take_air()).sum()
+    }
+
+    pub fn take_vain(&self, now: Micros) -> Vec<Vain> {
+        let mut all = VainTries::default();
+        self.ends.iter().flatten().for_each(|end| all.gather(&mut end.lock().radio.vain, now));
+        all.count(&self.addresses)
     }
 
     pub fn offered(&self) -> Vec<Offered> {
@@ -281,8 +304,13 @@ impl Relay {
                 return None;
             }
         }
-        let Datagram { from, to, bytes, .. } = flight.datagram;
-        let port = Some(end.lock()).filter(|end| end.address == to)?.port?;
+        let mut end = end.lock();
+        if end.address != flight.datagram.to || end.is_destroyed {
+            end.radio.vain.note(due, &self.addresses, &flight.datagram);
+            return None;
+        }
+        let (port, Datagram { from, to, bytes, .. }) = (end.port?, flight.datagram);
+        drop(end);
         let private = SocketAddrV4::new(link::private_ip(to.node), port);
         let ttl = self.links.read().ttl(from.node, to.node);
         let sent = self.sockets[lane].send(self.addresses.ip(from), private, ttl, &bytes);
