@@ -21,6 +21,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
+| | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
