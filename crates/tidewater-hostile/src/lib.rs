@@ -11,6 +11,7 @@ pub mod bare;
 mod forger;
 pub mod fuzz;
 mod intruder;
+pub mod layer;
 mod lure;
 mod meddler;
 mod raw;

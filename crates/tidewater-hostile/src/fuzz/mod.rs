@@ -6,7 +6,7 @@
 mod decoders;
 mod links;
 mod member;
-mod nonsense;
+pub(crate) mod nonsense;
 mod summaries;
 mod world;
 

@@ -1,0 +1,49 @@
+//! The formats of the next layer. Each item is explained in `present.rs`.
+
+#![allow(missing_docs)]
+
+use std::time::Duration;
+
+use arbitrary::{Result, Unstructured};
+use tidewater_core::{
+    PersonId, codec,
+    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk},
+};
+
+use crate::fuzz::nonsense::{edge, few, maybe, positions};
+
+/// The number of the copy.
+pub const HANDSHAKE_TAIL: &[u8] = &[1];
+/// A frame grows too old to send, and an attack may queue one long before it runs its intruder.
+pub const LONGEST_REST: Duration = Duration::from_secs(10);
+
+/// Its static key has all of its ID but the sign.
+pub fn greeting(caller: PersonId, boot: [u8; 4]) -> Vec<u8> {
+    codec::encode(&(caller.0[31] >> 7, boot, 0u64))
+}
+
+pub fn claim(label: Label, members: Positions, missing: Positions) -> Claim {
+    Claim { label, members, bands: vec![missing], is_split: true, ..Claim::default() }
+}
+
+pub fn lists(claim: &Claim) -> Vec<&Positions> {
+    claim.bands.iter().chain([&claim.members]).collect()
+}
+
+pub fn errand(people: &[PersonId]) -> Talk {
+    Talk::Mesh(MeshTalk::WhoHears(people.to_vec()))
+}
+
+pub fn odd_duty(u: &mut Unstructured, duty: Duty) -> Result<Duty> {
+    Ok(Duty { is_repeat: u.arbitrary()?, ..duty })
+}
+
+pub fn odd_claim(u: &mut Unstructured, mut claim: Claim) -> Result<Claim> {
+    claim.bands.extend(few(u, positions)?);
+    let (joins, trips) = (maybe(u, |u| Ok(Label(edge(u)?)))?, few(u, |u| u.arbitrary())?);
+    Ok(Claim { joins, trips, is_split: u.arbitrary()?, ..claim })
+}
+
+pub fn odd_talk(u: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {
+    Ok(errand(&few(u, |u| u.choose(people).copied())?))
+}
