@@ -75,7 +75,7 @@ fn labelled_processes_are_told_their_cells_and_a_dead_address_is_counted() {
         .unwrap();
     let mut run = drill(&scenario, out.path()).stdout(Stdio::null()).spawn().unwrap();
     let site = |node: u32| {
-        let folder = Folder::at(&out.path().join(format!("nodes/{node}/data")));
+        let folder = Folder::at(out.path().join(format!("nodes/{node}/data")));
         Client::of(&folder).ok()?.get::<Whereabouts>("/v1/me/address").ok()?.site
     };
     // Node 0 begins beside node 2, and roams to where node 4 is.
