@@ -20,6 +20,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 SWITCH = "TIDEWATER_SABOTAGE"
 PROGRAM = "sabotaged-drill"
 
@@ -50,10 +51,9 @@ def build(breakages, tree):
     substitute(tree / "Cargo.toml", '\nversion = "0.1.0', "FOUND-sabotaged")
     with open(tree / "crates/tidewater-drill/Cargo.toml", "a") as manifest:
         manifest.write(f'\n[[bin]]\nname = "{PROGRAM}"\npath = "src/main.rs"\n')
-    target = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
-    command = ["cargo", "build", "--target-dir", target, "-p", "tidewater-drill", "--bin", PROGRAM]
+    command = ["cargo", "build", "--target-dir", TARGET, "--workspace", "--bin", PROGRAM]
     subprocess.run(command, cwd=tree, check=True, env=os.environ | {"CARGO_INCREMENTAL": "0"})
-    return shutil.move(target / "debug" / PROGRAM, tree)
+    return shutil.move(TARGET / "debug" / PROGRAM, tree)
 
 
 def broken_clauses(drill, scenario, switch, out):
@@ -75,7 +75,9 @@ def spell(clauses):
 def main():
     breakages = tomllib.loads((HERE / "breakages.toml").read_text())
     failures = 0
-    with tempfile.TemporaryDirectory(prefix="tidewater-sabotage-") as folder:
+    # Inside the tree, Cargo finds the same settings as for the usual build, and so the same libraries.
+    TARGET.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="sabotage-", dir=TARGET) as folder:
         tree = Path(folder)
         drill = build(breakages, tree)
         for name in sys.argv[1:] or breakages:
@@ -84,6 +86,7 @@ def main():
             is_caught = not off and (breakage["promise"], breakage["clause"]) in on
             failures += not is_caught
             print(f"{'caught' if is_caught else 'FAILED'}  {name}\n  off: {spell(off)}\n  on:  {spell(on)}")
+    print(f"breakages: {len(sys.argv[1:] or breakages) - failures} caught, {failures} missed")
     return 1 if failures else 0
 
 

@@ -8,15 +8,13 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 examples=${1:-50}
-target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+source scripts/needs.sh
+install_python_packages schemathesis 'schemathesis>=4,<5'
 venv=$target/schemathesis
-tidewater=$target/debug/tidewater
 
-if [ ! -x "$venv/bin/schemathesis" ]; then
-    python3 -m venv "$venv"
-    "$venv/bin/pip" install --quiet 'schemathesis>=4,<5'
-fi
-cargo build --quiet --workspace --bins
+# TIDEWATER_BIN names a folder that already holds the programs.
+[ -n "${TIDEWATER_BIN:-}" ] || cargo build --quiet --workspace --bins
+tidewater=$(realpath "${TIDEWATER_BIN:-$target/debug}")/tidewater
 
 work=$(mktemp -d)
 pids=()

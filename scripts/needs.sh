@@ -68,9 +68,9 @@ has_rust() { command -v cargo >/dev/null && is_at_least "$1" "$(rustc --version 
 # is_at_least OLDEST VERSION
 is_at_least() { [ -n "$2" ] && printf '%s\n' "$1" "$2" | sort --version-sort --check=quiet; }
 
-# What the tests need besides. web/test.sh sees to Node.js and Chromium.
+# What the tests of real nodes need besides.
 install_test_tools() {
-    need "python3 python3-venv" python3 -c 'import ensurepip, venv'
+    need_venv
     need libfaketime has_faketime
     # The tests on real networks, if they may make their namespaces.
     if unshare -n true 2>/dev/null; then
@@ -93,11 +93,28 @@ install_web_packages() {
     (cd "$root/web" && { [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --silent; })
 }
 
+install_browsers() {
+    need chromium command -v "${CHROMIUM:-chromium}"
+    need firefox-esr command -v "${FIREFOX:-$(command -v firefox-esr || echo firefox)}"
+    need libnss3-tools command -v certutil
+    install_missing
+    install_web_packages
+}
+
+install_nextest() {
+    local oldest=0.9.143
+    PATH=$target/nextest-program/bin:$PATH
+    is_at_least $oldest "$(cargo-nextest --version 2>/dev/null | awk 'NR == 1 { print $2 }')" && return
+    env -u CARGO_TARGET_DIR cargo install --locked --quiet --root "$target/nextest-program" cargo-nextest@$oldest
+}
+
+need_venv() { need "python3 python3-venv" python3 -c 'import ensurepip, venv'; }
+
 # install_python_packages FOLDER PACKAGE...: a virtual environment of that name in the target folder.
 install_python_packages() {
     local venv=$target/$1
     [ "$(cat "$venv/installed" 2>/dev/null)" != "${*:2}" ] || return 0
-    need "python3 python3-venv" python3 -c 'import ensurepip, venv'
+    need_venv
     install_missing && python3 -m venv "$venv" &&
         "$venv/bin/pip" install --quiet --disable-pip-version-check "${@:2}" &&
         echo "${*:2}" >"$venv/installed"
@@ -105,7 +122,7 @@ install_python_packages() {
 
 # Installing the package would enable its service, and so put this machine on an overlay network.
 unpack_yggdrasil() {
-    local folder=$PWD/target/yggdrasil
+    local folder=$target/yggdrasil
     PATH=$PATH:/usr/sbin:$folder/usr/sbin:$folder/usr/bin
     command -v yggdrasil >/dev/null && return
     mkdir -p "$folder"

@@ -5,11 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 source ../scripts/needs.sh
-need chromium command -v "${CHROMIUM:-chromium}"
-need firefox-esr command -v "${FIREFOX:-$(command -v firefox-esr || echo firefox)}"
-need libnss3-tools command -v certutil
-install_missing
-install_web_packages
+install_browsers
 
 # TIDEWATER_BIN names a folder that already holds the programs.
 if [ -z "${TIDEWATER_BIN:-}" ]; then

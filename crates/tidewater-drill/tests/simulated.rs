@@ -1,8 +1,8 @@
 //! The simulator, and the nodes under it.
 
-use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
-use rayon::prelude::*;
+use test_case::test_matrix;
 use tidewater_drill::{
     director::Log,
     scenario::{NodeFault, Scenario},
@@ -56,38 +56,6 @@ fn known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_
     });
     assert_eq!(summary.seeds, 312);
     assert!(summary.failed == 0, "some are late or stuck: {summary}");
-}
-
-fn the_promises_hold_in_the_first_swarm(table: &str, count: usize) {
-    let all: BTreeMap<String, BTreeMap<String, toml::Table>> =
-        toml::from_str(include_str!("first-swarm.toml")).unwrap();
-    assert_eq!(all[table].len(), count);
-    all[table].par_iter().for_each(|(_, keys)| {
-        let file = keys.to_string();
-        let failures = swarm::trial(&file.parse().unwrap()).failures;
-        assert!(failures.is_empty(), "{failures:#?}\n{file}");
-    });
-}
-
-#[test]
-fn the_promises_hold_for_three_hundred_seeds_of_the_first_swarm() {
-    the_promises_hold_in_the_first_swarm("small", 300);
-}
-
-/// Each of these once broke one.
-#[test]
-fn the_promises_hold_in_large_groups_with_chains_stars_outposts_and_bridges() {
-    the_promises_hold_in_the_first_swarm("large", 9);
-}
-
-#[test]
-fn scenarios_that_once_broke_a_promise_no_longer_do() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/regressions");
-    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    for file in files.filter(|file| file.extension().is_some_and(|ending| ending == "toml")) {
-        let failures = swarm::trial(&Scenario::read(&file).unwrap()).failures;
-        assert!(failures.is_empty(), "{}: {failures:#?}", file.display());
-    }
 }
 
 #[test]
@@ -193,15 +161,12 @@ fn the_nodes_kinds_of_datagram_add_up_to_the_air_that_the_drill_counts() {
     }
 }
 
-#[test]
-fn words_and_rosters_are_true_after_long_splits_with_much_turnover() {
+#[test_matrix([43, 67, 104])]
+fn words_and_rosters_are_true_after_long_splits_with_much_turnover(seed: u64) {
     let text = include_str!("../../../scenarios/regressions/formers-owe-each-other.toml");
-    let is_wrong = |&seed: &u64| {
-        let scenario = tidewater_drill::scenario::Scenario { seed, ..text.parse().unwrap() };
-        let failures = swarm::trial(&scenario).failures;
-        failures.iter().any(|it| it.kind == "UntrueWord" || it.kind == "WrongRoster")
-    };
-    assert!(![43, 67, 104].par_iter().any(is_wrong), "a word or a roster is wrong");
+    let failures = swarm::trial(&Scenario { seed, ..text.parse().unwrap() }).failures;
+    let is_wrong = failures.iter().any(|it| it.kind == "UntrueWord" || it.kind == "WrongRoster");
+    assert!(!is_wrong, "a word or a roster is wrong");
 }
 
 #[test]

@@ -159,7 +159,7 @@ pub fn settle_accounts(
     // Where a thin link may lie between, the keys have it to themselves at first.
     let is_few = common.mesh.ring.others().len() <= tuning::FEW;
     let is_turn = is_calm && link::is_calm(cx, cx.me) && (is_few || cx.rng.random_ratio(1, 3));
-    if common.mesh.is_large() || !is_turn && !(is_few && common.mesh.places.count() == 1) {
+    if common.mesh.is_large() || !(is_turn || is_few && common.mesh.places.count() == 1) {
         let own = own_accounts(cx, common, &open);
         due.retain(|person| own.contains(person));
     }
