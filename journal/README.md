@@ -38,6 +38,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
+| | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |
 | | [attacks on the second design](attacks-on-the-second-design.md) | What did admins, heirs, expiry and the overlay let through? |
@@ -51,6 +52,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [the swarm, second design](swarm-second.md) | Why does one small seed in thirty-five still fail? |
 | | [the swarm on the overlay](swarm-third.md) | What is left when the jams are set aside? |
 | | [testing the promises](testing-the-promises.md) | Can the tests fail? |
+| | [quick checks](quick-checks.md) | How do all the tests fit in a quarter of an hour? |
 | | [changed tests](changed-tests.md) | Which tests became weaker in the second design, and was that right? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |

@@ -582,3 +582,15 @@ Someone who wrote none of them read each old test and helper that was changed.
 | `fill` in `outside/promises/profiles.py` | As strict. It leaves the same number of bytes free, by the same one draw from the seed. If the node has written meanwhile it measures again, up to 100 times, and then fails as before. |
 When hellos first waited for a sync, `jams::hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds_on_two_seeds` failed, and for a time so did `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal`. Neither was changed.
 They pass since that wait was narrowed to the peers whom it concerns, but that is chance and no gain: any change of timing gives those seeds another course. On twelve new seeds `harsh.toml` missed the ten seconds in 7 before the wait, and in 8 with its first form.
+
+## For the one pool of tests, and for rosters
+
+| test | change |
+|---|---|
+| `jams::known_issue_hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds` | **Other seeds.** It expected a miss among seeds 3 to 12, and since the seam was cut all ten hold, though the bug is open. It now has seed 13, the first after those that misses. Seeds 14 to 20 and 94 held. Workload and limit are the same. |
+| `jams::hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds_on_two_seeds` | Stricter. It is now `…_on_these_seeds`, with a case for each of its two seeds and of those ten. About one seed in ten misses, so a change that gives seeds another course can turn one red. |
+| The other loops over seeds in `jams.rs`, and `words_and_rosters_are_true_after_long_splits_with_much_turnover` | The same seeds, workloads and limits. Each seed is a case, or they run side by side in one. |
+| `scenarios_that_once_broke_a_promise_no_longer_do`, and the two tests of the first swarm | The same files and demands, as a case for each scenario in `kept.rs`. |
+| `sheet::every_usual_way_of_saving_gives_the_same_table` | Now `…_the_same_roster`, with eleven more ways. Its file in Windows-1252 is read only when that is named, and another test demands the refusal. |
+| `a_mistake_is_reported_with_its_row` | Its 501 people have 501 names, since one name is now one person. It demands the cause too. |
+| `known_issue_marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed` | A plain test, of the whole roster's refusal, with four more cases. Its heading `notes` is now `groups`, which a roster needs. |

@@ -67,7 +67,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 | other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
-| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 
 ## Fixed
 
@@ -274,6 +273,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 | wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
 | wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
 | wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |

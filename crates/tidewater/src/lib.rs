@@ -16,6 +16,7 @@ pub mod driver;
 pub mod folder;
 pub mod identity;
 pub mod interfaces;
+pub mod kit;
 mod log;
 pub mod names;
 pub mod phones;

@@ -33,6 +33,11 @@ pub fn touch_in_advance(records: &mut Records, group: GroupId) {
     records.put(&touched_key(group), &0u32);
 }
 
+/// Whether it is marked so. The mark goes when the group is erased.
+pub fn is_touched_in_advance(records: &Records, group: GroupId) -> bool {
+    records.get::<u32>(&touched_key(group)).is_some()
+}
+
 fn touched_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("touched")
 }

@@ -12,7 +12,12 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Reply, Routes};
-use crate::{addresses, driver::Space, folder::SetAside};
+use crate::{
+    addresses,
+    driver::Space,
+    folder::SetAside,
+    kit::{self, KitGroup},
+};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -21,6 +26,7 @@ pub(super) fn routes() -> Routes {
         .with(|| routes!(set_place))
         .with(|| routes!(stats))
         .with(|| routes!(disk))
+        .with(|| routes!(awaited_groups))
         .with(|| routes!(peers))
 }
 
@@ -133,6 +139,15 @@ async fn stats(api: Api) -> Reply<Stats> {
 #[utoipa::path(get, path = "/v1/disk", tag = "node", responses((status = OK, body = Disk)))]
 async fn disk(api: Api) -> Json<Disk> {
     Json(Disk { space: api.node.space(), set_aside: api.folder.stores_set_aside() })
+}
+
+/// The groups that this node was provisioned for, and has not been invited to yet.
+#[utoipa::path(get, path = "/v1/me/awaited", tag = "node", responses((status = OK, body = [KitGroup])))]
+async fn awaited_groups(api: Api) -> Reply<Vec<KitGroup>> {
+    let listed = kit::load(&api.folder, &api.identity).map_err(|error| {
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", format!("{error:#}"))
+    })?;
+    Ok(Json(api.node.read(|node, now| kit::awaited(listed, node, now)).await?))
 }
 
 /// Those whom this node has tried to talk to, and whether they answer.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use encoding_rs::Encoding;
 use tidewater_core::{
     MessageId, WIRE_VERSION,
     api::{Addressees, MAX_LOSS_AGE_S, Position},
@@ -48,7 +49,7 @@ pub enum Command {
     Doctor,
     /// Back up, restore, lock or unlock this node's identity
     Identity(IdentityArgs),
-    /// Make a data folder for each person in a CSV file, with their groups
+    /// Make a data folder for each person on a roster, with their groups
     Provision(ProvisionArgs),
     /// Make an organisation's key, and sign with it. This needs no node and no network
     Charter(CharterArgs),
@@ -193,11 +194,16 @@ pub enum GroupCommand {
     },
     /// Say that the admins are gone. If none answers for an hour, you become one
     Claim { group: String },
-    /// Add people by their cards. They need not be in reach. A member's new card says where they are
+    /// Add people by their cards or names. They need not be in reach. A member's new card says where they are
     Add {
         group: String,
-        /// Contact cards [default: one a line from stdin]
+        /// Contact cards, or the names or IDs of people whom this node knows [default: cards, one a line, from stdin]
         cards: Vec<String>,
+    },
+    /// Add the people that a later kit lists, to each of their groups that this node is in
+    Admit {
+        /// The kit's joins.csv
+        file: PathBuf,
     },
     /// Remove a member
     Remove { group: String, person: String },
@@ -270,18 +276,35 @@ pub enum OrgCommand {
 
 #[derive(Args)]
 pub struct ProvisionArgs {
-    /// A spreadsheet saved as CSV, with the columns Name and Groups, and perhaps Address, Site,
-    /// Role and Officer (yes or no)
-    pub csv: PathBuf,
+    /// A workbook (.xlsx, .ods, .xls) or a CSV file, with the columns Name and Groups, and perhaps
+    /// Address, Site, Role and Officer (yes or no)
+    pub roster: PathBuf,
     /// A new folder to put the data folders in
-    #[arg(long, value_name = "DIR")]
-    pub out: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "preview")]
+    pub out: Option<PathBuf>,
+    /// Show what would be made, and write nothing. It needs no passphrase
+    #[arg(long)]
+    pub preview: bool,
+    /// The workbook's sheet [default: the one that has the headings]
+    #[arg(long, value_name = "NAME")]
+    pub sheet: Option<String>,
+    /// The code page of a CSV file that is not UTF-8, such as windows-1252
+    #[arg(long, value_name = "NAME", value_parser = encoding)]
+    pub encoding: Option<&'static Encoding>,
+    /// Make only what is new since this kit, the latest of a team that has no organisation
+    #[arg(long, value_name = "DIR", conflicts_with = "charter")]
+    pub earlier: Option<PathBuf>,
     /// Enrol them in the organisation whose folder this is, beside those of its earlier kits
     #[arg(long, value_name = "DIR")]
     pub charter: Option<PathBuf>,
     /// A file with that folder's passphrase [default: ask at the terminal]
     #[arg(long, value_name = "FILE", requires = "charter")]
     pub passphrase_file: Option<PathBuf>,
+}
+
+fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("no code page has that name; try one like windows-1252, shift_jis or utf-16le")
 }
 
 #[derive(Args)]

@@ -12,7 +12,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_core::{
     PersonId,
@@ -25,6 +24,7 @@ use super::{
     args::{CharterArgs, CharterCommand},
     lookup,
     output::Output,
+    register::{Entry, Register},
 };
 use crate::{
     folder::{create_private_dir, write_private},
@@ -34,23 +34,11 @@ use crate::{
 /// The cards that fit in one request to a node.
 const MOST_AS_TEXT: usize = 1000;
 
-/// One line of the register.
-#[derive(Serialize, Deserialize)]
-pub struct Entry {
-    pub name: String,
-    pub role: String,
-    pub is_officer: bool,
-    /// The groups that their kit put them in, parted by semicolons.
-    pub groups: String,
-    pub id: PersonId,
-    pub card: String,
-}
-
 /// An organisation's folder, unlocked.
 pub struct Charter {
     folder: PathBuf,
     pub signatory: Signatory,
-    pub register: Vec<Entry>,
+    pub register: Register,
 }
 
 impl Charter {
@@ -59,40 +47,15 @@ impl Charter {
             format!("{} holds no organisation; make one with `tidewater charter`", folder.display())
         })?;
         let key = Secret::load(&folder.join("key"), passphrase)?.identity();
-        let register = fs::read(folder.join("register.csv"))?;
-        let register =
-            csv::Reader::from_reader(&register[..]).deserialize().collect::<Result<_, _>>();
         Ok(Charter {
             folder: folder.to_owned(),
             signatory: Signatory::organisation(key, name.trim()),
-            register: register.context("register.csv is damaged; put back a copy")?,
+            register: Register::read(folder)?,
         })
     }
 
-    /// The enrolment of the person at this place in the register. An officer may have to revoke
-    /// anyone, so theirs names everyone, unless that is too many for text and it is not for a kit.
-    pub fn enrolment(&self, place: usize, cards: &[Card], is_for_a_kit: bool) -> Result<String> {
-        let Entry { name, role, is_officer, id, .. } = &self.register[place];
-        let colleagues = match *is_officer && (is_for_a_kit || cards.len() <= MOST_AS_TEXT) {
-            true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
-            false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
-        };
-        let certificate = self.signatory.certify(*id, (name, role), *is_officer)?;
-        Ok(Enrolment { certificate, colleagues }.to_text())
-    }
-
-    /// The card of everyone in the register.
-    pub fn cards(&self) -> Result<Vec<Card>> {
-        let read = |entry: &Entry| {
-            Card::from_text(&entry.card).with_context(|| format!("{}, in register.csv", entry.name))
-        };
-        self.register.iter().map(read).collect()
-    }
-
-    pub fn save(&self) -> Result<()> {
-        let mut register = csv::Writer::from_writer(Vec::new());
-        self.register.iter().try_for_each(|entry| register.serialize(entry))?;
-        write_private(&self.folder.join("register.csv"), &register.into_inner()?)
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join("key").exists()
     }
 
     /// The ID of each device that the key has revoked, one a line.
@@ -104,9 +67,35 @@ impl Charter {
     }
 
     fn person(&self, typed: &str) -> Result<PersonId> {
-        let known = self.register.iter().map(|entry| (entry.id, entry.name.as_str()));
+        let known = self.register.people.iter().map(|entry| (entry.id, entry.name.as_str()));
         typed.parse().or_else(|_| lookup::the_one(typed, known, "person", "register.csv"))
     }
+}
+
+/// The enrolment of the person at this place in the register. An officer may have to revoke
+/// anyone, so theirs names everyone, unless that is too many for text and it is not for a kit.
+pub fn enrolment(
+    signatory: &Signatory,
+    people: &[Entry],
+    place: usize,
+    cards: &[Card],
+    is_for_a_kit: bool,
+) -> Result<String> {
+    let Entry { name, role, is_officer, id, .. } = &people[place];
+    let colleagues = match *is_officer && (is_for_a_kit || cards.len() <= MOST_AS_TEXT) {
+        true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
+        false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
+    };
+    let certificate = signatory.certify(*id, (name, role), *is_officer)?;
+    Ok(Enrolment { certificate, colleagues }.to_text())
+}
+
+/// The card of everyone in the register.
+pub fn cards(people: &[Entry]) -> Result<Vec<Card>> {
+    let read = |entry: &Entry| {
+        Card::from_text(&entry.card).with_context(|| format!("{}, in register.csv", entry.name))
+    };
+    people.iter().map(read).collect()
 }
 
 pub fn run(
@@ -122,12 +111,13 @@ pub fn run(
             let profile = Card::from_text(&card)?.profile;
             charter.signatory.may_enrol(&profile)?;
             let id = profile.person;
-            let earlier = charter.register.extract_if(.., |entry| entry.id == id).last();
+            let people = &mut charter.register.people;
+            let earlier = people.extract_if(.., |entry| entry.id == id).last();
             let groups = earlier.map(|entry| entry.groups).unwrap_or_default();
-            charter.register.push(Entry { name, role, is_officer, groups, id, card });
+            people.push(Entry { name, role, is_officer, groups, id, card });
             let enrolment =
-                charter.enrolment(charter.register.len() - 1, &charter.cards()?, false)?;
-            charter.save()?;
+                enrolment(&charter.signatory, people, people.len() - 1, &cards(people)?, false)?;
+            charter.register.save(&folder)?;
             out.show(json!({ "enrolment": enrolment }), |_| enrolment.clone())
         }
         CharterCommand::Revoke { person, since: age_s, rule, uphold } => {
@@ -145,7 +135,7 @@ pub fn run(
                  it, give that one's ID, which `tidewater org show` has. To revoke the same one \
                  again, give its whole ID"
             );
-            if !rule && charter.register.iter().any(|it| it.id == lost && it.is_officer) {
+            if !rule && charter.register.people.iter().any(|it| it.id == lost && it.is_officer) {
                 eprintln!(
                     "That is an officer's device. Without --rule it can still revoke others."
                 );

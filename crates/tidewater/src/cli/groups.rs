@@ -63,6 +63,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
         GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
+        GroupCommand::Admit { file } => super::provision::admit::run(&file, client, out),
         GroupCommand::Remove { group, person } => {
             let member = format!("/members/{}", lookup::person(client, &person)?);
             started(client.delete(&update(&group, &member)?)?)
@@ -105,7 +106,8 @@ fn describe_return(Returned { updates, refused }: &Returned) -> String {
 }
 
 /// With no cards, it reads them from standard input.
-fn add(path: &str, mut cards: Vec<String>, client: &Client, out: Output) -> Result<()> {
+fn add(path: &str, people: Vec<String>, client: &Client, out: Output) -> Result<()> {
+    let mut cards = lookup::cards(client, people)?;
     if cards.is_empty() {
         let text = std::io::read_to_string(std::io::stdin())?;
         cards = text.split_whitespace().map(str::to_owned).collect();

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidewater_core::{
     GroupId, PersonId,
     api::{Colleague, Group, Member},
 };
 
 use crate::{
-    api::organisation::Membership,
+    api::{organisation::Membership, people::Person},
     client::Client,
     names::{Lookalikes, likeness, one_line},
 };
@@ -62,6 +62,36 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
     let in_kit = colleagues.iter().map(|it| (it.id, it.replaces.map_or(it.name.as_str(), |_| "")));
     let known = in_kit.chain(everyone(&groups).map(|member| (member.id, member.name.as_str())));
     the_one(typed, known, "person", "tidewater group show GROUP")
+}
+
+/// The card of each person who is to be invited, whether that was typed, or their name or ID.
+///
+/// Whoever is invited reads what follows. So a name counts only if the organisation has given it, or,
+/// on a node that has none, if it is that of a member of a group which the user has accepted.
+pub fn cards(client: &Client, typed: Vec<String>) -> Result<Vec<String>> {
+    let is_card = |it: &String| it.trim_start().to_lowercase().starts_with("tidewater:");
+    if typed.iter().all(is_card) {
+        return Ok(typed);
+    }
+    let groups = groups(client)?;
+    let colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
+    let Membership { organisation } = client.get("/v1/organisation")?;
+    let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
+    let members = groups.iter().filter(|it| !it.is_request).flat_map(|it| &it.members);
+    let members = members.filter(|it| organisation.is_none() || it.verified.is_some());
+    let colleagues = colleagues.iter().map(|it| (it.id, &*it.name));
+    let known = colleagues.chain(members.map(|it| (it.id, &*it.name)));
+    let known = Vec::from_iter(known.filter(|it| !is_lost(it.0)));
+    let card = |typed: String| {
+        if is_card(&typed) {
+            return Ok(typed);
+        }
+        let find = |_| the_one(&typed, known.iter().copied(), "colleague", "tidewater org people");
+        let id: PersonId =
+            typed.parse().or_else(find).context("nobody was added. A card will do for anyone")?;
+        Ok(client.get::<Person>(&format!("/v1/people/{id}"))?.card)
+    };
+    typed.into_iter().map(card).collect()
 }
 
 /// The device that is to be reported lost, or replaced. A name will not do for one that has been

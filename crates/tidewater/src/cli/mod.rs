@@ -14,9 +14,9 @@ mod output;
 mod phones;
 mod provision;
 mod reach;
+mod register;
 mod remote;
 mod share;
-mod sheet;
 
 use std::{io, process::ExitCode};
 

@@ -43,6 +43,13 @@ impl Output {
         Ok(writeln!(io::stdout(), "{text}")?)
     }
 
+    /// A remark on stderr. In JSON, the answer itself has it.
+    pub fn note(self, text: &str) {
+        if !self.json {
+            eprintln!("note: {}", harmless(text));
+        }
+    }
+
     /// Reports an error on stderr.
     pub fn fail(self, error: &anyhow::Error) -> ExitCode {
         // `tidewater read | head` is no failure.

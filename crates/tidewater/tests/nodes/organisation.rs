@@ -13,7 +13,7 @@ use tidewater_core::{
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
 
 /// The technician's laptop.
-pub struct Office(TempDir);
+pub struct Office(pub TempDir);
 
 impl Office {
     pub fn open() -> Office {
@@ -23,7 +23,7 @@ impl Office {
         office
     }
 
-    fn run(&self, args: &[&str]) -> Command {
+    pub fn run(&self, args: &[&str]) -> Command {
         let mut command = tidewater(self.0.path());
         command.current_dir(&self.0).args(args).args(["--passphrase-file", "words"]);
         command

@@ -3,6 +3,7 @@
 //! It sends nothing to the mesh. The node is already trying its peers, and its counts tell
 //! silence from rejection.
 
+mod kit;
 mod network;
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::ExitCode};
@@ -104,6 +105,7 @@ impl Findings {
         let groups = super::lookup::groups(&client)?;
         self.examine_network(&Network::of(&client, me.id, &groups)?);
         self.examine_groups(&groups);
+        self.examine_kit(&client);
         Ok(())
     }
 

@@ -1,0 +1,181 @@
+//! Makes a plan's data folders.
+//!
+//! No network is used. Each person's node is opened once to make its card; then the first newcomer
+//! listed in each new group founds it and adds the rest, as if they were out of reach. The
+//! invitations go out when that founder's node starts, and each member has accepted them already.
+//!
+//! Nobody needs an address. Those who have none find each other when they are on one network, or
+//! through the first few who do have one, whose cards they are given as contacts.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use tidewater_core::{
+    Config, Node, Now,
+    identity::Card,
+    organisation::notice::{Enrolment, Signatory},
+};
+
+use super::{
+    plan::Plan,
+    roster::{Person, key},
+};
+use crate::{
+    cli::{
+        charter,
+        register::{Entry, Founded, Register},
+    },
+    driver::{Clock, Recipe},
+    folder::{Folder, write_private},
+    identity::Secret,
+    kit::{self, KitGroup},
+};
+
+/// As many contacts as a node keeps.
+const ANCHORS: usize = 3;
+
+/// Makes them in `into`, enters all that is new in the register, and returns each newcomer's folder.
+pub fn make(
+    plan: &Plan,
+    into: &Path,
+    register: &mut Register,
+    signatory: Option<&Signatory>,
+) -> Result<Vec<PathBuf>> {
+    let first = register.people.len();
+    let begin = |(at, person): (_, &Person)| {
+        begin(&into.join(folder_name(at, &person.name)), person, signatory)
+    };
+    let begun = plan.newcomers.par_iter().enumerate().map(begin);
+    let (recipes, entries): (Vec<_>, Vec<_>) = begun.collect::<Result<_>>()?;
+    register.people.extend(entries);
+    for (group, seats) in &plan.groups {
+        for &place in seats.to_add.iter().filter(|&&it| it < first) {
+            let entry = &mut register.people[place];
+            entry.groups = Vec::from_iter(entry.groups().chain([&**group])).join(";");
+        }
+    }
+    let founded = found_groups(plan, &register.people, |place| &recipes[place - first])?;
+    register.groups.extend(founded);
+
+    let cards = charter::cards(&register.people)?;
+    let (earlier, new) = cards.split_at(first);
+    let anchors =
+        new.iter().chain(earlier).filter(|it| !it.profile.whereabouts.addresses.is_empty());
+    let anchors = Vec::from_iter(anchors.take(ANCHORS).map(Card::to_text));
+    let founded = HashMap::<_, _>::from_iter(register.groups.iter().map(|it| (key(&it.name), it)));
+    let expected = |name: &String| {
+        let (group, is_earlier) = (founded.get(&key(name)), plan.groups[name].is_earlier);
+        let founder = group.filter(|_| !is_earlier).map(|it| it.founder.clone());
+        KitGroup { name: name.clone(), id: group.map(|it| it.id), founder }
+    };
+    recipes.par_iter().zip(&plan.newcomers).enumerate().try_for_each(
+        |(at, (recipe, person))| {
+            let groups = Vec::from_iter(person.groups.iter().map(expected));
+            kit::save(&Folder::at(&recipe.folder), &recipe.identity, &groups)?;
+            with_node(recipe, |node, now| {
+                if let Some(signatory) = signatory {
+                    let place = first + at;
+                    node.enrol(
+                        now,
+                        &charter::enrolment(signatory, &register.people, place, &cards, true)?,
+                    )?;
+                }
+                for card in anchors.iter().filter(|_| person.address.is_none()) {
+                    node.meet(now, card)?;
+                }
+                groups.iter().filter_map(|it| it.id).for_each(|id| node.accept_in_advance(id));
+                Ok(())
+            })
+        },
+    )?;
+    Ok(recipes.into_iter().map(|it| it.folder).collect())
+}
+
+/// Makes someone's folder, identity and card.
+fn begin(path: &Path, person: &Person, signatory: Option<&Signatory>) -> Result<(Recipe, Entry)> {
+    let Person { name, role, is_officer, address, site, groups } = person.clone();
+    let (folder, secret) = (Folder::at(path), Secret::generate());
+    secret.save(&folder.identity(), None)?;
+    let keys = [("advertise", address.map(|it| it.to_string())), ("site", site)];
+    let keys = BTreeMap::from_iter(keys.into_iter().filter_map(|(key, value)| Some((key, value?))));
+    write_private(&folder.config(), toml::to_string(&keys)?.as_bytes())?;
+    let config = Config { addresses: Vec::from_iter(address), ..Config::default() };
+    let recipe = Recipe { folder: path.to_owned(), identity: secret.identity(), config };
+    let id = recipe.identity.id();
+    let card = with_node(&recipe, |node, now| {
+        node.set_name(now, &name)?;
+        // Colleagues' cards are to have their certificates, so each is enrolled twice.
+        if let Some(signatory) = signatory {
+            let certificate = signatory.certify(id, (&name, &role), is_officer)?;
+            node.enrol(now, &Enrolment { certificate, colleagues: Vec::new() }.to_text())?;
+        }
+        Ok(node.card())
+    })?;
+    let groups = Vec::from_iter(groups).join(";");
+    Ok((recipe, Entry { name, role, is_officer, groups, id, card }))
+}
+
+fn found_groups<'a>(
+    plan: &Plan,
+    people: &[Entry],
+    recipe: impl Fn(usize) -> &'a Recipe + Sync,
+) -> Result<Vec<Founded>> {
+    let mut by_founder = BTreeMap::<_, Vec<_>>::new();
+    for (name, seats) in &plan.groups {
+        if let Some((&founder, others)) = seats.founding.split_first() {
+            by_founder.entry(founder).or_default().push((name, others));
+        }
+    }
+    let found = |(founder, groups): (usize, Vec<(&String, &[usize])>)| {
+        with_node(recipe(founder), |node, now| {
+            let found = |(name, others): (&String, &[usize])| {
+                let id = node.create_group(now, name)?;
+                node.add(
+                    now,
+                    id,
+                    &Vec::from_iter(others.iter().map(|&it| people[it].card.clone())),
+                )?;
+                let (name, founder) = (name.clone(), people[founder].name.clone());
+                Ok(Founded { name, id, founder, members: 1 + others.len() })
+            };
+            groups.into_iter().map(found).collect()
+        })
+    };
+    let mut founded =
+        by_founder.into_par_iter().map(found).collect::<Result<Vec<Vec<_>>>>()?.concat();
+    founded.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(founded)
+}
+
+/// Opens a folder's node, and keeps what `act` does to it.
+fn with_node<T>(recipe: &Recipe, act: impl FnOnce(&mut Node, Now) -> Result<T>) -> Result<T> {
+    let work = || {
+        let clock = Clock::start();
+        let mut opened = recipe.open_kit(clock.now())?;
+        let outcome = act(&mut opened.node, clock.now())?;
+        opened.sync(clock.now())?;
+        opened.close()?;
+        anyhow::Ok(outcome)
+    };
+    work().with_context(|| format!("can't make {}", recipe.folder.display()))
+}
+
+/// Numbered, because two names may differ only in what a folder's name can't have.
+fn folder_name(place: usize, name: &str) -> String {
+    let plain = name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "-");
+    format!("{:04}-{plain}", place + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_lead_out_of_the_folder() {
+        assert_eq!(folder_name(0, "../Boat 1"), "0001----boat-1");
+    }
+}

@@ -1,0 +1,107 @@
+//! What a roster asks for that no earlier kit has done. A person is known by their name, and so is a group.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::{
+    roster::{Person, Roster, key},
+    some_of,
+};
+use crate::cli::register::{Entry, Register};
+
+#[derive(Default)]
+pub struct Plan {
+    /// Those who get a folder. They follow the register's people, and have the places after theirs.
+    pub newcomers: Vec<Person>,
+    /// The names of those who have had one.
+    pub known: Vec<String>,
+    pub groups: BTreeMap<String, Seats>,
+    pub notes: Vec<String>,
+}
+
+/// Whom one group gains, as places in the register once that has the newcomers.
+#[derive(Default)]
+pub struct Seats {
+    /// Whether an earlier roster had the group.
+    pub is_earlier: bool,
+    /// The newcomers of a new group. The first founds it, and invites the rest.
+    pub founding: Vec<usize>,
+    /// Those whom a running node has to add: only a member can add to an earlier group, and only a
+    /// running node knows whether an earlier device has been lost since.
+    pub to_add: Vec<usize>,
+}
+
+impl Plan {
+    pub fn of(Roster { people, notes }: Roster, register: &Register) -> Plan {
+        let mut places = HashMap::<_, Vec<_>>::new();
+        for (place, entry) in register.people.iter().enumerate() {
+            places.entry(key(&entry.name)).or_default().push(place);
+        }
+        let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
+        let earlier = BTreeSet::from_iter(earlier.into_iter().map(key));
+
+        let mut plan = Plan { notes, ..Plan::default() };
+        for person in people {
+            let Some(places) = places.get(&key(&person.name)) else {
+                let place = register.people.len() + plan.newcomers.len();
+                for group in &person.groups {
+                    let seats = plan.seats(group, earlier.contains(&key(group)));
+                    if seats.is_earlier { &mut seats.to_add } else { &mut seats.founding }
+                        .push(place);
+                }
+                plan.newcomers.push(person);
+                continue;
+            };
+            let entries = Vec::from_iter(places.iter().map(|&it| &register.people[it]));
+            let had = BTreeSet::from_iter(entries.iter().flat_map(|it| it.groups()).map(key));
+            let gained = Vec::from_iter(person.groups.iter().filter(|it| !had.contains(&key(it))));
+            if let [place] = places[..] {
+                for group in gained {
+                    plan.seats(group, earlier.contains(&key(group))).to_add.push(place);
+                }
+                plan.notes.extend(changes(&person, entries[0]));
+            } else if !gained.is_empty() {
+                let (name, ids) = (&person.name, some_of(entries.iter().map(|it| it.id)));
+                let groups = some_of(gained);
+                plan.notes.push(format!(
+                    "Several devices are called {name}: {ids}. Have a member add the right one to {groups}."
+                ));
+            }
+            plan.known.push(person.name);
+        }
+        plan
+    }
+
+    fn seats(&mut self, group: &str, is_earlier: bool) -> &mut Seats {
+        self.groups.entry(group.to_owned()).or_insert(Seats { is_earlier, ..Seats::default() })
+    }
+
+    /// The name of the person at a place. `earlier` is the register's people before this kit.
+    pub fn name<'a>(&'a self, place: usize, earlier: &'a [Entry]) -> &'a str {
+        earlier
+            .get(place)
+            .map_or_else(|| &self.newcomers[place - earlier.len()].name, |it| &it.name)
+    }
+}
+
+/// What has changed for someone that no kit can carry out.
+fn changes(person: &Person, entry: &Entry) -> Vec<String> {
+    let (name, mut notes) = (&person.name, Vec::new());
+    let listed = BTreeSet::from_iter(person.groups.iter().map(|it| key(it)));
+    let dropped = Vec::from_iter(entry.groups().filter(|it| !listed.contains(&key(it))));
+    if !dropped.is_empty() {
+        let groups = some_of(dropped);
+        notes.push(format!(
+            "{name} is no longer listed in {groups}, and stays until a member removes them."
+        ));
+    }
+    if entry.is_officer && !person.is_officer {
+        notes.push(format!(
+            "{name} is no longer listed as an officer, and stays one until the device is revoked."
+        ));
+    } else if (&entry.role, entry.is_officer) != (&person.role, person.is_officer) {
+        notes.push(format!(
+            "{name} has another role or office here, which takes `tidewater charter DIR certify`."
+        ));
+    }
+    notes
+}

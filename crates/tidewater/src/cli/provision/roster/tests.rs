@@ -1,0 +1,172 @@
+use encoding_rs::{Encoding, WINDOWS_1252};
+
+use super::*;
+use crate::cli::provision::sheet;
+
+const WORKBOOK: &[u8] = include_bytes!("../../../../tests/rosters/team.xlsx");
+const SHIFTS: &[u8] = include_bytes!("../../../../tests/rosters/shifts.ods");
+
+fn read_as(
+    file: &[u8],
+    encoding: Option<&'static Encoding>,
+    sheet: Option<&str>,
+) -> Result<Roster> {
+    Roster::read(&sheet::read(file, encoding)?, sheet)
+}
+
+fn read(file: impl AsRef<[u8]>) -> Roster {
+    read_as(file.as_ref(), None, None).unwrap()
+}
+
+fn refusal(file: impl AsRef<[u8]>) -> String {
+    format!("{:#}", read_as(file.as_ref(), None, None).err().expect("it was taken"))
+}
+
+/// Each person, with their groups.
+fn listed(roster: &Roster) -> Vec<String> {
+    let groups = |it: &Person| Vec::from_iter(it.groups.clone()).join(" ");
+    roster.people.iter().map(|it| format!("{}: {}", it.name, groups(it))).collect()
+}
+
+#[test]
+fn groups_are_gathered_from_each_persons_line() {
+    let file = "name,address,groups\nBase, 192.0.2.1:1, ops; boats\nBoat 1, [fd00::2]:1, boats;";
+    assert_eq!(listed(&read(file)), ["Base: boats ops", "Boat 1: boats"]);
+}
+
+#[test]
+fn a_mistake_is_reported_with_its_row() {
+    let crowd: String = (1..=501).map(|port| format!("P{port},192.0.2.1:{port},all\n")).collect();
+    for (rows, line) in [
+        ("A,192.0.2.1:1,g\nB,192.0.2.1:1,g", "row 3"),
+        ("A,192.0.2.1,g", "row 2"),
+        (",192.0.2.1:1,g", "row 2"),
+        ("A,,g\n#REF!,,g", "row 3: #REF! is a formula"),
+        (&crowd, "row 502: all has more than 500"),
+    ] {
+        let error = refusal(format!("name,address,groups\n{rows}"));
+        assert!(error.contains(line), "{error}");
+    }
+}
+
+#[test]
+fn headings_may_be_in_capitals_and_in_any_order_among_others() {
+    let roster =
+        read("Phone;ADDRESS;Name;Groups\n1;192.0.2.1:1;A;Ops;Boats\n2;192.0.2.2:1;B;ops, fuel");
+    assert_eq!(listed(&roster), ["A: Boats Ops", "B: Ops fuel"]);
+    assert_eq!(roster.notes, ["Columns that are not read: A (Phone)."]);
+}
+
+#[test]
+fn all_mistakes_are_listed_at_once() {
+    let error = refusal("name,address,groups\nA,192.0.2.1:1,g\n,nowhere,g\n\nC,192.0.2.1:1,g");
+    let rows: Vec<_> = error.lines().skip(1).map(|line| &line.trim()[..5]).collect();
+    assert_eq!(rows, ["row 3", "row 3", "row 5"], "{error}");
+}
+
+#[test]
+fn every_usual_way_of_saving_gives_the_same_roster() {
+    let utf16 = "\u{feff}Name\tGroups\r\nJosé\ta;b\r\n".encode_utf16().flat_map(u16::to_le_bytes);
+    assert_eq!(listed(&read(Vec::from_iter(utf16))), ["José: a b"]);
+    let western = read_as(b"sep=;\r\nName;Groups\r\nJos\xe9;\"a;b\"\r\n", Some(WINDOWS_1252), None);
+    assert_eq!(listed(&western.unwrap()), ["José: a b"]);
+    for file in [
+        "Name,Groups\nJosé, a;b",
+        "\u{feff}Name;Groups\r\nJosé;\"a;b\"\r\n;\r\n",
+        "Name,Groups\rJosé,a;b\r",
+        "Name,Groups\nJose\u{301},a;b",
+        "```\nName,Groups\nJosé,a;b\n```",
+        "Flood, north, day 2;\n;\nName;Groups\nJosé;a, b",
+        "Name:,Flood,Group:,North\nSite:,Quay,,\nNo.,Name,Groups,\n1,José,a;b,",
+        "# Exported: 2027-01-04\n# Source: payroll\nName,Groups\nJosé,a;b",
+        "Who,Where\nName:,Groups:\nJosé,a;b",
+        "Name *,Group(s)\n(in full),(one or more)\nJosé,a;b",
+        "Name,Groups,\n,Main,Other\nJosé,a,b",
+        "Name,Assignment\n,Groups\nJosé,a;b",
+        "Name (next of kin),Name,Groups\nAna,José,a;b",
+        "Name,Groups\nJosé,a\nName,Groups\nJosé,b",
+    ] {
+        let roster = read(file);
+        assert_eq!(listed(&roster), ["José: a b"], "{file}");
+        assert_eq!(roster.people[0].site, None, "{file}");
+    }
+}
+
+#[test]
+fn a_heading_that_stands_only_in_the_upper_of_two_rows_is_read() {
+    assert!(read("Person,,Officer\nName,Groups,\nAna,a,yes").people[0].is_officer);
+}
+
+#[test]
+fn a_code_page_is_never_guessed_and_can_be_named() {
+    for (page, name) in [
+        ("cp1250", "Wieża"),
+        ("cp1251", "База"),
+        ("cp1252", "José"),
+        ("cp1254", "Sağlık 1"),
+        ("cp1256", "القاعدة"),
+    ] {
+        let encoding = Encoding::for_label(page.as_bytes()).unwrap();
+        let text = format!("Name;Groups\r\nAna;All\r\n{name};All\r\n");
+        let (file, ..) = encoding.encode(&text);
+        let error = refusal(&file);
+        assert!(
+            error.contains("in doubt, since line 3") && error.contains("--encoding"),
+            "{error}"
+        );
+        assert_eq!(read_as(&file, Some(encoding), None).unwrap().people[1].name, name);
+    }
+    let unmarked = "Name,Groups\nAna,All".encode_utf16().flat_map(u16::to_le_bytes);
+    assert!(refusal(Vec::from_iter(unmarked)).contains("--encoding utf-16le"));
+}
+
+#[test]
+fn a_workbook_is_read_with_its_titles_merged_cells_and_other_sheets() {
+    let team = ["База: Everyone Logistics", "José Núñez: Boats Everyone Fuel", "7: Boats Everyone"];
+    assert_eq!(listed(&read(WORKBOOK)), team);
+    assert_eq!(listed(&read_as(SHIFTS, None, Some("day")).unwrap()), team);
+    let hidden = read_as(WORKBOOK, None, Some("Last year")).unwrap();
+    assert_eq!(listed(&hidden), ["Old hand: Everyone"]);
+}
+
+#[test]
+fn a_workbook_that_is_damaged_or_has_two_rosters_is_refused_with_the_cause() {
+    assert!(refusal(SHIFTS).contains("name one with --sheet: Day, Night"));
+    assert!(refusal(&WORKBOOK[..WORKBOOK.len() / 2]).contains("can't be read as a workbook"));
+    let error = read_as(SHIFTS, None, Some("Dawn")).err().unwrap().to_string();
+    assert!(error.contains("Day, Night"), "{error}");
+}
+
+#[test]
+fn one_name_on_two_rows_is_one_person_unless_the_rows_differ() {
+    let roster = read("Name,Role,Groups\nBoat 1,pilot,a\nBase,,a\nboat  1,,b");
+    assert_eq!(listed(&roster), ["Boat 1: a b", "Base: a"]);
+    assert_eq!(roster.people[0].role, "pilot");
+    assert!(roster.notes[0].starts_with("Boat 1 is on rows 2, 4"), "{:?}", roster.notes);
+    let error = refusal("Name,Phone,Groups\nAna,,a\nAna,111,b\nAna,222,c");
+    assert!(
+        error.contains("row 4: row 3 has Ana too, and they differ in column B (Phone)"),
+        "{error}"
+    );
+}
+
+#[test]
+fn every_column_of_groups_counts() {
+    let roster = read("Groups,Name,Groups,Group 3,Group leader\na,Ana,b,c,Luis\n,Luis,,,");
+    assert_eq!(listed(&roster), ["Ana: a b c", "Luis: "]);
+    assert_eq!(
+        roster.notes,
+        ["Columns that are not read: E (Group leader).", "In no group: Luis."]
+    );
+}
+
+#[test]
+fn marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed() {
+    for rows in
+        ["Ana,G,\"\nBen\",G,x", "Ana,G,\"boat\nBen\",G,x", "Ana,\"G\nBen\",G,x", "Ana,G,\"\nBen\""]
+    {
+        let error = refusal(format!("name,groups,notes\n{rows}\n"));
+        assert!(error.contains("row 2: a quotation mark"), "{error}");
+    }
+    assert!(refusal("name,groups\nAna,\"\nBen\",x\n").contains("row 2: a quotation mark"));
+}
