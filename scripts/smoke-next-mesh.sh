@@ -6,7 +6,7 @@ source scripts/needs.sh
 
 # The libraries are shared with the usual build, but the drill goes elsewhere, since tests may be running the usual one.
 export CARGO_BUILD_BUILD_DIR=$target CARGO_TARGET_DIR=$target/next-mesh
-next=(--locked --workspace --exclude tidewater-hostile --features tidewater-core/next-mesh)
+next=(--locked --workspace --features tidewater-hostile/next-mesh)
 cargo clippy "${next[@]}" --all-targets -- -D warnings
 cargo build "${next[@]}" --bin tidewater-drill
 
