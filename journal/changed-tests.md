@@ -594,3 +594,12 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 | `sheet::every_usual_way_of_saving_gives_the_same_table` | Now `…_the_same_roster`, with eleven more ways. Its file in Windows-1252 is read only when that is named, and another test demands the refusal. |
 | `a_mistake_is_reported_with_its_row` | Its 501 people have 501 names, since one name is now one person. It demands the cause too. |
 | `known_issue_marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed` | A plain test, of the whole roster's refusal, with four more cases. Its heading `notes` is now `groups`, which a roster needs. |
+
+## What was deleted stays deleted, and decimal commas
+
+| test | the change |
+|---|---|
+| `leavers::nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group` | It demanded that the deleted messages were shown again before the new one, which was the bug. It now demands the new one alone, in its turn and by the same time. |
+| "coordinates are read as they are shown, and nonsense is not" | `11,24 125,00` is now a position. `11,24` and `11,24,5` take its place among what must be refused. |
+| "an @ mentions the longest name that fits…" | The same demands, of the function's new name. |
+| `args::a_position_is_two_angles_on_earth` | Moved to `cli/position.rs`, with all its cases and more. |

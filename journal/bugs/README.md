@@ -72,6 +72,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |

@@ -19,6 +19,12 @@ export function html(strings, ...values) {
   return build(folded.get(strings), ...values);
 }
 
+/**
+ * Whether a key belongs to an input method, where Enter picks a word and Escape drops it. Safari ends
+ * the composition first, and then only the code tells.
+ */
+export const isComposing = (event) => event.isComposing || event.keyCode === 229;
+
 /** A class attribute from `{ name: whether }`. */
 export const classes = (names) =>
   Object.keys(names)

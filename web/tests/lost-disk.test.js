@@ -1,5 +1,9 @@
+import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
+import { PHONE } from "./harness/responder.js";
 import { cast } from "./harness/scene.js";
 
 /** Base is put back from a backup while Boat 1 is off, and shares these groups with the other two. */
@@ -54,4 +58,33 @@ test("the wait ends by itself once the missing member answers", async (t) => {
   await mesh.restart(nodes[2]);
   await base.reads("We are back", "Saved");
   await base.stopsSeeing("This device has lost data");
+});
+
+test("a restored device pins no old alarm, and a message that waits says for whom", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2", "Boat 1");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  await mesh.backUp(nodes[0]);
+  await nodes[1].say(group, "EVACUATE", { urgent: true });
+  // A message's time is in whole seconds.
+  await sleep(1000);
+  await mesh.kill(nodes[2]);
+  await mesh.restore(nodes[0]);
+  await mesh.restart(nodes[0]);
+  await until("it is back", async () => {
+    await mesh.relink(nodes[0]).catch(() => {});
+    return (await nodes[0].api("GET", "/groups").catch(() => []))[0]?.unheard.length === 1;
+  });
+  const base = await openAt(nodes[0], "North sector", { viewport: PHONE });
+  await base.reads("EVACUATE");
+  await base.sees("before this device was restored or replaced: 1");
+  assert.equal(await base.pinned.count(), 0);
+
+  await base.say("We are back");
+  await base.message("We are back").locator(".text").click();
+  await base.dialog.getByText("Boat 1").waitFor();
+  await inspect(base, "waiting-message");
+  await base.dialog.getByRole("button", { name: "Go on without them" }).click();
+  await base.sees("Reached 1 of 2");
+  await nodes[1].say(group, "Flood", { urgent: true });
+  await base.pinned.getByText("Flood").waitFor();
 });

@@ -175,3 +175,50 @@ test("a replacement is said to have acknowledged only what it has, and a lost de
   await heir.message("Evacuate").getByRole("button", { name: "Acknowledge" }).click();
   await heir.reads("Evacuate", "You acknowledged");
 });
+
+test("a replacement keeps its role, is told of its gap, and has no old alarm pinned", async (t) => {
+  const { mesh, nodes, open, openAt } = await relief(t, ["Base", "Ana", "Chief"], ["Spare"]);
+  const [base, ana, chief, spare] = nodes;
+  const group = await base.found("North sector", [ana, chief]);
+  const desk = await openAt(base, "North sector", onPhone);
+  await base.say(group, "EVACUATE", { urgent: true });
+  await base.say(group, "Go north", { acknowledge: "everyone" });
+  await mesh.kill(ana);
+  await chief.api("POST", "/organisation/revocations", { person: ana.id, age_s: 0 });
+  await desk.sees("The device of Ana is lost");
+  await base.say(group, "Go south", { acknowledge: "everyone" });
+  const applicant = { card: await spare.card(), name: "Ana", replaces: ana.id };
+  await spare.api(
+    "PUT",
+    "/organisation",
+    await chief.api("POST", "/organisation/certificates", applicant),
+  );
+  const { organisation } = await spare.api("GET", "/organisation");
+  assert.equal(organisation.verified.role, "North sector lead");
+  const heir = await open(spare, onPhone);
+  await heir.press("My card", "Close");
+  await heir.page.evaluate(() => void (navigator.vibrate = () => (globalThis.hasRung = true)));
+
+  await desk.press("Not them", "Undo", "Not them");
+  await desk.sees("You have declined the new device of Ana");
+  await desk.press("Close", "Members and settings");
+  await desk.openPerson("Removed or left");
+  await desk.press("Think again about their new device", "Confirm");
+  await desk.sees("so repeat any orders");
+
+  await heir.openGroup("North sector");
+  await heir.reads("Go north");
+  await heir.page.locator(".banner", { hasText: "Ask whether there are newer orders" }).waitFor();
+  await heir.sees("before this device was restored or replaced: 2");
+  assert.equal(await heir.pinned.count(), 0);
+  assert.equal(await heir.page.evaluate("globalThis.hasRung"), undefined);
+  await inspect(heir, "replacement-gap");
+  await heir.press("Understood", "Look them over");
+  await heir.dialog.getByText("EVACUATE").waitFor();
+  await inspect(heir, "earlier");
+  await heir.confirm("Understood");
+  await heir.stopsSeeing("restored or replaced");
+  assert.equal(await heir.page.locator(".banner").count(), 0);
+  await base.say(group, "Go west", { acknowledge: "everyone" });
+  await heir.pinned.getByText("Go west").waitFor();
+});

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { NOTATIONS, coordinates, fromDegrees, parsePosition, wayTo } from "../js/words/position.js";
-import { mentionsIn } from "../js/words/mentions.js";
+import { beingTyped, readMentions } from "../js/words/mentions.js";
 import { headcount } from "../js/words/reach.js";
-import { isolated, sentAt, whereIn } from "../js/words/text.js";
+import { folded, isolated, sentAt, whereIn } from "../js/words/text.js";
 
 test("the way between two places is the great circle's", () => {
   // Along the equator a degree is 111.2 km; over the pole, the way starts due north.
@@ -17,7 +18,7 @@ test("coordinates are read as they are shown, and nonsense is not", () => {
   const position = fromDegrees(-33.45, -70.66667);
   assert.deepEqual(parsePosition(coordinates(position)), position);
   assert.deepEqual(parsePosition("-33.45 -70.66667"), position);
-  for (const text of ["", "91, 0", "0, 181", "11,24 125,00", "north"])
+  for (const text of ["", "91, 0", "0, 181", "11,24", "11,24,5", "north"])
     assert.equal(parsePosition(text), null, text);
 });
 
@@ -77,7 +78,7 @@ test("a match is found in the text itself, whatever its accents", () => {
 test("an @ mentions the longest name that fits, and a doubtful one only if it was picked", () => {
   const names = ["Boat", "Boat 1", "Boat 12", "José", "Base", "Base "];
   const people = names.map((name, id) => ({ id, name }));
-  const find = (text, picked = []) => mentionsIn(text, people, picked, (id) => id >= 4);
+  const find = (text, picked = []) => readMentions(text, people, picked, (id) => id >= 4).ids;
   assert.deepEqual(find("@boat 1, @jose: go. me@Boat @Base @Boats"), [1, 3]);
   assert.deepEqual(find("@Base go", [4, 2]), [4]);
 });
@@ -90,4 +91,61 @@ test("only those who were lately heard count as in reach, and the count says how
   // Half of 300 were killed three minutes ago, and the node has bad news of only a few.
   const crowd = [some(149, true, 60_000), some(100, true, 180_000), some(27, true, null)];
   assert.equal(line(...crowd, some(23, false, 180_000)), "150 of 300 heard in last 2 min");
+});
+
+const crew = ["Ben", "Cruz", "Boat  1", "田中", "O’Neil", "Base", "Base"].map((name, id) => ({
+  id,
+  name,
+}));
+const mentioned = (text) => readMentions(text, crew, [], () => false);
+
+test("a mention counts whatever stands around it", () => {
+  for (const between of [",", "/", "", ", ", ";", "+", "&", "\n", "-", ".", "、", " and "])
+    assert.deepEqual(mentioned(`@Ben${between}@Cruz return`), { ids: [0, 1], strays: [] }, between);
+  for (const text of [
+    "(@Ben)",
+    '"@Ben"',
+    "¿@Ben?",
+    "to:@Ben",
+    "＠Ben",
+    "请@Ben回来",
+    "@Ben’s boat",
+    "👉@ben",
+  ])
+    assert.deepEqual(mentioned(text), { ids: [0], strays: [] }, text);
+  assert.deepEqual(mentioned("@田中さん @boat\u00a01 @o'neil").ids, [3, 2, 4]);
+  assert.equal(beingTyped("@Ben,@Cr"), "Cr");
+});
+
+test("an @ that mentions nobody is reported, unless it is an address or stands alone", () => {
+  const strays = (text) => mentioned(text).strays;
+  assert.deepEqual(strays("@Ben, @Crus, @Benn and @Base go"), ["@Crus", "@Benn", "@Base"]);
+  assert.deepEqual(strays("@ Ben go@Cruz"), ["@ Ben", "@Cruz"]);
+  assert.deepEqual(mentioned("write to ana@ben.org, 3 @ 10 l, @"), { ids: [], strays: [] });
+});
+
+test("a position may have decimal commas, signs and brackets", () => {
+  const commas = [
+    "29,76 -95,36",
+    "29,76; -95,36",
+    "29,76, -95,36",
+    "29,76,-95,36",
+    "29,76 N 95,36 O",
+  ];
+  const signs = [
+    "+29.76, -95.36",
+    "(29.76, −95.36)",
+    "[+29,76 –95,36]",
+    "29° 45,6′ N, 95° 21,6′ W",
+  ];
+  for (const text of [...commas, ...signs])
+    assert.deepEqual(parsePosition(text), fromDegrees(29.76, -95.36), text);
+  assert.deepEqual(parsePosition("11,24 +125,00"), fromDegrees(11.24, 125));
+});
+
+test("the page overlooks in a search what the node does", () => {
+  for (const [written, typed, isSame] of JSON.parse(
+    readFileSync(new URL("folding.json", import.meta.url)),
+  ))
+    assert.equal(folded(written) === folded(typed), isSame, `${written} and ${typed}`);
 });

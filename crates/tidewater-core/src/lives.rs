@@ -151,10 +151,10 @@ impl Lives {
     }
 
     /// There has been a life that this disk lacks.
-    pub fn note_loss(&mut self, records: &mut Records) {
-        if !std::mem::replace(&mut self.has_lost_one, true) {
-            records.put(&loss_key(), &());
-        }
+    pub fn note_loss(&mut self, records: &mut Records, unix_s: u64) {
+        self.has_lost_one = true;
+        records.put(&loss_key(), &());
+        records.put(&loss_time_key(), &unix_s);
     }
 
     /// Whether the disk knows of such a life.
@@ -218,6 +218,15 @@ fn met_key(group: GroupId, card: [u8; 2]) -> Key {
 /// Of the next run's mark.
 fn descent_key() -> Key {
     Key::own(Table::Doubt).and("descent")
+}
+
+/// When the disk last found that there has been a life which it lacks.
+pub(crate) fn loss_found_at(records: &Records) -> Option<u64> {
+    records.get(&loss_time_key())
+}
+
+fn loss_time_key() -> Key {
+    Key::own(Table::Own).and("loss found at")
 }
 
 fn loss_key() -> Key {

@@ -25,6 +25,22 @@ import {
 const MOST_UPDATES = 2;
 
 export function Banners({ group }) {
+  const all = [
+    ...gap(group),
+    ...losses(group),
+    ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : []),
+    ...myUpdates(group),
+  ];
+  return html`<${BannerList} all=${all} />`;
+}
+
+/** What one of the user's messages waits for, with the same way on as above the conversation. */
+export function WhyWaiting({ group, reason }) {
+  if (group.unheard.length > 0) return html`<${BannerList} all=${[unheard(group)]} />`;
+  return html`<p class="hint">${group.is_in_doubt ? t.inDoubt : t.waiting[reason].long}</p>`;
+}
+
+function BannerList({ all }) {
   const { run, busy, error } = useCommand();
   const button = ([label, work]) =>
     html`<button disabled=${busy} onClick=${() => run(work)}>${label}</button>`;
@@ -35,15 +51,19 @@ export function Banners({ group }) {
       ${choices.length > 0 && html`<div class="buttons">${choices.map(button)}</div>`}
     </div>
   `;
-  const all = [
-    ...losses(group),
-    ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : []),
-    ...myUpdates(group),
-  ];
   return html`<div class="banners" role="status">
     ${all.map(banner)}<${Problem} error=${error} />
   </div>`;
 }
+
+function* gap({ id }) {
+  if (!state.conversations[id]?.has_gap) return;
+  const dismiss = () => api.delete(`/app/conversations/${id}/gap`);
+  yield { icon: "warning", text: t.replacementGap, choices: [[t.understood, dismiss]] };
+}
+
+/** The paths of the replacements that were declined on this page. Later, the person's dialog has the way back. */
+const justDeclined = new Set();
 
 function* losses(group) {
   const { wronged, may_bring_back, replacements } = group;
@@ -63,10 +83,19 @@ function* losses(group) {
       icon: "warning",
       text: t.replacement(nameOf(group, old), officerName(officer)),
       choices: [
-        [t.notThem, () => api.delete(path)],
+        [t.notThem, () => api.delete(path).then(() => justDeclined.add(path))],
         [t.confirm, () => api.put(path)],
       ],
     };
+  }
+  for (const { old, new: heir } of group.declined_replacements) {
+    const path = `/groups/${group.id}/replacements/${heir}`;
+    const choices = [
+      [t.undo, () => api.post(`${path}/offer`)],
+      [t.close, () => justDeclined.delete(path)],
+    ];
+    if (justDeclined.has(path))
+      yield { icon: "people", text: t.replacementDeclined(nameOf(group, old)), choices };
   }
 }
 

@@ -12,8 +12,9 @@ import { hue } from "../widgets/avatar.js";
 import { Seal } from "../widgets/credentials.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { asksMe, gist, messageOf, notice, placeName } from "../words/entries.js";
-import { deliveryMark, hasSeat } from "../words/network.js";
+import { UserText } from "../widgets/user-text.js";
+import { asksMe, gist, messageOf, notice, owesAnswer, placeName } from "../words/entries.js";
+import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
@@ -56,7 +57,7 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     position && placeName(position) + way(position),
     // At midnight, a time gets its date.
     new Date().getDate(),
-    hasSeat(group),
+    mayWrite(group),
     entry.pin,
     entry.answered,
     asksMe(group, message),
@@ -114,9 +115,9 @@ function Message({ group, entry, message, continues, onShow }) {
                 </p>
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
-                ${content.text && html`<p class="text" dir="auto">${content.text}</p>`}
+                ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
                 ${message.extensions?.some((it) => it.unknown) && html`<p class="quote">${t.unknownPart}</p>`}
-                ${entry.pin === "asked" && html`<${Acknowledge} entry=${entry} />`}
+                ${owesAnswer(group, entry) && html`<${Acknowledge} entry=${entry} />`}
               `
         }
         <p class="meta">
@@ -127,7 +128,7 @@ function Message({ group, entry, message, continues, onShow }) {
           ${entry.answered && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
         </p>
       </div>
-      ${hasSeat(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}
+      ${mayWrite(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}
     </div>
   `;
 }

@@ -6,7 +6,7 @@
 
 import { api, coalesced } from "../node/api.js";
 import { refresh } from "../node/follow.js";
-import { state } from "../state.js";
+import { groupById, onChange, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { Component, createRef, html } from "../ui.js";
 import { Icon } from "../widgets/icon.js";
@@ -22,6 +22,15 @@ const endAsOf = (since) => ({ since });
 
 const isNewSince = (since) => (entry) => entry.unread && !entry.late && entry.arrival > since;
 const firstNew = (page, since) => page.entries.find(isNewSince(since))?.place;
+
+/** By group: the page that was last drawn, to show while the node is away. It is only in memory. */
+const lastPages = new Map();
+let erasures = 0;
+onChange(() => {
+  for (const id of lastPages.keys())
+    if (erasures !== state.erasures || !groupById(id)) lastPages.delete(id);
+  erasures = state.erasures;
+});
 
 export class Timeline extends Component {
   state = { page: null, found: null };
@@ -62,7 +71,8 @@ export class Timeline extends Component {
       .get(`${this.path}/entries`, { around: place, message, new_since: since?.toString() })
       .catch(() => null);
     if (!page || destination !== this.destination) return;
-    if (!this.state.page) {
+    lastPages.set(this.props.group.id, page);
+    if (this.checkedAsOf === null) {
       this.firstUnread = message ? this.props.conversation.first_unread : firstNew(page, 0);
       this.checkedAsOf = page.as_of;
     }
@@ -78,6 +88,14 @@ export class Timeline extends Component {
     this.resizes.observe(this.scroller.current);
     this.resizes.observe(this.scroller.current.firstElementChild);
     this.load();
+    this.showLastPage();
+  }
+
+  /** Until a page has come, nothing that is drawn counts as seen. */
+  showLastPage() {
+    const page = lastPages.get(this.props.group.id);
+    if (page && state.link === "down" && !this.state.page)
+      this.setState({ page }, () => this.viewport.toEnd());
   }
 
   componentWillUnmount() {
@@ -91,6 +109,7 @@ export class Timeline extends Component {
 
   componentDidUpdate(previous, _, restore) {
     if (previous.revision !== this.props.revision) this.load();
+    if (this.checkedAsOf === null) return this.showLastPage();
     if (!restore && previous.isCovered && !this.props.isCovered) this.look();
     if (!restore) return;
     restore();
@@ -131,7 +150,7 @@ export class Timeline extends Component {
   look = () => {
     const { viewport } = this;
     const { page } = this.state;
-    if (!page || !viewport.isShown) return;
+    if (!page || this.checkedAsOf === null || !viewport.isShown) return;
     if ((page.more_before && viewport.nearStart) || (page.more_after && viewport.nearEnd))
       this.load();
     const following = viewport.atEnd && !page.more_after;
@@ -139,7 +158,7 @@ export class Timeline extends Component {
     this.following = following;
     // On a phone, a dialog can cover all of it.
     if (document.hidden || this.props.isCovered) return;
-    const inView = viewport.places();
+    const inView = viewport.legiblePlaces();
     const unread = page.entries.filter((entry) => entry.unread).map((entry) => entry.place);
     this.seen = new Set(unread.filter((place) => inView.has(place) || this.seen.has(place)));
     if (this.seen.size + this.missed.size > 0)
@@ -195,6 +214,7 @@ export class Timeline extends Component {
             ${page?.entries.map(entry)}
           </ol>
         </div>
+        ${!page && state.link === "down" && html`<p class="hint away">${t.messagesAway}</p>`}
         ${
           late > 0 &&
           html`<button class="float late" onClick=${() => this.travel({ place: first_late })}>
@@ -208,7 +228,7 @@ export class Timeline extends Component {
           </button>`
         }
         ${
-          page &&
+          this.checkedAsOf !== null &&
           !this.following &&
           html`<button class="float end" onClick=${this.showEnd}>
             <${Icon} name="down" />${unread > late ? t.newCount(unread - late) : t.latest}

@@ -2,6 +2,8 @@
 
 /** Fractional pixels and a trembling thumb still count as being at the end. */
 const END_SLACK_PX = 24;
+/** Away from the end, buttons float over this much of the box's foot. */
+const FLOAT_PX = 56;
 /** More is fetched when the end of what the page holds is within this many screens. */
 const NEAR_SCREENS = 2;
 
@@ -43,8 +45,22 @@ export class Viewport {
     );
   }
 
-  places() {
-    return new Set(this.rowsInView().map((row) => row.dataset.place));
+  /** Whether a row's text can be read: all of it is in view, or it fills half of the box. */
+  isLegible(row) {
+    const text = (
+      row.querySelector(".text") ??
+      row.querySelector(".place") ??
+      row
+    ).getBoundingClientRect();
+    const box = this.box.getBoundingClientRect();
+    const bottom = box.bottom - (this.atEnd ? 0 : FLOAT_PX);
+    const shown = Math.min(text.bottom, bottom) - Math.max(text.top, box.top);
+    return shown + 1 >= Math.min(text.height, (bottom - box.top) / 2);
+  }
+
+  legiblePlaces() {
+    const rows = this.rowsInView().filter((row) => this.isLegible(row));
+    return new Set(rows.map((row) => row.dataset.place));
   }
 
   row(place) {
@@ -53,7 +69,7 @@ export class Viewport {
 
   isAbove(place) {
     const row = this.row(place);
-    return Boolean(row) && row.offsetTop + row.offsetHeight <= this.box.scrollTop;
+    return Boolean(row) && row.offsetTop + 1 < this.box.scrollTop && !this.isLegible(row);
   }
 
   /** Notes what is in view, and returns a function that puts it back after the rows have changed. */

@@ -10,14 +10,11 @@ import { Icon } from "../widgets/icon.js";
 import { PeopleList } from "../widgets/people-list.js";
 import { isolated } from "../words/text.js";
 
-/** The node erases a blocked person's card with their group, so only the page knows the name. */
+/** Where earlier versions kept a blocked person's name, which the node then lacks. */
 const nameKey = (id) => `blocked/${id}`;
 
 export function openBlock(id, name) {
-  async function block() {
-    await api.put(`/blocked/${id}`);
-    localStorage.setItem(nameKey(id), name);
-  }
+  const block = () => api.put(`/blocked/${id}`);
   openDialog(
     () => html`
       <${CommandDialog} title=${t.blockTitle(name)} verb=${t.block} danger command=${block}>
@@ -39,14 +36,14 @@ export function BlockedRow() {
 
 function Blocked() {
   const { run, busy, error } = useCommand();
-  const blocked = useAnswer("/blocked", state.revision);
+  const blocked = useAnswer("/blocked-people", state.revision);
   async function unblock(id) {
     await api.delete(`/blocked/${id}`);
     localStorage.removeItem(nameKey(id));
   }
-  const people = (blocked ?? []).map((id) => ({
+  const people = (blocked ?? []).map(({ id, name }) => ({
     id,
-    name: localStorage.getItem(nameKey(id)) ?? id.slice(0, 8),
+    name: name ?? localStorage.getItem(nameKey(id)) ?? id.slice(0, 8),
   }));
   const row = ({ id, name }) => html`
     <div class="beside apart">

@@ -6,7 +6,7 @@ import { openDialog } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
-import { titleOf } from "../words/people.js";
+import { isMe, titleOf } from "../words/people.js";
 import { span } from "../words/text.js";
 
 const DAY_S = 24 * 3600;
@@ -18,7 +18,13 @@ export const confirm = (props, body) =>
 export function openLeave(group) {
   const command = () => api.post(`/groups/${group.id}/leave`);
   const title = t.leaveTitle(titleOf(group));
-  confirm({ title, verb: t.leave, danger: true, command }, html`<p>${t.leaveNote}</p>`);
+  const { admins } = group.authority;
+  const isOnlyAdmin = admins.length === 1 && isMe(admins[0]) && group.members.length > 1;
+  confirm(
+    { title, verb: t.leave, danger: true, command },
+    html`${isOnlyAdmin && html`<p class="problem">${t.onlyAdminLeaves}</p>`}
+      <p>${t.leaveNote}</p>`,
+  );
 }
 
 export function openDelete(group) {

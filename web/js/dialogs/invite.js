@@ -5,7 +5,7 @@ import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
 import { acceptedGroups, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useRef, useState } from "../ui.js";
+import { html, useEffect, useRef, useState } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Seal } from "../widgets/credentials.js";
 import { CommandDialog, Problem } from "../widgets/dialog.js";
@@ -26,6 +26,8 @@ function Invite({ group }) {
   const [given, setGiven] = useState(new Map());
   const [chosen, setChosen] = useState(new Map());
   const [error, setError] = useState(null);
+  // It may say that the node does not answer.
+  useEffect(() => void (state.link === "up" && setError(null)), [state.link]);
   const nearby = useAnswer("/nearby", state.revision) ?? [];
   const members = new Set(group.members.map(({ id }) => id));
 

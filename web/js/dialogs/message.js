@@ -1,5 +1,6 @@
 // All that is known about one message, and what can be done with it.
 
+import { WhyWaiting } from "../conversation/banners.js";
 import { api } from "../node/api.js";
 import { settle, writeTo } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
@@ -9,8 +10,9 @@ import { t } from "../strings/index.js";
 import { html, useEffect } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { asksMe, gist, messageOf } from "../words/entries.js";
-import { deliveryMark, hasSeat } from "../words/network.js";
+import { UserText } from "../widgets/user-text.js";
+import { asksMe, gist, messageOf, owesAnswer } from "../words/entries.js";
+import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, partnerIn, personIn } from "../words/people.js";
 import { NOTATIONS } from "../words/position.js";
 import { sentAt } from "../words/text.js";
@@ -40,7 +42,7 @@ function MessageDialog({ entry }) {
   const message = messageOf(entry);
   const { sender, content, after_removal } = message;
   const mine = isMe(sender);
-  const waits = !mine && entry.pin;
+  const waits = !mine && (entry.pin || owesAnswer(group, entry));
   const canWrite = !mine && !partnerIn(group) && personIn(group, sender)?.seat === "standing";
   // The dialog has to be gone first, or it would take the focus back.
   const closeAnd = (action) => () => {
@@ -53,9 +55,14 @@ function MessageDialog({ entry }) {
     replyTo(group.id, message);
   }
   return html`
-    <${Dialog} title=${mine ? t.yourMessage : t.from(nameOf(group, sender))}>
+    <${Dialog}
+      title=${mine ? t.yourMessage : t.from(nameOf(group, sender))}
+      shows=${(it) => it.arrival === entry.arrival}
+    >
       ${after_removal && html`<p class="problem">${t.afterRemovalNote}</p>`}
-      <p class="quoted-in-full" dir="auto" tabindex="0">${content.text || gist(content)}</p>
+      <p class="quoted-in-full" dir="auto" tabindex="0">
+        <${UserText} text=${content.text || gist(content)} />
+      </p>
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
       <${Facts} entry=${entry} message=${message} />
@@ -65,8 +72,8 @@ function MessageDialog({ entry }) {
         ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}
         ${entry.quoted && html`<button onClick=${closeAnd(() => go({ group: group.id, message: entry.quoted.id }))}>${t.showAnswered}</button>`}
         ${canWrite && html`<button disabled=${busy} onClick=${runAndClose(() => writeTo(sender))}>${t.writePrivately}</button>`}
-        ${hasSeat(group) && html`<button class=${waits || mine ? "" : "primary"} autofocus=${!mine && !waits} onClick=${closeAnd(reply)}><${Icon} name="reply" />${t.reply}</button>`}
-        ${waits && html`<button class="primary wide" disabled=${busy} onClick=${runAndClose(() => settle(entry))}>${entry.pin === "asked" ? t.acknowledge : t.seen}</button>`}
+        ${mayWrite(group) && html`<button class=${waits || mine ? "" : "primary"} autofocus=${!mine && !waits} onClick=${closeAnd(reply)}><${Icon} name="reply" />${t.reply}</button>`}
+        ${waits && html`<button class="primary wide" disabled=${busy} onClick=${runAndClose(() => settle(entry))}>${owesAnswer(group, entry) ? t.acknowledge : t.seen}</button>`}
       </div>
     <//>
   `;
@@ -99,7 +106,8 @@ function Delivery({ group, message, known }) {
   if (delivery?.state.waiting || delivery?.state === "unsent") {
     return html`<div>
       <b class="mark"><${Icon} name=${mark.icon} />${mark.short}</b>
-      <p class="hint">${mark.long}</p>
+      <p class="hint">${delivery.state.waiting ? t.onlyHere : mark.long}</p>
+      ${delivery.state.waiting && html`<${WhyWaiting} group=${group} reason=${delivery.state.waiting} />`}
     </div>`;
   }
   return html`

@@ -215,7 +215,12 @@ function Enrol({ replaced }) {
       />
       <${NameField} label=${t.theirName} value=${replaced?.name} />
       <label class="field"
-        >${t.theirRole}<input name="role" dir="auto" maxlength="80" autocomplete="off"
+        >${t.theirRole}<input
+          name="role"
+          defaultValue=${replaced?.role}
+          dir="auto"
+          maxlength="80"
+          autocomplete="off"
       /></label>
       <p class="hint">${t.enrolHint}</p>
     <//>

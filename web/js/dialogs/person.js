@@ -3,7 +3,7 @@
 import { api } from "../node/api.js";
 import { inviteAgain, writeTo } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
-import { acceptedGroups, closeDialog, isOfficer, latest, openDialog, state } from "../state.js";
+import { acceptedGroups, closeDialog, go, isOfficer, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Seal } from "../widgets/credentials.js";
@@ -23,6 +23,7 @@ import {
 } from "../words/people.js";
 import { isolated } from "../words/text.js";
 import { AdminButton } from "./admins.js";
+import { openBlock } from "./blocked.js";
 import { openMyCard } from "./my-card.js";
 import { openRevoke } from "./organisation.js";
 
@@ -51,6 +52,15 @@ function Person({ group, id }) {
   const write = async () => (await run(() => writeTo(id))) && closeDialog();
   const person = personIn(group, id);
   const reportLost = () => (isOfficer() ? openRevoke(name, id) : openLost(name, id, shared));
+  function offerAgain({ new: heir }) {
+    const offer = () => api.post(`/groups/${group.id}/replacements/${heir}/offer`);
+    async function onClick() {
+      if (!(await run(offer))) return;
+      closeDialog();
+      go({ group: group.id });
+    }
+    return html`<button disabled=${busy} onClick=${onClick}>${t.offerAgain}</button>`;
+  }
   const mayReturn = isIn(group, id) || !person?.is_lost;
   const mayChange = hasSeat(group) && !group.is_request && mayManage(group) && mayReturn;
   return html`
@@ -70,6 +80,8 @@ function Person({ group, id }) {
           : html`<button onClick=${() => openInviteAgain(group, id)}>${t.inviteAgain}</button>`)
       }
       ${mayChange && isIn(group, id) && html`<${AdminButton} group=${group} id=${id} />`}
+      ${group.declined_replacements.filter(({ old }) => old === id).map(offerAgain)}
+      <button onClick=${() => openBlock(id, name)}>${t.blockInvitations}</button>
       <${Problem} error=${error} />
       ${shared.length > 0 && html`<button class="primary" disabled=${busy} onClick=${write}><${Icon} name="chat" />${t.writePrivately}</button>`}
     <//>
@@ -111,10 +123,11 @@ function openLost(name, id, shared) {
       <${CommandDialog}
         title=${t.lostTitle(name)}
         verb=${t.lostVerb(groups.length)}
+        disabled=${groups.length === 0}
         danger
         command=${() => api.post(`/people/${id}/lost`)}
       >
-        <p>${t.lostNote}</p>
+        ${groups.length > 0 && html`<p>${t.lostNote}</p>`}
         <ul class="bullets">
           ${groups.map((group) => html`<li>${partnerIn(group) ? t.direct : titleOf(group)}</li>`)}
         </ul>

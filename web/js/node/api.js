@@ -117,12 +117,12 @@ async function send(method, path, body) {
     throw noAnswer();
   }
   if (response.ok) return response;
+  const { error, message = response.statusText } = await response.json().catch(() => ({}));
   if (response.status === 401) {
     pass = null;
     // The phone has been paired meanwhile, or the node has started again.
     if ((await credential()) !== sentWith) return send(method, path, body);
   }
-  const { error, message = response.statusText } = await response.json().catch(() => ({}));
   throw new ApiError(response.status, wordsFor({ error, message }), error);
 }
 

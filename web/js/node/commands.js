@@ -1,7 +1,7 @@
 // Commands that several screens give.
 
-import { go } from "../state.js";
-import { messageOf } from "../words/entries.js";
+import { go, groupById } from "../state.js";
+import { messageOf, owesAnswer } from "../words/entries.js";
 import { faceOf } from "../words/people.js";
 import { api, request, wordsFor } from "./api.js";
 import { refreshAll } from "./follow.js";
@@ -11,7 +11,7 @@ const EXTENSIONS = { text: "txt", csv: "csv", json: "jsonl" };
 /** Gives a pinned message the tap that it waits for: an acknowledgement, or just a dismissal. */
 export function settle(entry) {
   const { id } = messageOf(entry);
-  return entry.pin === "asked"
+  return owesAnswer(groupById(entry.group), entry)
     ? api.post(`/groups/${entry.group}/messages/${id}/acknowledge`)
     : api.delete(`/app/conversations/${entry.group}/pins/${id}`);
 }

@@ -1,5 +1,7 @@
 // How a view asks the node something, or tells it to do something.
 
+import { state } from "../state.js";
+import { t } from "../strings/index.js";
 import { useEffect, useState } from "../ui.js";
 import { api } from "./api.js";
 import { refreshAll } from "./follow.js";
@@ -18,7 +20,7 @@ export function useAnswer(path, revision) {
 
 /** `run(work)` carries out a command and resolves to whether it worked; `error` says why not. */
 export function useCommand() {
-  const [{ busy, error }, setStatus] = useState({ busy: false });
+  const [{ busy, error, unansweredAt }, setStatus] = useState({ busy: false });
   async function run(work) {
     setStatus({ busy: true });
     try {
@@ -27,9 +29,14 @@ export function useCommand() {
       setStatus({ busy: false });
       return true;
     } catch (failure) {
-      setStatus({ busy: false, error: failure.message });
+      setStatus({
+        busy: false,
+        error: failure.message,
+        unansweredAt: failure.status === 0 ? state.revision : null,
+      });
       return false;
     }
   }
-  return { run, busy, error };
+  const isBack = state.link === "up" && state.revision > (unansweredAt ?? Infinity);
+  return { run, busy, error: isBack ? t.tryAgain : error };
 }

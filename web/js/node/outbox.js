@@ -35,8 +35,12 @@ export function send(group, content) {
 }
 
 /** Whether the node is failing to take what is written in a group. */
-export const isStalled = (group) =>
+const isStalled = (group) =>
   state.outbox.some((item) => item.group === group && (item.error || item.isSlow));
+
+/** What is to be shown as not sent in a group. */
+export const stalledIn = (group) =>
+  state.link === "down" || isStalled(group) ? state.outbox.filter((it) => it.group === group) : [];
 
 export function discard(item) {
   localStorage.removeItem(STORED + item.key);

@@ -75,12 +75,15 @@ export default {
   requestFrom: (name) => `Invitation from ${name}`,
   requestNote: (name) =>
     `${name} is in none of your groups, and anyone can pick any name. Until you accept, nothing from this group is shown or rings.`,
+  requestAgainNote:
+    "You have been in this group before. Declining erases any of its messages that you still have.",
   lookalikeInviter:
     "This is not the person you know by that name. It is someone else, or another device.",
   lookalikeGroup: "This is not the group you already have by that name.",
   accept: "Accept",
   decline: "Decline",
   block: "Block",
+  blockInvitations: "Block their invitations",
   blockTitle: (name) => `Block ${name}?`,
   blockNote: "Their invitations are declined, now and in future. You can undo this under My card.",
   blocked: (n) => `Blocked: ${count(n, "person", "people")}`,
@@ -98,6 +101,12 @@ export default {
   readAll: "Read it all",
   morePinned: (n) => `and ${number(n)} more`,
   waitingForYou: "Waiting for you",
+  earlierCount: (n) =>
+    `Urgent messages and orders from before this device was restored or replaced: ${number(n)}.`,
+  lookOver: "Look them over",
+  earlierTitle: "From before",
+  earlierNote:
+    "These were written before this device lost its data, or took the place of a lost one. You may have dealt with them, or never have seen them, and they may be out of date.",
   nothingWaits: "Nothing waits for you.",
 
   // Orders, and where a message has got to.
@@ -142,6 +151,7 @@ export default {
   notSent: "Not sent",
   notSentNote: "You stopped being a member while it waited. No one has it, and no one will.",
   unconfirmed: "Sent, not yet confirmed",
+  unconfirmedAlone: "Not confirmed: no one else is here",
   unconfirmedNote: "No device has confirmed it yet. It goes out as soon as a member is in reach.",
   reachedSoFar: (names) => `Reached ${names} so far`,
   reachedOne: (name) => `Reached ${name}`,
@@ -171,6 +181,9 @@ export default {
   membersAndSettings: "Members and settings",
   backToConversation: "Back to the conversation",
   notAMemberNote: "You are not a member any more. To come back, ask a member to add you again.",
+  partnerGone: (name) =>
+    `${name} is no longer in this conversation, so nobody would read what you write.`,
+  messagesAway: "These messages will be shown once Tidewater answers again.",
   newDivider: "New",
   newCount: (n) => `${number(n)} new`,
   lateCount: (n) => `${number(n)} arrived late`,
@@ -200,6 +213,7 @@ export default {
   removed: (name, names) => `${name} removed ${names}.`,
   invitationCancelled: (name) => `The invitation of ${name} was cancelled.`,
   named: (name) => `The group is named “${name}”.`,
+  renamed: (member, name) => `${member} renamed the group “${name}”.`,
   keepTitle: "How long messages are kept",
   keepVerb: "Set for everyone",
   forGood: "For good",
@@ -308,11 +322,16 @@ export default {
   everyoneReads: "Everyone in the group can read it.",
   everyoneMustAcknowledge: "Everyone is asked to acknowledge",
   mustAcknowledge: (names) => `Asks ${names} to acknowledge`,
+  mentionsNobody: (typed) => `${typed} mentions nobody. Check the name.`,
   askEveryone: "Ask everyone",
   askMentioned: "Only those named",
   leaveThisOut: "Leave this out",
   tooLong: (n) => `This is ${number(n)} bytes too long. Send it in several parts.`,
   onlyOnPage: "Only on this page. It is sent once the page is open and connected.",
+  onlyOnOpenPage:
+    "Only on this page, and lost if you reload or close it. It is sent once the page is connected.",
+  unsentCount: (n) => (n === 1 ? "Not sent" : `${number(n)} not sent`),
+  tryAgain: "Tidewater is back, and may have missed that. Try again.",
   groupNotBack: "This device has lost its group. It is sent once that is back and you accept it.",
   edit: "Edit",
 
@@ -361,7 +380,13 @@ export default {
   // Search.
   inAllGroups: "In all groups",
   wordsToFind: "Words or a name",
-  only: { for_me: "For me", orders: "Orders", urgent: "Urgent", late: "Arrived late" },
+  only: {
+    for_me: "For me",
+    orders: "Orders",
+    urgent: "Urgent",
+    late: "Arrived late",
+    positions: "Positions",
+  },
   found: (n, more) => (more ? `The latest ${count(n, "message")}` : count(n, "message")),
   searching: "Searching older messages…",
   showOlder: "Show older",
@@ -480,8 +505,14 @@ export default {
     `${name} has a new device, says ${officer}. Check with them first: it will get their old messages here.`,
   confirm: "Confirm",
   notThem: "Not them",
+  undo: "Undo",
+  replacementDeclined: (name) => `You have declined the new device of ${name}.`,
+  offerAgain: "Think again about their new device",
+  replacedHere: (member) => `${member} confirmed this device in place of your lost one.`,
+  replacementGap:
+    "Whatever was sent here between the report of the loss and this device's confirmation is missing. Ask whether there are newer orders.",
   replaced: (member, name, officer) =>
-    `${member} confirmed a new device for ${name}, named by ${officer}. It gets their old messages.`,
+    `${member} confirmed a new device for ${name}, named by ${officer}. It gets their old messages, but none since the loss was reported, so repeat any orders.`,
 
   // Adding people.
   addPeople: "Add people",
@@ -574,6 +605,8 @@ export default {
   },
   leaveGroup: "Leave group",
   leaveTitle: (name) => `Leave ${name}?`,
+  onlyAdminLeaves:
+    "You are the only admin. Once you have left, any member can add and remove. To prevent that, make someone else an admin first.",
   leaveNote:
     "You keep the messages so far and get no new ones. To come back, a member has to add you again.",
   leave: "Leave",
@@ -607,6 +640,8 @@ export default {
     revoked: "That device has been reported lost. Ask an officer for a replacement.",
     bad_order: "A replacement has to be a new device: not the lost one, and not your own.",
     nothing_to_confirm: "Someone else has dealt with this already.",
+    reserved_name: "That name is kept for private conversations. Choose another.",
+    deserted: "The other person is no longer in this conversation.",
     bad_name: "That name is empty or too long. Choose another.",
     bad_mentions: "A message can mention at most 100 people.",
     busy: "Too much of what you sent is still on its way. Wait a moment.",

@@ -77,11 +77,14 @@ export default {
   requestFrom: (name) => `Invitación de ${name}`,
   requestNote: (name) =>
     `${name} no está en ninguno de tus grupos, y cualquiera puede ponerse cualquier nombre. Hasta que aceptes, nada de este grupo se muestra ni suena.`,
+  requestAgainNote:
+    "Ya has estado en este grupo. Si rechazas, se borran los mensajes de él que aún tengas.",
   lookalikeInviter: "No es la persona que conoces con ese nombre. Es otra persona, u otro equipo.",
   lookalikeGroup: "No es el grupo que ya tienes con ese nombre.",
   accept: "Aceptar",
   decline: "Rechazar",
   block: "Bloquear",
+  blockInvitations: "Bloquear sus invitaciones",
   blockTitle: (name) => `¿Bloquear a ${name}?`,
   blockNote: "Sus invitaciones se rechazan, ahora y en adelante. Puedes deshacerlo en Mi tarjeta.",
   blocked: (n) => `Bloqueos: ${count(n, "persona")}`,
@@ -99,6 +102,12 @@ export default {
   readAll: "Leer todo",
   morePinned: (n) => `y ${number(n)} más`,
   waitingForYou: "Pendiente de ti",
+  earlierCount: (n) =>
+    `Mensajes urgentes y órdenes anteriores a la recuperación de este equipo: ${number(n)}.`,
+  lookOver: "Revisarlos",
+  earlierTitle: "De antes",
+  earlierNote:
+    "Se escribieron antes de que este equipo perdiera sus datos o sustituyera a uno perdido. Puede que ya los atendieras o que nunca los vieras, y quizá ya no valgan.",
   nothingWaits: "No tienes nada pendiente.",
 
   // Orders, and where a message has got to.
@@ -142,6 +151,7 @@ export default {
   notSent: "No enviado",
   notSentNote: "Dejaste de ser miembro mientras esperaba. Nadie lo tiene ni lo tendrá.",
   unconfirmed: "Enviado, aún sin confirmar",
+  unconfirmedAlone: "Sin confirmar: aquí no hay nadie más",
   unconfirmedNote:
     "Ningún equipo lo ha confirmado aún. Saldrá en cuanto haya un miembro al alcance.",
   reachedSoFar: (names) => `Por ahora ha llegado a ${names}`,
@@ -172,6 +182,9 @@ export default {
   membersAndSettings: "Miembros y ajustes",
   backToConversation: "Volver a la conversación",
   notAMemberNote: "Ya no eres miembro. Para volver, pide a un miembro que te añada de nuevo.",
+  partnerGone: (name) =>
+    `${name} ya no está en esta conversación, así que nadie leería lo que escribas.`,
+  messagesAway: "Estos mensajes se mostrarán cuando Tidewater vuelva a responder.",
   newDivider: "Nuevo",
   newCount: (n) => count(n, "nuevo"),
   lateCount: (n) => `${number(n)} con retraso`,
@@ -201,6 +214,7 @@ export default {
   removed: (name, names) => `${name} quitó a ${names}.`,
   invitationCancelled: (name) => `Se anuló la invitación de ${name}.`,
   named: (name) => `El grupo se llama «${name}».`,
+  renamed: (member, name) => `${member} cambió el nombre del grupo a «${name}».`,
   keepTitle: "Cuánto se guardan los mensajes",
   keepVerb: "Aplicar a todos",
   forGood: "Para siempre",
@@ -311,11 +325,16 @@ export default {
   everyoneReads: "Todo el grupo puede leerlo.",
   everyoneMustAcknowledge: "Se pide el enterado a todos",
   mustAcknowledge: (names) => `Se pide el enterado a ${names}`,
+  mentionsNobody: (typed) => `${typed} no menciona a nadie. Revisa el nombre.`,
   askEveryone: "Pedirlo a todos",
   askMentioned: "Solo a los citados",
   leaveThisOut: "Quitar esto",
   tooLong: (n) => `Sobran ${number(n)} bytes. Envíalo en varias partes.`,
   onlyOnPage: "Solo en esta página. Se enviará cuando esté abierta y conectada.",
+  onlyOnOpenPage:
+    "Solo en esta página, y se pierde si la recargas o la cierras. Se enviará cuando la página se conecte.",
+  unsentCount: (n) => (n === 1 ? "Sin enviar" : `${number(n)} sin enviar`),
+  tryAgain: "Tidewater ha vuelto, y puede que no lo haya recibido. Inténtalo de nuevo.",
   groupNotBack: "Este equipo ha perdido su grupo. Se enviará cuando vuelva y lo aceptes.",
   edit: "Editar",
 
@@ -365,7 +384,13 @@ export default {
   // Search.
   inAllGroups: "En todos los grupos",
   wordsToFind: "Palabras o un nombre",
-  only: { for_me: "Para mí", orders: "Órdenes", urgent: "Urgentes", late: "Con retraso" },
+  only: {
+    for_me: "Para mí",
+    orders: "Órdenes",
+    urgent: "Urgentes",
+    late: "Con retraso",
+    positions: "Posiciones",
+  },
   found: (n, more) => (more ? `Los últimos ${count(n, "mensaje")}` : count(n, "mensaje")),
   searching: "Buscando en mensajes anteriores…",
   showOlder: "Ver anteriores",
@@ -487,8 +512,14 @@ export default {
     `${name} tiene un equipo nuevo, según ${officer}. Compruébalo antes con esa persona: recibirá sus mensajes viejos de este grupo.`,
   confirm: "Confirmar",
   notThem: "No es suyo",
+  undo: "Deshacer",
+  replacementDeclined: (name) => `Has rechazado el nuevo equipo de ${name}.`,
+  offerAgain: "Reconsiderar su nuevo equipo",
+  replacedHere: (member) => `${member} confirmó este equipo en lugar del que perdiste.`,
+  replacementGap:
+    "En este equipo falta lo que se enviara aquí entre el aviso de la pérdida y su confirmación. Pregunta si hay órdenes más recientes.",
   replaced: (member, name, officer) =>
-    `${member} confirmó un equipo nuevo de ${name}, indicado por ${officer}. Recibe sus mensajes viejos.`,
+    `${member} confirmó un equipo nuevo de ${name}, indicado por ${officer}. Recibe sus mensajes viejos, pero ninguno desde el aviso de la pérdida: repite las órdenes.`,
 
   // Adding people.
   addPeople: "Añadir personas",
@@ -582,6 +613,8 @@ export default {
   },
   leaveGroup: "Salir del grupo",
   leaveTitle: (name) => `¿Salir de ${name}?`,
+  onlyAdminLeaves:
+    "Eres la única persona que administra. Cuando salgas, cualquier miembro podrá añadir y quitar. Para evitarlo, nombra antes a otra.",
   leaveNote:
     "Conservas los mensajes que hay y no recibes más. Para volver, un miembro tiene que añadirte de nuevo.",
   leave: "Salir",
@@ -616,6 +649,8 @@ export default {
     revoked: "Ese equipo se ha dado por perdido. Pide un reemplazo a un responsable.",
     bad_order: "El reemplazo tiene que ser un equipo nuevo: ni el perdido, ni el tuyo.",
     nothing_to_confirm: "Otra persona ya se ha ocupado de esto.",
+    reserved_name: "Ese nombre está reservado para las conversaciones privadas. Elige otro.",
+    deserted: "La otra persona ya no está en esta conversación.",
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
     bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",

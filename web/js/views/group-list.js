@@ -3,15 +3,17 @@
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
 import { draftOf } from "../node/drafts.js";
+import { NOT_THEIRS, stalledIn } from "../node/outbox.js";
 import { acceptedGroups, go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
-import { Icon, IconButton } from "../widgets/icon.js";
+import { Badge } from "../widgets/badge.js";
+import { IconButton } from "../widgets/icon.js";
 import { gist, preview } from "../words/entries.js";
 import { hasSeat } from "../words/network.js";
 import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
-import { isolated, number } from "../words/text.js";
+import { isolated } from "../words/text.js";
 import { inviterOf } from "./request.js";
 import { FirstSteps } from "./welcome.js";
 
@@ -62,6 +64,8 @@ export function GroupList() {
 
 function secondLine(group) {
   if (group.is_request) return t.requestFrom(nameOf(group, inviterOf(group)));
+  const unsent = stalledIn(group.id).filter(({ error }) => error?.code !== NOT_THEIRS);
+  if (unsent.length > 0) return `${t.unsentCount(unsent.length)}: ${gist(unsent.at(-1).content)}`;
   if (group.may_bring_back || group.replacements.length > 0) return t.someoneWaits;
   if (!hasSeat(group)) return t.notAMember;
   const { last, unread } = conversationOf(group);
@@ -71,7 +75,6 @@ function secondLine(group) {
 }
 
 function GroupRow({ group }) {
-  const { unread, urgent, for_me } = group.is_request ? {} : conversationOf(group);
   return html`
     <li>
       <button
@@ -81,14 +84,7 @@ function GroupRow({ group }) {
       >
         <${Avatar} ...${faceOf(group)} isGroup=${!partnerIn(group)} />
         <span class="lines"><b>${titleOf(group)}</b><small>${secondLine(group)}</small></span>
-        ${
-          unread > 0 &&
-          html`<span class="badge ${urgent ? "urgent" : ""}">
-            ${urgent > 0 && html`<${Icon} name="warning" />`}
-            ${for_me > 0 && html`<${Icon} name="at" />`}${number(unread)}
-            <span class="unseen"> ${t.unread(urgent, for_me)}</span>
-          </span>`
-        }
+        ${!group.is_request && html`<${Badge} ...${conversationOf(group)} />`}
       </button>
     </li>
   `;

@@ -10,6 +10,7 @@ import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { gist, messageOf, placeName } from "../words/entries.js";
 import { nameOf, titleOf } from "../words/people.js";
+import { sentAt } from "../words/text.js";
 
 /** A message that has just slid under the thumb can't be answered by a tap meant for the last. */
 const SETTLE_MS = 600;
@@ -25,8 +26,8 @@ export const pinnedEntries = () =>
     .flatMap(({ pinned }) => pinned)
     .sort((a, b) => isUrgent(b) - isUrgent(a) || b.arrival - a.arrival);
 
-export function PinnedBar() {
-  const [first] = pinnedEntries();
+export function PinnedBar({ except = () => false }) {
+  const first = pinnedEntries().find((entry) => !except(entry));
   if (!first) return null;
   const more = conversations().reduce((sum, each) => sum + each.pinned_count, -1);
   return html`<${Pinned} key=${first.arrival} entry=${first} more=${more} />`;
@@ -37,7 +38,7 @@ function PinnedList() {
   // Whenever the list changes, its rows move, and all of them have to settle again.
   const order = entries.map(({ arrival }) => arrival).join();
   return html`
-    <${Dialog} title=${t.waitingForYou}>
+    <${Dialog} title=${t.waitingForYou} shows=${() => true}>
       ${entries.map((entry) => html`<${Pinned} key=${entry.arrival} entry=${entry} order=${order} />`)}
       ${entries.length === 0 && html`<p class="hint">${t.nothingWaits}</p>`}
     <//>
@@ -53,7 +54,7 @@ function Pinned({ entry, more, order }) {
   }, [order]);
 
   const group = groupById(entry.group);
-  const { id, sender, content } = messageOf(entry);
+  const { id, sender, content, sent_at_unix_s } = messageOf(entry);
   const isOrder = entry.pin === "asked";
   const heading = isOrder ? (content.urgent ? t.urgentOrderIn : t.orderIn) : t.urgentIn;
   const isLong = content.text.length > LONGEST_IN_BAR;
@@ -68,7 +69,10 @@ function Pinned({ entry, more, order }) {
       <button class="row" onClick=${show}>
         <${Icon} name=${content.urgent ? "warning" : "order"} />
         <span class="lines">
-          <b>${heading(titleOf(group))}</b>
+          <b class="beside"
+            ><span class="cut">${heading(titleOf(group))}</span
+            ><time>${sentAt(sent_at_unix_s)}</time></b
+          >
           <span class=${isLong ? "excerpt" : "wraps"}
             ><i>${nameOf(group, sender)}</i>: ${gist(content)}</span
           >

@@ -4,11 +4,11 @@ import { openBlock } from "../dialogs/blocked.js";
 import { openPerson } from "../dialogs/person.js";
 import { api } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
-import { go, state } from "../state.js";
+import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
-import { IconButton } from "../widgets/icon.js";
+import { BackButton } from "../widgets/badge.js";
 import { PeopleList, PersonRow } from "../widgets/people-list.js";
 import { othersIn } from "../words/network.js";
 import { nameOf, personIn, tagOf, titleOf } from "../words/people.js";
@@ -25,12 +25,7 @@ export function Request({ group }) {
   return html`
     <main class="conversation request">
       <div class="bar">
-        <${IconButton}
-          class="round back"
-          icon="back"
-          label=${t.allGroups}
-          onClick=${() => go({})}
-        />
+        <${BackButton} />
         <h1>${t.request}</h1>
       </div>
       <div class="scroll">
@@ -40,6 +35,7 @@ export function Request({ group }) {
           ${tagOf(inviter) && html`<p class="problem">${t.lookalikeInviter}</p>`}
           ${tagOf(group.id) && html`<p class="problem">${t.lookalikeGroup}</p>`}
           <p class="hint">${t.requestNote(name)}</p>
+          ${personIn(group, state.me.id)?.generation > 0 && html`<p class="hint">${t.requestAgainNote}</p>`}
         </div>
         <${PeopleList} sections=${[{ title: t.memberList, people: othersIn(group), row }]} />
       </div>

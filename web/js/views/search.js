@@ -6,8 +6,10 @@ import { t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Panel } from "../widgets/panel.js";
-import { gist, messageOf } from "../words/entries.js";
+import { UserText } from "../widgets/user-text.js";
+import { gist, messageOf, partsOf, placeName } from "../words/entries.js";
 import { titleOf, who } from "../words/people.js";
+import { parsePosition } from "../words/position.js";
 import { sentAt, whereIn } from "../words/text.js";
 
 const TYPING_PAUSE_MS = 150;
@@ -15,16 +17,27 @@ const PAGE = 50;
 /** How much text is shown before the first match. */
 const LEAD = 30;
 
+/** What was looked for at each visit, for Back. The browser's history would put it on the disk. */
+const searches = new Map();
+
 /** With no `group`, it has all of them. `onPick(id)` shows a message of that group. */
 export function SearchPanel({ group, onPick }) {
-  const [text, setText] = useState("");
-  const [only, setOnly] = useState(null);
-  const [everywhere, setEverywhere] = useState(!group);
+  const left = searches.get(state.route.visit);
+  const [text, setText] = useState(left?.text ?? "");
+  const [only, setOnly] = useState(left?.only ?? null);
+  const [everywhere, setEverywhere] = useState(left?.everywhere ?? !group);
+  searches.set(state.route.visit, { text, only, everywhere });
   const [found, setFound] = useState({});
   /** How many results are wanted. The node reads only so far in one call, so it may take many. */
   const [wanted, setWanted] = useState(PAGE);
   const search = (before) =>
-    api.get("/app/search", { text, only, before, group: !everywhere && group.id });
+    api.get("/app/search", {
+      text,
+      only,
+      before,
+      group: !everywhere && group.id,
+      ...placeIn(text),
+    });
 
   /** Shows what a search gives after `earlier`, unless the search has changed meanwhile. */
   function ask(earlier, pause) {
@@ -44,7 +57,7 @@ export function SearchPanel({ group, onPick }) {
     };
   }
 
-  const query = JSON.stringify([text, only, everywhere, state.erasures]);
+  const query = JSON.stringify([text, only, everywhere, state.erasures, state.link]);
   const { entries, more, error } = found;
   const isReading = more && !error && entries.length < wanted;
   useEffect(() => {
@@ -98,27 +111,42 @@ export function SearchPanel({ group, onPick }) {
   `;
 }
 
+/** The position that a text names, in any notation. The numbers are strings, since 0 is one too. */
+function placeIn(text) {
+  const position = parsePosition(text);
+  return position && { lat_e7: String(position.lat_e7), lon_e7: String(position.lon_e7) };
+}
+
 function excerpt(content, words) {
   const { text } = content;
   const [at, end] =
     words.split(/\s+/).reduce((hit, word) => hit ?? whereIn(text, word), null) ?? [];
   if (at === undefined) return gist(content);
   const before = `${at > LEAD ? "…" : ""}${text.slice(Math.max(0, at - LEAD), at)}`;
-  return [before, html`<mark>${text.slice(at, end)}</mark>`, text.slice(end, end + 200)];
+  const part = (text) => html`<${UserText} text=${text} />`;
+  // A match in a mention must not break its fence.
+  const isInMention = partsOf(text).some((it, n) => n % 2 && it.includes(text.slice(at, end)));
+  if (isInMention) return gist(content);
+  return [
+    part(before),
+    html`<mark>${text.slice(at, end)}</mark>`,
+    part(text.slice(end, end + 200)),
+  ];
 }
 
-function Result({ entry, text, everywhere, pick }) {
+export function Result({ entry, text, everywhere, pick }) {
   const group = groupById(entry.group);
   const { sender, content, sent_at_unix_s, after_removal } = messageOf(entry);
   const when = after_removal ? t.fromFormerMember : sentAt(sent_at_unix_s);
   return html`
     <li>
-      <button class="row" onClick=${pick}>
+      <button type="button" class="row" onClick=${pick}>
         <span class="lines">
           <small
             ><b>${who(group, sender)}</b> · ${when}${everywhere && ` · ${titleOf(group)}`}</small
           >
           <span class="excerpt" dir="auto">${excerpt(content, text)}</span>
+          ${content.text && content.position && html`<small>${placeName(content.position)}</small>`}
         </span>
       </button>
     </li>

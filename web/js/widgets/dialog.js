@@ -1,17 +1,23 @@
 // Dialogs, on the browser's own element: it traps the focus, closes on Escape and gives the focus back.
 
 import { useCommand } from "../node/hooks.js";
-import { closeDialog, state } from "../state.js";
+import { change, closeDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useLayoutEffect, useRef } from "../ui.js";
+import { PinnedBar } from "../views/pinned.js";
 import { IconButton } from "./icon.js";
 
-export function Dialog({ title, children }) {
+/** A dialog covers the page, so it has the pinned messages, but for those that it `shows` itself. */
+export function Dialog({ title, shows, children }) {
   const dialog = useRef();
   useLayoutEffect(() => {
     const element = dialog.current;
     element.showModal();
-    return () => element.close();
+    change({ isCovered: true });
+    return () => {
+      element.close();
+      change({ isCovered: false });
+    };
   }, []);
   // Only the backdrop is the element itself: its contents fill it.
   const onMouseDown = (event) => event.target === dialog.current && closeDialog();
@@ -26,6 +32,7 @@ export function Dialog({ title, children }) {
         <div class="dialog-head">
           <h2 id="dialog-title">${title}</h2>
           <${IconButton} icon="close" label=${t.close} onClick=${closeDialog} />
+          <div role="alert"><${PinnedBar} except=${shows} /></div>
         </div>
         ${children}
       </div>

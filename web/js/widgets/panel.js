@@ -2,7 +2,8 @@
 
 import { go, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useLayoutEffect, useRef } from "../ui.js";
+import { html, isComposing, useLayoutEffect, useRef } from "../ui.js";
+import { UnreadElsewhere } from "./badge.js";
 import { IconButton } from "./icon.js";
 
 export const closePanel = () => go({ group: state.route.group });
@@ -21,10 +22,11 @@ export function Panel({ title, children }) {
       class="panel"
       ref=${panel}
       aria-label=${title}
-      onKeyDown=${(event) => event.key === "Escape" && closePanel()}
+      onKeyDown=${(event) => event.key === "Escape" && !isComposing(event) && closePanel()}
     >
       <div class="bar">
         <h2 tabindex="-1">${title}</h2>
+        <${UnreadElsewhere} />
         <${IconButton}
           icon="close"
           label=${state.route.group ? t.backToConversation : t.close}

@@ -2,10 +2,11 @@
 
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
+import { namesIn } from "./mentions.js";
 import { updateSentence } from "./network.js";
 import { doer, isMe, isMine, listOf, officerName, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
-import { isolated, span } from "./text.js";
+import { RIGHT_TO_LEFT, isolated, span } from "./text.js";
 
 const GIST_LENGTH = 160;
 
@@ -22,10 +23,42 @@ export const asksMe = (group, { sender, after_removal, content: { acknowledge, m
 /** A position in the notation that the user has chosen. */
 export const placeName = (position) => coordinates(position, state.notation);
 
+/** Whether the user has yet to give the acknowledgement that an entry asks of them. */
+export const owesAnswer = (group, entry) => asksMe(group, messageOf(entry)) && !entry.answered;
+
+const directories = new WeakMap();
+
+/**
+ * A text in parts, of which every second one is a mention. Those are to be fenced, or a name in a
+ * script of the other direction would turn the line around, and draw a number after it to its side.
+ */
+export function partsOf(text) {
+  if (!RIGHT_TO_LEFT.test(text)) return [text];
+  const { groups } = state;
+  if (!directories.has(groups))
+    directories.set(
+      groups,
+      groups.flatMap(({ members, former }) => [...members, ...former]),
+    );
+  const named = namesIn(text, directories.get(groups)).filter(({ people }) => people.length > 0);
+  const cuts = [0, ...named.flatMap(({ start, end }) => [start, end])];
+  return cuts.map((cut, n) => text.slice(cut, cuts[n + 1]));
+}
+
+/** The direction of a text, in which its mentions have no say. */
+export function directionOf(text) {
+  const words = partsOf(text).filter((_, n) => n % 2 === 0);
+  const letter = /\p{L}/u.exec(words.join(""))?.[0];
+  return !letter ? "auto" : RIGHT_TO_LEFT.test(letter) ? "rtl" : "ltr";
+}
+
 /** The start of what a message says. */
 export function gist({ text, position }) {
   const line = text.replace(/\s+/g, " ").trim() || (position ? placeName(position) : "");
-  return isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
+  const start = isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
+  return partsOf(start)
+    .map((part, n) => (n % 2 ? `\u2068${part}\u2069` : part))
+    .join("");
 }
 
 function seatSentence(group, { person, state, by, is_undone, is_without_admin }, also) {
@@ -47,6 +80,8 @@ export function notice(group, { what, also }) {
   if (what.authority) return authoritySentence(group, what.authority);
   const { lost, replaced, reinstated, removal_missed: missed } = what;
   if (lost) return t.reportedLost(whom(group, lost.person), officerName(lost.officer));
+  if (replaced && isMe(replaced.new))
+    return `${t.replacedHere(doer(group, replaced.by))} ${t.replacementGap}`;
   if (replaced)
     return t.replaced(
       doer(group, replaced.by),
@@ -70,6 +105,7 @@ export function notice(group, { what, also }) {
   if (standing) return t.standing[standing];
   // An update gets an entry only if it was refused or had to be applied again.
   if (update) return updateSentence(group, update, true);
+  if (also.length > 0) return t.renamed(doer(group, also[0]), isolated(named));
   return partnerIn(group) ? t.directNote : t.named(isolated(named));
 }
 

@@ -8,6 +8,10 @@ export const hasSeat = (group) => group.standing !== "out";
 
 export const othersIn = (group) => group.members.filter(({ id }) => !isMe(id));
 
+/** Whether there is anyone to write to: the user has a seat, and so has the other in a private conversation. */
+export const mayWrite = (group) =>
+  hasSeat(group) && (partnerIn(group)?.seat ?? "standing") === "standing";
+
 export function reach(group) {
   if (!hasSeat(group)) return t.notAMember;
   const partner = partnerIn(group);
@@ -21,12 +25,15 @@ export function reach(group) {
  */
 export function deliveryMark(group, { state, holders }) {
   if (state.waiting) {
-    const { short, long } = t.waiting[state.waiting];
-    return { icon: "clock", short: t.waitingMark(short), long: `${t.onlyHere} ${long}` };
+    return { icon: "clock", short: t.waitingMark(t.waiting[state.waiting].short) };
   }
   if (state === "unsent") return { icon: "warning", short: t.notSent, long: t.notSentNote };
-  if (holders.length === 0) return { icon: "arrow", short: t.unconfirmed, long: t.unconfirmedNote };
   const others = othersIn(group);
+  if (holders.length === 0) {
+    return others.length === 0
+      ? { icon: "warning", short: t.unconfirmedAlone }
+      : { icon: "arrow", short: t.unconfirmed, long: t.unconfirmedNote };
+  }
   const isWithAll = others.length > 0 && others.every(({ id }) => holders.includes(id));
   if (state === "saved") {
     return isWithAll

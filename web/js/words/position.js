@@ -60,6 +60,13 @@ function readGrid(text) {
   }
 }
 
+/** Where there is no decimal point, a comma between digits is one. In "29,76,5" it could be either. */
+function withPoints(text) {
+  if (text.includes(".") || (text.match(/\d(?=,\d)/g)?.length === 2 && /,\d+,\d/.test(text)))
+    return text;
+  return text.replace(/(\d+),(\d+)/g, "$1.$2");
+}
+
 /** Reads a position in any of the notations, or in degrees, minutes and seconds. Null if it is none. */
 export function parsePosition(typed) {
   const text = typed
@@ -67,8 +74,11 @@ export function parsePosition(typed) {
     .toUpperCase()
     .replace(/[′’]/g, "'")
     .replace(/[″”]/g, '"')
-    .replaceAll("º", "°");
-  const [lat, lon] = readGrid(text) ?? readAngles(text) ?? [];
+    .replaceAll("º", "°")
+    .replace(/[\u2010-\u2015−]/g, "-")
+    .replace(/^[([{]\s*|\s*[)\]}]$/g, "")
+    .replace(/(^|[\s,;])\+(?=\d)/g, "$1");
+  const [lat, lon] = readGrid(text) ?? readAngles(withPoints(text)) ?? [];
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? fromDegrees(lat, lon) : null;
 }
 

@@ -20,29 +20,63 @@ export function isolated(text) {
 /** Without the halves of characters that an editor may leave, which the node would refuse. */
 export const wellFormed = (text) => text.replace(/\p{Surrogate}/gu, "\ufffd");
 
-const PLAIN_LETTERS = { ς: "σ", ø: "o", ł: "l", đ: "d", ı: "i" };
+const OVERLOOKED =
+  /[\u0300-\u036f\u0591-\u05bd\u05bf\u05c1\u05c2\u0640\u064b-\u0655\u0670\u061c\u00ad\ufeff\u200b-\u200f\u202a-\u202e\u2060-\u2069\ufe0e\ufe0f]/g;
+const SPELLINGS = new Map(
+  [
+    ["‘’‚‛ʼʻ′`\u05f3", "'"],
+    ["“”„‟«»\u05f4", '"'],
+    ["\u2010\u2011\u2012–—\u2015−\u05be", "-"],
+    ["\u0649\u06cc", "\u064a"],
+    ["\u06a9", "\u0643"],
+    ["\u0629", "\u0647"],
+    ...[..."0123456789"].map((digit, n) => [String.fromCharCode(0x660 + n, 0x6f0 + n), digit]),
+    ...Object.entries({
+      ß: "ss",
+      æ: "ae",
+      œ: "oe",
+      þ: "th",
+      ς: "σ",
+      ø: "o",
+      ł: "l",
+      đð: "d",
+      ħ: "h",
+      ı: "i",
+    }),
+  ].flatMap(([letters, plain]) => [...letters].map((letter) => [letter, plain])),
+);
 
-/** Without case or accents, as the node's search takes it. */
+/** Without case, accents or a keyboard's own shapes, as the node's search takes it. */
 export const folded = (text) =>
   text
+    .replaceAll("´", "'")
     .normalize("NFKD")
     .toLowerCase()
-    .replace(/[\u0300-\u036f\u05b0-\u05bd\u064b-\u0655]/g, "")
-    .replace(/[ςøłđı]/g, (letter) => PLAIN_LETTERS[letter])
+    .replace(OVERLOOKED, "")
+    .replace(/[^ -_a-z]/g, (letter) => SPELLINGS.get(letter) ?? letter)
     .normalize("NFC");
 
-/** Where `word` is in `text`, whatever the case and accents of either: `[start, end]`, or null. */
-export function whereIn(text, word) {
+/** A text folded, and `at(n)`, which says where in the text its nth character comes from. */
+export function foldedInPlace(text) {
   const starts = [];
   let plain = "";
   for (const { 0: letter, index } of text.matchAll(/\P{M}\p{M}*/gu)) {
     plain += folded(letter);
     while (starts.length < plain.length) starts.push(index);
   }
-  const wanted = folded(word);
-  const at = wanted ? plain.indexOf(wanted) : -1;
-  return at < 0 ? null : [starts[at], starts[at + wanted.length] ?? text.length];
+  return { plain, at: (n) => starts[n] ?? text.length };
 }
+
+/** Where `word` is in `text`, whatever the case and accents of either: `[start, end]`, or null. */
+export function whereIn(text, word) {
+  const [{ plain, at }, wanted] = [foldedInPlace(text), folded(word)];
+  const start = wanted ? plain.indexOf(wanted) : -1;
+  return start < 0 ? null : [at(start), at(start + wanted.length)];
+}
+
+/** The letters of the scripts that run from right to left. */
+export const RIGHT_TO_LEFT =
+  /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]/u;
 
 const UNITS = { day: 24 * 3600, hour: 3600, minute: 60, second: 1 };
 

@@ -1,7 +1,7 @@
 //! How far the reader had come in a group that has been deleted.
 //!
 //! A message is erased once all its readers have had it. If they are invited again, its followers must
-//! not wait for it. So the last count that was shown of each run outlasts the group, under a hash.
+//! not wait for it, and one that members still hold must not be shown again. So the last count that was shown of each run outlasts the group, under a hash.
 
 use super::inbox::Progress;
 use crate::{
@@ -26,6 +26,11 @@ pub fn keep(records: &mut Records, group: GroupId) {
             records.put(&key, &last);
         }
     }
+}
+
+/// Whether anything had been shown in this group before it was erased.
+pub fn has_any(records: &Records, group: GroupId) -> bool {
+    !records.scan::<u32>(&all(group), 1).is_empty()
 }
 
 /// Whether this message had had its turn by then.

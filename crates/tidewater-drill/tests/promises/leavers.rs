@@ -386,7 +386,6 @@ fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
     mesh.add(0, group, 2);
     mesh.converge(group, 0..3);
     save(&mut mesh, 0, group, "second");
-    let mut texts = vec!["second"];
     for text in ["third", "fourth"] {
         for node in 0..2 {
             mesh.remove(node, group, node);
@@ -399,8 +398,7 @@ fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
         mesh.run_for(secs(10));
         save(&mut mesh, 0, group, text);
         mesh.run_for(secs(30));
-        texts.push(text);
-        assert_eq!(mesh.inbox(1, group), texts);
+        assert_eq!(mesh.inbox(1, group), [text]);
     }
 }
 

@@ -548,3 +548,45 @@ fn a_second_leave_spares_a_guest_who_had_been_out_and_the_guest_of_one_who_has_g
         assert_eq!(mesh.standing(3, group), Some(Standing::Member));
     }
 }
+
+#[test]
+fn a_new_seat_in_a_group_that_the_user_has_left_is_a_request_unless_a_colleague_gives_it() {
+    let (mut mesh, group) = left_by_node_1();
+    mesh.add(0, group, 1);
+    mesh.run_for(secs(30));
+    assert!(is_request(&mesh, 1, group));
+    let other = invite(&mut mesh, 0, 1);
+    mesh.command(1, |node, now| node.accept(now, other));
+    assert!(!is_request(&mesh, 1, group));
+}
+
+#[test]
+fn a_new_seat_after_a_removal_by_another_is_no_request() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(1, |node, now| node.accept(now, group));
+    mesh.remove(0, group, 1);
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..3);
+    assert!(!is_request(&mesh, 1, group));
+}
+
+#[test]
+fn messages_that_were_erased_with_their_group_are_not_shown_again_after_a_new_invitation() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.send(0, group, "theirs");
+    mesh.send(1, group, "mine");
+    mesh.run_for(secs(5));
+    mesh.remove(1, group, 1);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(1, group) == Some(Standing::Out));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(60), |mesh| is_erased(mesh, 1, group));
+
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..3);
+    mesh.send(0, group, "new");
+    mesh.run_for(secs(60));
+    let events = mesh.events(1, group);
+    let texts = events.iter().filter_map(|it| Some(it.message()?.content.text.as_str()));
+    assert_eq!(Vec::from_iter(texts), ["new"]);
+}

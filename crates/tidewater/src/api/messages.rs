@@ -8,7 +8,7 @@ use tidewater_core::{
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
-use super::{Api, Json, Path, Reply, Routes, groups::Done};
+use super::{Api, Json, Path, Reply, Routes, groups::Done, people};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -63,9 +63,12 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
         draft;
     let content = Content { text, reply_to, position, urgent, mentions, acknowledge };
     let id = api.node.command(move |node, now| {
-        node.send_with(now, group, content, &extensions, retry_key.as_deref())
+        if people::is_deserted(node, now, group)? {
+            return Ok(None);
+        }
+        node.send_with(now, group, content, &extensions, retry_key.as_deref()).map(Some)
     });
-    Ok(Json(Accepted { id: id.await? }))
+    Ok(Json(Accepted { id: id.await?.ok_or_else(people::deserted)? }))
 }
 
 /// The state of one of this node's messages, its epoch, and who holds it.

@@ -24,6 +24,7 @@ pub(super) fn routes() -> Routes {
         .with(|| routes!(take_notice))
         .with(|| routes!(bring_back))
         .with(|| routes!(confirm_replacement, decline_replacement))
+        .with(|| routes!(offer_again))
 }
 
 /// What this node belongs to.
@@ -49,7 +50,7 @@ pub struct Applicant {
     pub card: String,
     /// What everyone is to be shown as their name.
     pub name: String,
-    /// What they do.
+    /// What they do. A replacement with none has that of the device which it replaces.
     #[serde(default)]
     pub role: String,
     /// The revoked key that this device replaces.
@@ -232,5 +233,14 @@ async fn decline_replacement(
     Path((group, new)): Path<(GroupId, PersonId)>,
 ) -> Reply<Done> {
     api.node.command(move |node, now| node.decline_replacement(now, group, new)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Offers a replacement again that was declined on this node.
+#[utoipa::path(post, path = "/v1/groups/{group}/replacements/{person}/offer", tag = "organisation",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    responses((status = OK, body = Done)))]
+async fn offer_again(api: Api, Path((group, new)): Path<(GroupId, PersonId)>) -> Reply<Done> {
+    api.node.command(move |node, now| node.offer_again(now, group, new)).await?;
     Ok(Json(Done {}))
 }

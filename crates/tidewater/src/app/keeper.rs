@@ -12,7 +12,10 @@ use tidewater_store::{open_encrypted, read_through, rusqlite, take_failed_read};
 use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
 use zeroize::Zeroizing;
 
-use super::index::{self, EVENTS_PER_CALL, Index, Lookup};
+use super::{
+    hindsight,
+    index::{self, EVENTS_PER_CALL, Hindsight, Index, Lookup},
+};
 use crate::{
     api::{Context, Problem},
     driver::{CallError, NodeHandle},
@@ -33,7 +36,8 @@ impl IndexKeeper {
         let path = folder.path().join("conversations.db");
         let key = identity.derive_key("conversation index");
         let (me, disk_mark) = (identity.id(), *disk_mark);
-        let file = IndexFile { path, key, me, disk_mark, index: None, is_suspect: false };
+        let file =
+            IndexFile { path, key, me, disk_mark, index: None, is_suspect: false, hindsight: None };
         IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
     }
 
@@ -44,10 +48,10 @@ impl IndexKeeper {
     ) -> Result<T, Problem> {
         // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
         let mut file = self.file.clone().lock_owned().await;
-        if file.index.is_none() {
-            // While the disk is away, a new index would be made under its mount point.
-            self.node.read(|_, _| Ok(())).await?;
-        }
+        // It comes first, since while the disk is away a new index would be made under its mount point.
+        let deletions = self.node.read(|node, _| Ok(node.deletions())).await?;
+        let work = move |index: &mut Index| index.forget(&deletions).and_then(|()| work(index));
+        file.hindsight.get_or_insert_with(|| hindsight::of(self.node.clone(), Handle::current()));
         let (node, runtime) = (self.node.clone(), Handle::current());
         let log = move |cursor| {
             runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
@@ -73,6 +77,7 @@ struct IndexFile {
     index: Option<Index>,
     /// It has yet to be verified. Closing it removes the sign of that from the folder.
     is_suspect: bool,
+    hindsight: Option<Hindsight>,
 }
 
 impl IndexFile {
@@ -117,7 +122,8 @@ impl IndexFile {
                 // One that was left open may be a copy of a running node's, with pages of two states.
                 self.is_suspect |= self.path.with_extension("db-wal").exists();
                 let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
-                let index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
+                let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
+                index.hindsight.clone_from(&self.hindsight);
                 let is_copy = !index.is_of(self.disk_mark)?;
                 if self.is_suspect || is_copy {
                     index.verify()?;
@@ -225,7 +231,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::app::index::tests::{GROUP, ME, lookup_in, shown};
+    use crate::app::index::tests::{GROUP, ME, lookup_in, message, shown};
 
     /// A log whose cursors start at `first`, and a count of the events that were read from it.
     struct Log {
@@ -264,6 +270,7 @@ mod tests {
             disk_mark,
             index: None,
             is_suspect: false,
+            hindsight: None,
         }
     }
 
@@ -422,6 +429,15 @@ mod tests {
         open_encrypted(&file.path, &file.key).unwrap().execute_batch(old).unwrap();
         let it = ask(&mut file, &log, |it| it.conversation(GROUP));
         assert_eq!((it.unread, it.draft.map(|it| it.content)), (unread, Some(draft)));
+    }
+
+    #[test]
+    fn nothing_is_late_because_the_index_was_first_built_after_the_users_answer() {
+        let (folder, mut log) = (tempfile::tempdir().unwrap(), Log::new(1, 6));
+        let what = api::Happening::Accepted(message(2, 7, "Understood"));
+        log.events.push(Event { cursor: 7, group: GROUP, at_unix_s: None, what });
+        let it = ask(&mut file_in(&folder), &log, |it| it.conversation(GROUP));
+        assert_eq!((it.unread, it.late), (6, 0));
     }
 
     #[test]

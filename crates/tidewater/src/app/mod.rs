@@ -6,6 +6,7 @@
 mod card;
 mod conversations;
 mod export;
+mod hindsight;
 mod index;
 mod keeper;
 mod page;

@@ -385,7 +385,7 @@ pub struct SendArgs {
     #[arg(long, value_name = "MESSAGE")]
     pub reply_to: Option<MessageId>,
     /// Where you are, in degrees
-    #[arg(long, value_name = "LAT,LON", value_parser = position, allow_hyphen_values = true)]
+    #[arg(long, value_name = "LAT,LON", value_parser = super::position::parse, allow_hyphen_values = true)]
     pub position: Option<Position>,
     // With a key, a send that is repeated after a lost answer makes no second message; how often
     // that happens was not measured. There is none by default, since only the caller knows that two
@@ -457,16 +457,6 @@ fn age(text: &str) -> Result<u32, &'static str> {
     age.filter(|&age| age <= MAX_LOSS_AGE_S).ok_or("write an age such as 20m, 6h or 2d, up to 14d")
 }
 
-fn position(text: &str) -> Result<Position, &'static str> {
-    let e7 = |degrees: &str, limit: f64| {
-        let degrees: f64 = degrees.trim().parse().ok()?;
-        (degrees.abs() <= limit).then_some((degrees * 1e7).round() as i32)
-    };
-    text.split_once(',')
-        .and_then(|(lat, lon)| Some(Position { lat_e7: e7(lat, 90.0)?, lon_e7: e7(lon, 180.0)? }))
-        .ok_or("give latitude and longitude in degrees, such as 29.95,-90.07")
-}
-
 #[cfg(test)]
 mod tests {
     use clap::CommandFactory;
@@ -476,14 +466,5 @@ mod tests {
     #[test]
     fn the_grammar_has_no_conflicts() {
         Cli::command().debug_assert();
-    }
-
-    #[test]
-    fn a_position_is_two_angles_on_earth() {
-        let expected = Position { lat_e7: 299_500_000, lon_e7: -900_700_000 };
-        assert_eq!(position("29.95, -90.07"), Ok(expected));
-        for bad in ["91,0", "0,181", "NaN,0", "12"] {
-            assert!(position(bad).is_err(), "{bad}");
-        }
     }
 }

@@ -18,7 +18,7 @@ use unicode_security::skeleton;
 use super::{
     args::{ReadArgs, SendArgs},
     disk::KeepTime,
-    groups::{name, why_waiting},
+    groups::{describe_unheard, name, why_waiting},
     lookup,
     organisation::revocation_warning,
     output::{Output, short},
@@ -31,6 +31,7 @@ use crate::{
         people::LongGone,
     },
     client::Client,
+    names::{isolated, unfenced},
 };
 
 pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
@@ -55,10 +56,13 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
 pub fn delivery(group: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {
     let group = lookup::group(client, group)?;
     let delivery = client.get(&format!("/v1/groups/{group}/messages/{id}"))?;
-    let group = lookup::lookalikes(client)?.label(client.get(&format!("/v1/groups/{group}"))?);
+    let group =
+        lookup::lookalikes(client)?.label_in_line(client.get(&format!("/v1/groups/{group}"))?);
     out.show(delivery, |Delivery { state, holders, .. }| {
         let names = Vec::from_iter(holders.iter().map(|&person| name(&group, person)));
-        describe_delivery(*state, &names)
+        let unheard =
+            describe_unheard(&group).filter(|_| matches!(state, DeliveryState::Waiting(_)));
+        describe_delivery(*state, &names) + &unheard.map_or(String::new(), |it| format!("\n{it}"))
     })
 }
 
@@ -93,7 +97,8 @@ pub fn roll_call(
         std::thread::sleep(std::time::Duration::from_secs(1));
         roll = client.post(&path, ())?;
     }
-    let group = lookup::lookalikes(client)?.label(client.get(&format!("/v1/groups/{group}"))?);
+    let group =
+        lookup::lookalikes(client)?.label_in_line(client.get(&format!("/v1/groups/{group}"))?);
     out.show(roll, |roll| {
         let lists = [
             ("No answer from", &roll.missing),
@@ -290,7 +295,11 @@ fn describe(message: &Message) -> String {
 
 /// A name, in quotes if it has the mark that would `end` it, and so could pass for another's.
 fn set_off(name: &str, end: char) -> String {
-    if skeleton(name).any(|it| it == end) { format!("{name:?}") } else { name.to_owned() }
+    if skeleton(name).any(|it| it == end) {
+        isolated(&format!("{:?}", unfenced(name)))
+    } else {
+        name.to_owned()
+    }
 }
 
 fn describe_twins(twins: &Twins) -> String {
@@ -319,7 +328,8 @@ impl Names {
         let is_unknown = !self.people.contains_key(&person);
         if is_unknown && self.groups.contains_key(&group) && self.asked.insert(group) {
             let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
-            gone.into_iter().for_each(|it| _ = self.people.entry(it.id).or_insert(it.name));
+            gone.into_iter()
+                .for_each(|it| _ = self.people.entry(it.id).or_insert(isolated(&it.name)));
         }
         Ok(self.people.get(&person).map_or_else(|| short(person), |name| set_off(name, ':')))
     }

@@ -32,8 +32,8 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
     let update = |group: &str, rest: &str| path(group, &format!("{rest}{}", retry.query()));
     let lookalikes = lookup::lookalikes(client)?;
     let Me { id: me, .. } = client.get("/v1/me")?;
-    let summary = |group: &Group| summary(&lookalikes.label(group.clone()), me);
-    let details = |group: &Group| details(&lookalikes.label(group.clone()), me);
+    let summary = |group: &Group| summary(&lookalikes.label_in_line(group.clone()), me);
+    let details = |group: &Group| details(&lookalikes.label_in_line(group.clone()), me);
     let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
     match command {
         GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
@@ -68,7 +68,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             let member = format!("/members/{}", lookup::person(client, &person)?);
             started(client.delete(&update(&group, &member)?)?)
         }
-        GroupCommand::Leave { group } => started(client.post(&update(&group, "/leave")?, ())?),
+        GroupCommand::Leave { group } => started(leave(&path(&group, "")?, me, retry, client)?),
         GroupCommand::Refresh { group } => started(client.post(&update(&group, "/refresh")?, ())?),
         GroupCommand::Withdraw { group, person } => {
             let question = format!("/questions/{}", lookup::person(client, &person)?);
@@ -89,13 +89,22 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::Updates { group } => {
             let updates = client.get(&path(&group, "/updates")?)?;
-            let group = lookalikes.label(client.get(&path(&group, "")?)?);
+            let group = lookalikes.label_in_line(client.get(&path(&group, "")?)?);
             out.list(updates, "None yet.", |update| describe_update(&group, update))
         }
         GroupCommand::Epochs { group } => {
             out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
         }
     }
+}
+
+fn leave(path: &str, me: PersonId, retry: &Retry, client: &Client) -> Result<Started> {
+    let Group { authority, members, .. } = client.get(path)?;
+    let started = client.post(&format!("{path}/leave{}", retry.query()), ())?;
+    if authority.admins == [me] && members.len() > 1 {
+        eprintln!("WARNING  you were its only admin, so any member can add and remove now");
+    }
+    Ok(started)
 }
 
 fn describe_return(Returned { updates, refused }: &Returned) -> String {

@@ -11,7 +11,7 @@ use tidewater_core::{
 use crate::{
     api::{organisation::Membership, people::Person},
     client::Client,
-    names::{Lookalikes, likeness, one_line},
+    names::{Lookalikes, likeness, one_line, unfenced},
 };
 
 /// A shorter start of an ID could too easily be meant as a name.
@@ -21,7 +21,7 @@ const SHORTEST_PREFIX: usize = 4;
 pub fn groups(client: &Client) -> Result<Vec<Group>> {
     let groups: Vec<Group> = client.get("/v1/groups")?;
     let lookalikes = lookalikes(client)?;
-    Ok(groups.into_iter().map(|group| lookalikes.label(group)).collect())
+    Ok(groups.into_iter().map(|group| lookalikes.label_in_line(group)).collect())
 }
 
 pub fn lookalikes(client: &Client) -> Result<Lookalikes> {
@@ -145,12 +145,12 @@ pub fn the_one<'a, Id: Copy + Ord + Display>(
     kind: &str,
     listing: &str,
 ) -> Result<Id> {
-    let (known, wanted) = (BTreeMap::from_iter(known), typed.to_lowercase());
+    let (known, wanted) = (BTreeMap::from_iter(known), unfenced(typed).to_lowercase());
     let those = |fits: &dyn Fn(&Id, &str) -> bool| -> Vec<Id> {
         known.iter().filter(|(id, name)| fits(id, name)).map(|(id, _)| *id).collect()
     };
     let found = those(&|id, name| {
-        name.to_lowercase() == wanted
+        unfenced(name).to_lowercase() == wanted
             || wanted.len() >= SHORTEST_PREFIX && id.to_string().starts_with(&wanted)
     });
     let candidates = match found[..] {

@@ -12,6 +12,7 @@ mod lookup;
 mod organisation;
 mod output;
 mod phones;
+mod position;
 mod provision;
 mod reach;
 mod register;

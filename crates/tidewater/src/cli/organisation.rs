@@ -15,11 +15,12 @@ use super::{
 };
 use crate::{
     api::{
+        groups::Done,
         organisation::{Applicant, Enrolment, Membership, Notice, Revocation, Warrant},
         people::Removals,
     },
     client::Client,
-    names::one_line,
+    names::{isolated, one_line},
 };
 
 const ROOT: &str = "/v1/organisation";
@@ -46,8 +47,14 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
             show(client.put(ROOT, Enrolment { enrolment })?)
         }
         OrgCommand::People => {
-            let line =
-                |it: &Colleague| one_line(&format!("{}  {}  {}", short(it.id), it.name, it.role));
+            let line = |it: &Colleague| {
+                one_line(&format!(
+                    "{}  {}  {}",
+                    short(it.id),
+                    isolated(&it.name),
+                    isolated(&it.role)
+                ))
+            };
             out.list(client.get(&format!("{ROOT}/colleagues"))?, "The kit lists nobody.", line)
         }
         OrgCommand::Revocations => {
@@ -84,13 +91,14 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
 
 fn report(it: &SignedRevocation) -> String {
     let by = if it.reported_by.is_empty() { "the organisation's key" } else { &it.reported_by };
+    let by = isolated(by);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     let since = |at: u64| ago(now.saturating_sub(at).saturating_mul(1000));
     one_line(&format!(
         "{}{}  {}, lost {}, said {by} ({}) {}",
         if it.is_taken_back { "TAKEN BACK  " } else { "" },
         short(it.person),
-        it.name.as_deref().unwrap_or("(unknown)"),
+        isolated(it.name.as_deref().unwrap_or("(unknown)")),
         since(it.signed_at_unix_s.saturating_sub(it.age_s)),
         short(it.signer),
         since(it.signed_at_unix_s),
@@ -176,7 +184,8 @@ fn describe(Membership { organisation }: &Membership) -> String {
     };
     let lost = lost.iter().map(|LostDevice { person, name, reported_by, replacements, .. }| {
         let by = if reported_by.is_empty() { "the organisation's key" } else { reported_by };
-        let (name, by) = (one_line(name.as_deref().unwrap_or("(unknown)")), one_line(by));
+        let name = name.as_deref().unwrap_or("(unknown)");
+        let [name, by] = [name, by].map(|it| isolated(&one_line(it)));
         let in_use = |new| format!("\n         replaced by {new}, which is in use");
         let in_use: String = replacements.iter().map(in_use).collect();
         format!("\nlost     {}  {name}, says {by}{in_use}", short(person))
@@ -195,8 +204,18 @@ pub fn returning(client: &Client, group_path: &str, named: &[String]) -> Result<
 /// The new key that `group confirm` means. If two officers have named two devices in place of one,
 /// only the new key says which.
 pub fn replacement(client: &Client, group_path: &str, typed: &str) -> Result<PersonId> {
-    let Group { replacements, .. } = client.get(group_path)?;
     let person = lookup::person(client, typed)?;
+    let Group { mut replacements, declined_replacements, .. } = client.get(group_path)?;
+    // To confirm one that was declined in the app is to think again.
+    for declined in declined_replacements {
+        if declined.new == person
+            || declined.old == person && replacements.iter().all(|it| it.old != person)
+        {
+            client
+                .post::<Done>(&format!("{group_path}/replacements/{}/offer", declined.new), ())?;
+            replacements.push(declined);
+        }
+    }
     Ok(match replacements.iter().filter(|it| it.old == person).collect::<Vec<_>>()[..] {
         [only] => only.new,
         _ => person,

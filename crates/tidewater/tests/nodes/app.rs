@@ -94,3 +94,33 @@ fn a_reader_who_follows_is_given_the_names_of_now() {
     reader.kill().and_then(|()| reader.wait()).unwrap();
     assert_eq!([first, second].map(Option::unwrap), ["[ops] Boat 1: one", "[ops] Boat 2: two"]);
 }
+
+#[test]
+fn what_was_deleted_with_a_group_stays_gone_when_that_comes_back_before_it_is_erased() {
+    let ([base, boat], group) = with_a_hidden_group();
+    base.cli(&["group", "add", "ops", &boat.me().card]);
+    boat.await_membership(group);
+    boat.accept(group);
+    base.send(group, "welcome back");
+    boat.await_inbox(&["welcome back"]);
+    assert_eq!(boat.in_app(group), ["welcome back"]);
+    assert_eq!(boat.conversations()[0]["unread"], 1);
+}
+
+#[test]
+fn no_group_is_given_the_name_of_private_conversations() {
+    let base = Node::start();
+    let (group, name) = (base.found(&[]), json!({ "name": "Direct message" }));
+    let renamed = base.api.put::<Value>(&format!("/v1/groups/{group}/name"), &name);
+    assert_eq!(refusal(renamed), "400 reserved_name");
+    assert_eq!(refusal(base.api.post::<Value>("/v1/groups", &name)), "400 reserved_name");
+}
+
+#[test]
+fn the_only_admin_is_warned_on_leaving() {
+    let [base, boat] = [(); 2].map(|()| Node::start());
+    base.found(&[&boat]);
+    base.cli(&["group", "admins", "ops", &base.me().id.to_string()]);
+    let left = tidewater(&base.data).args(["group", "leave", "ops"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&left.stderr).contains("you were its only admin"));
+}

@@ -1,6 +1,6 @@
 //! Orders, roll calls and direct messages, from the command line.
 
-use crate::harness::{Node, eventually};
+use crate::harness::{Node, eventually, fails_saying, tidewater};
 
 fn named<const N: usize>(names: [&str; N]) -> [Node; N] {
     names.map(|name| {
@@ -44,4 +44,33 @@ fn two_colleagues_share_one_direct_conversation_until_a_third_is_added() {
 
     boat.cli(&["group", "add", &direct, &base.me().card]);
     assert_ne!(boat.cli(&["direct", "Medic 2"]), direct);
+}
+
+#[test]
+fn a_private_conversation_that_the_other_has_left_takes_no_message_until_they_are_invited_again() {
+    let [base, boat] = named(["Base", "Boat 1"]);
+    base.found(&[&boat]);
+    let direct = base.cli(&["direct", "Boat 1"]);
+    let group = direct.parse().unwrap();
+    boat.await_membership(group);
+    boat.cli(&["group", "leave", &direct]);
+    eventually("the base has heard", || base.group(group).unwrap().members.len() == 1);
+    fails_saying(
+        tidewater(&base.data).args(["send", &direct, "hello"]),
+        "no longer in this private",
+    );
+    assert_eq!(base.cli(&["direct", "Boat 1"]), direct);
+    boat.await_membership(group);
+    base.cli(&["send", &direct, "hello"]);
+    boat.await_inbox(&["hello"]);
+}
+
+#[test]
+fn a_name_that_runs_from_right_to_left_is_fenced_in_a_line_and_can_be_typed_either_way() {
+    let [base, team] = named(["Base", "فريق"]);
+    let group = base.found(&[&team]);
+    team.send(group, "2 boats");
+    base.await_inbox(&["2 boats"]);
+    assert!(base.cli(&["read"]).ends_with("\u{2068}فريق\u{2069}: 2 boats"));
+    assert_eq!(base.cli(&["direct", "فريق"]), base.cli(&["direct", "\u{2068}فريق\u{2069}"]));
 }

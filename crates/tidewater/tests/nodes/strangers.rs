@@ -70,3 +70,13 @@ fn a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message() {
     let printed = victim.cli(&["read"]);
     assert!(printed.lines().all(|line| !line.starts_with("[River]")), "\n{printed}");
 }
+
+#[test]
+fn someone_who_is_blocked_keeps_their_name_once_their_group_is_gone() {
+    let (victim, stranger) = (Node::start(), Node::start());
+    stranger.cli(&["name", "Vendor"]);
+    stranger.found(&[&victim]);
+    victim.cli(&["block", "Vendor"]);
+    assert_eq!(victim.cli(&["block"]), format!("Blocked: {}  Vendor", stranger.me().id));
+    assert_eq!(victim.cli(&["unblock", "Vendor"]), "Nobody is blocked.");
+}

@@ -49,6 +49,10 @@ impl Book {
     ) {
         if self.name() != before.name {
             records.emit(self.group, Happening::Named(self.name().to_owned()));
+            let mut renames = new.iter().filter(|it| matches!(it.action, Action::Rename(_)));
+            if let Some(rename) = renames.find(|it| before.len > 0 && self.prevails(it)) {
+                records.emit(self.group, Happening::NamedBy(rename.author));
+            }
         }
         self.report_authority(records, before.authority.as_ref(), new);
         for update in new.iter().filter(|_| before.len > 0) {

@@ -24,16 +24,18 @@ const FORGET: &str = "
 
 /// What has come since the copy was made is late if it lands where the user had read.
 fn put_back() -> String {
-    let asked = stored(&Pin::Asked);
+    let [asked, earlier] = [Pin::Asked, Pin::Earlier].map(|it| stored(&it));
     format!("
-    UPDATE conversation SET read_mark = kept.read_mark
+    UPDATE conversation SET read_mark = max(conversation.read_mark, kept.read_mark)
         FROM kept_conversation kept WHERE kept.grp = conversation.grp;
     INSERT INTO draft SELECT number, padding, content
         FROM kept_conversation JOIN conversation USING (grp) WHERE content IS NOT NULL;
-    UPDATE entry SET late = 1 FROM conversation
-        WHERE number = conv AND entry.unread AND read_mark - clock > {CROSSING_TICKS};
-    UPDATE entry SET unread = kept.unread, late = kept.late,
-            pin = iif(kept.pin IS NULL AND kept.urgent = entry.urgent AND entry.pin != '{asked}', NULL, entry.pin)
+    UPDATE entry SET late = 1 FROM kept_conversation kept JOIN conversation USING (grp)
+        WHERE number = conv AND entry.unread AND kept.read_mark - clock > {CROSSING_TICKS};
+    UPDATE entry SET unread = kept.unread, late = kept.late, pin = CASE
+            WHEN kept.pin IS NULL AND kept.urgent = entry.urgent AND entry.pin != '{asked}' THEN NULL
+            WHEN entry.pin IS NOT NULL AND '{earlier}' IN (entry.pin, kept.pin) THEN kept.pin
+            ELSE entry.pin END
         FROM kept_entry kept JOIN conversation USING (grp) WHERE number = conv AND kept.id = entry.id;
     UPDATE conversation SET unread = (SELECT count(*) FROM entry WHERE conv = number AND unread);
     DROP TABLE kept_entry; DROP TABLE kept_conversation;")

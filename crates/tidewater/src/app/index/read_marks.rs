@@ -10,7 +10,7 @@ use tidewater_store::rusqlite::{OptionalExtension, Result, params};
 use utoipa::ToSchema;
 
 use super::{
-    Entry, Index, Place,
+    Entry, Index, Pin, Place,
     drafts::{self, Unfinished},
     pins,
     place::short,
@@ -43,6 +43,10 @@ pub struct Conversation {
     pub pinned: Vec<Entry>,
     /// How many of those there are in all.
     pub pinned_count: u64,
+    /// How many more are from before this device lost its data or replaced another, and not dismissed.
+    pub earlier_count: u64,
+    /// Whether the user has yet to dismiss the word that this device, as a replacement, lacks messages.
+    pub has_gap: bool,
     /// The user's own latest orders that they have not dismissed.
     pub orders: Vec<Entry>,
     /// What the user has begun to write.
@@ -79,6 +83,8 @@ pub(super) fn conversation(db: &Index, group: GroupId) -> Result<Conversation> {
         first_for_me: first(&for_me)?,
         pinned,
         pinned_count,
+        earlier_count: pins::count(db, conv, Pin::Earlier)?,
+        has_gap: pins::count(db, conv, Pin::Gap)? > 0,
         orders: pins::orders(db, conv)?,
         draft: drafts::get(db, conv)?,
         unread: number("SELECT unread FROM conversation WHERE number = ?")?,

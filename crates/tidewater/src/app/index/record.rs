@@ -1,5 +1,6 @@
 //! What each kind of event does to the index.
 
+use tidewater_core::PersonId;
 use tidewater_core::api::{
     Dated, Event, Expired, Happening, MAX_MEMBERS, Message, SeatChange, SeatState, Standing,
     UpdateReport, UpdateState,
@@ -33,9 +34,10 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Seat(change) => seat(db, conv, cursor, change)?,
             Happening::Expired(it) => expire(db, conv, cursor, it)?,
             Happening::Replaced(it) => {
-                pins::on_replaced(db, conv, it)?;
-                notice(db, conv, cursor, None)?
+                notice(db, conv, cursor, None)?;
+                pins::on_replaced(db, conv, db.db.last_insert_rowid(), it)?
             }
+            Happening::NamedBy(person) => named_by(db, conv, *person)?,
             Happening::Deleted => forget(db, conv)?,
             // These are passing states, which the app shows while they last.
             Happening::Epoch(_) | Happening::Standing(Standing::Joining) | Happening::Parted(_) => {
@@ -121,6 +123,17 @@ fn seat(db: &Index, conv: i64, cursor: u64, change: &SeatChange) -> Result<()> {
     }
 }
 
+fn named_by(db: &Index, conv: i64, person: PersonId) -> Result<()> {
+    let last = "entry e WHERE e.conv = ? ORDER BY e.clock DESC, e.arrival DESC LIMIT 1";
+    if let Some(Entry { what: Happening::Named(_), arrival, .. }) =
+        entry::select(db, last, [conv])?.pop()
+    {
+        db.sql("UPDATE entry SET also = ? WHERE arrival = ?")?
+            .execute(params![stored(&[person]), arrival])?;
+    }
+    Ok(())
+}
+
 /// An update that simply works needs no words: its seat's notice says it all. One that is refused
 /// or undone gets a notice, which then follows it to its end.
 fn update(db: &Index, conv: i64, cursor: u64, report: &UpdateReport) -> Result<()> {
@@ -182,4 +195,20 @@ fn forget(db: &Index, conv: i64) -> Result<()> {
         db.db.execute(&format!("DELETE FROM {table} WHERE conv = ?"), [conv])?;
     }
     db.db.execute("DELETE FROM conversation WHERE number = ?", [conv]).map(drop)
+}
+
+/// A deleted group can stay on the disk for others, and come back with a new invitation.
+pub(super) fn forget_up_to(db: &Index, conv: i64, cursor: u64) -> Result<()> {
+    let sql = "DELETE FROM entry WHERE conv = ? AND what BETWEEN 0 AND ?";
+    if db.sql(sql)?.execute([conv, cursor.cast_signed()])? == 0 {
+        return Ok(());
+    }
+    // An index that has been built again had those entries back, and its draft is a later one.
+    if !db.has_started_over {
+        db.sql("DELETE FROM draft WHERE conv = ?")?.execute([conv])?;
+    }
+    let sql =
+        "UPDATE conversation SET unread = (SELECT count(*) FROM entry WHERE conv = ?1 AND unread)
+        WHERE number = ?1";
+    db.sql(sql)?.execute([conv]).map(drop)
 }

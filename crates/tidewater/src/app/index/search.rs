@@ -6,19 +6,26 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidewater_core::{GroupId, PersonId, api::Message};
+use tidewater_core::{
+    GroupId, PersonId,
+    api::{Message, Position},
+};
 use tidewater_store::rusqlite::{Result, params};
-use unicode_normalization::UnicodeNormalization;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    EVENTS_PER_CALL, Entry, Index,
+    EVENTS_PER_CALL, Entry, Index, Pin,
     entry::{select, stored},
+    folding::fold,
 };
 
 pub(super) const RESULTS: usize = 50;
 /// Further words of a search are left out.
 const MOST_WORDS: usize = 16;
+/// How far from a position a message is still from there, in ten-millionths of a degree: some 100 m.
+const NEAR_E7: u32 = 10_000;
+/// Fewer digits than these are in nearly every position.
+const FEWEST_DIGITS: usize = 3;
 /// How many entries one call looks at. Nothing else is read from the index meanwhile.
 pub(super) const MOST_READ: usize = 10_000;
 
@@ -26,10 +33,14 @@ pub(super) const MOST_READ: usize = 10_000;
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Search {
-    /// Words, or parts of words, that must each be in the text or in its sender's name. Case and
-    /// accents do not matter.
+    /// Words, or parts of words, that must each be in the text, in its sender's name or in its
+    /// position's degrees or minutes. Case and accents do not matter.
     #[serde(default)]
     pub text: String,
+    /// With `lon_e7`, where the text names a position. A message from about there is found too.
+    pub lat_e7: Option<i32>,
+    /// See `lat_e7`.
+    pub lon_e7: Option<i32>,
     /// Leaves out all other groups.
     pub group: Option<GroupId>,
     /// Leaves out all other messages.
@@ -47,6 +58,8 @@ pub enum Only {
     Urgent,
     Orders,
     ForMe,
+    Positions,
+    Earlier,
 }
 
 /// Where to look. The index knows no names, since those change without an event.
@@ -69,27 +82,6 @@ pub struct Found {
     pub before: i64,
 }
 
-/// Takes away case, and the marks that people leave out when they type in a hurry: those of Latin,
-/// Greek, Cyrillic, Hebrew and Arabic. In other scripts a mark is a vowel or makes another letter.
-/// `web/js/words/text.js` does the same.
-fn fold(text: &str) -> String {
-    if text.is_ascii() {
-        return text.to_ascii_lowercase().replace('\0', " ");
-    }
-    let is_accent =
-        |c| matches!(c, '\u{300}'..='\u{36f}' | '\u{5b0}'..='\u{5bd}' | '\u{64b}'..='\u{655}');
-    let plain = |c| match c {
-        'ς' => 'σ',
-        'ø' => 'o',
-        'ł' => 'l',
-        'đ' => 'd',
-        'ı' => 'i',
-        '\0' => ' ',
-        c => c,
-    };
-    text.nfkd().flat_map(char::to_lowercase).filter(|&c| !is_accent(c)).map(plain).nfc().collect()
-}
-
 pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> {
     let groups = scope.groups.iter().filter(|&&id| search.group.is_none_or(|only| only == id));
     let convs: Vec<i64> = groups.map(|&group| db.conv(group)).collect::<Result<_>>()?;
@@ -98,14 +90,15 @@ pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> 
         Some(Only::Urgent) => "urgent",
         Some(Only::Orders) => "asks",
         Some(Only::ForMe) => "for_me",
-        None => "true",
+        Some(Only::Earlier) => &format!("pin = '{}'", stored(&Pin::Earlier)),
+        Some(Only::Positions) | None => "true",
     };
     let mut older = db.sql(&format!(
         "SELECT arrival, what FROM entry NOT INDEXED
         WHERE arrival < ? AND conv IN (SELECT value FROM json_each(?)) AND {kind}
         ORDER BY arrival DESC LIMIT {EVENTS_PER_CALL}"
     ))?;
-    let is_match = matcher(scope, &search.text);
+    let is_match = matcher(scope, search);
     let mut found =
         Found { entries: Vec::new(), more: true, before: search.before.unwrap_or(i64::MAX) };
     for _ in 0..MOST_READ / EVENTS_PER_CALL {
@@ -127,16 +120,40 @@ pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> 
     Ok(found)
 }
 
-/// Whether each word of a search is in a message's text or in its sender's name.
-fn matcher(scope: &Scope, words: &str) -> impl Fn(&Message) -> bool {
+/// Whether each word of a search is in a message's text, its sender's name or its position.
+fn matcher(scope: &Scope, search: &Search) -> impl Fn(&Message) -> bool {
     let names: Vec<_> = scope.people.iter().map(|(id, name)| (*id, fold(name))).collect();
     let with_senders = |word: &str| {
         let senders = names.iter().filter(|(_, name)| name.contains(word));
-        (word.to_owned(), BTreeSet::from_iter(senders.map(|(id, _)| *id)))
+        let number = word.trim_matches([',', ';', '(', ')', '°']).replace(',', ".");
+        (word.to_owned(), BTreeSet::from_iter(senders.map(|(id, _)| *id)), number)
     };
-    let words: Vec<_> = fold(words).split_whitespace().take(MOST_WORDS).map(with_senders).collect();
-    move |message| {
-        let text = fold(&message.content.text);
-        words.iter().all(|(word, senders)| text.contains(word) || senders.contains(&message.sender))
+    let typed = fold(&search.text);
+    let words: Vec<_> = typed.split_whitespace().take(MOST_WORDS).map(with_senders).collect();
+    let has_digits = typed.matches(|c: char| c.is_ascii_digit()).count() >= FEWEST_DIGITS;
+    let needs_position = matches!(search.only, Some(Only::Positions));
+    let near = search.lat_e7.zip(search.lon_e7);
+    move |Message { content, sender, .. }| {
+        let is_near = content.position.zip(near).is_some_and(|(at, (lat, lon))| {
+            at.lat_e7.abs_diff(lat).max(at.lon_e7.abs_diff(lon)) <= NEAR_E7
+        });
+        let (text, place) =
+            (fold(&content.text), content.position.filter(|_| has_digits).map(spelled));
+        let has_words = words.iter().all(|(word, senders, number)| {
+            text.contains(word)
+                || senders.contains(sender)
+                || place.as_ref().is_some_and(|it| it.contains(number))
+        });
+        is_near || has_words && (content.position.is_some() || !needs_position)
     }
+}
+
+/// A position in the ways that it is shown and typed, folded. Spanish has O for west.
+fn spelled(Position { lat_e7, lon_e7 }: Position) -> String {
+    let axis = |e7: i32, plus: &str, minus: &str| {
+        let (degrees, letter) = (f64::from(e7) / 1e7, if e7 < 0 { minus } else { plus });
+        let (whole, minutes) = (degrees.abs().trunc(), degrees.abs().fract() * 60.0);
+        format!("{degrees:+.5} {degrees:+.7} {whole}°{minutes:06.3}' {letter}")
+    };
+    format!("{} {}", axis(lat_e7, "n", "s"), axis(lon_e7, "e", "w o"))
 }

@@ -534,3 +534,22 @@ fn what_lands_above_a_crowds_answers_is_late_although_all_have_one_clock() {
     fixture.add([shown(1, 2, "trapped")]);
     assert_eq!(fixture.unread_and_late(), (1, 1));
 }
+
+#[test]
+fn search_finds_a_position_by_its_numbers_or_by_a_place_near_it() {
+    let position = Some(Position { lat_e7: 297_604_270, lon_e7: -953_698_030 });
+    let here = saying(1, "here", Content { position, ..Content::default() });
+    let fixture = Fixture::with([Happening::Shown(here), shown(1, 2, "no place")]);
+    for words in ["29.76", "29.76043° N, 95.36980° W", "(29,7604; −95,369)", "45.626′", "here 95.3"]
+    {
+        assert_eq!(fixture.find(words), ["here"], "{words}");
+    }
+    assert!(fixture.find("29.77").is_empty() && fixture.find("2").is_empty());
+    let find = |search| texts(&fixture.index.search(&scope(), &search).unwrap().entries);
+    assert_eq!(find(Search { only: Some(Only::Positions), ..Search::default() }), ["here"]);
+    let (lat_e7, lon_e7) = (Some(297_605_000), Some(-953_697_000));
+    assert_eq!(
+        find(Search { text: "15R TN".into(), lat_e7, lon_e7, ..Search::default() }),
+        ["here"]
+    );
+}
