@@ -25,7 +25,9 @@ impl Node {
     /// before [`Node::set_addresses`], and also if the addresses have stayed the same.
     pub fn set_surroundings(&mut self, now: Now, surroundings: Surroundings) {
         self.cx.set_time(now);
+        self.cx.transport.net.site = surroundings.site;
         self.cx.transport.surroundings = surroundings;
+        self.groups.settle_all(&mut self.cx);
     }
 
     /// What it was last told of its place.
@@ -103,8 +105,8 @@ impl Node {
                     tracing::debug!(?peer, "up");
                     groups.with_those_of(cx, peer, Group::on_up);
                 }
-                net::Event::Echo(peer, token, net::Echo { trip, .. }) => {
-                    groups.with(cx, token.group, |group, cx| group.on_echo(cx, peer, trip));
+                net::Event::Echo(peer, token, echo) => {
+                    groups.with(cx, token.group, |group, cx| group.on_echo(cx, peer, echo));
                 }
                 net::Event::Sounded(peer, token) => {
                     groups.with(cx, token.group, |group, cx| group.on_sounded(cx, peer));

@@ -28,17 +28,26 @@ pub const LISTENED_AT_ONCE: usize = 3;
 /// The first wait before a member is asked for keys again is no longer than this.
 pub const KEYS_BACKOFF: Duration = ms(200);
 
-/// Up to this many, sending every copy oneself takes less time than a second hop would. It is also
-/// the longest range in the largest group.
-pub const DIRECT_COPIES: usize = 36;
-/// The same for the longest message, which takes longer to copy than to pass on.
-pub const FEWEST_COPIES: usize = 16;
-/// A node whose own queue is longer than this hands all copying to two others.
+/// A node hands the copies at home to others that would not leave within this.
 pub const LONGEST_TURN: Duration = ms(300);
-/// In the tree of places, a hop costs this share of the least round trip,
-pub const HOP_PRICE: f32 = 0.03;
-/// and each branch that a place already has makes another dearer by this share.
-pub const BRANCH_PRICE: f32 = 0.25;
+/// The most readers in a range. Their copies take one relay about as long as another hop would.
+pub const RANGE: usize = 24;
+/// The bytes a second of a group's items that one relay copies to a range: a radio of 128 kbit/s.
+pub const STRIPE_BYTES_PER_S: f32 = 16_000.0 / RANGE as f32;
+/// What a group's traffic, and the lateness of its push, are remembered for. A burst is shorter.
+pub const HALF_LIFE: Duration = s(16);
+/// In the tree of places, a router counts for this. So does the longest round trip of one link.
+pub const ROUTER_PRICE: Duration = ms(50);
+/// And a way that nobody has measured for this much more than the longest,
+pub const UNKNOWN_WAY_PRICE: Duration = ms(200);
+/// one more relay for this,
+pub const RELAY_PRICE: Duration = ms(30);
+/// and one more copy from a place for this.
+pub const COPY_PRICE: Duration = Duration::from_micros(80);
+/// A stretch that two trunks share counts so many times,
+pub const CROWDING_PRICE: f32 = 4.0;
+/// and of the way from the root, this share counts.
+pub const DEPTH_PRICE: f32 = 0.25;
 /// The items whose duties are still done: two seconds of the busiest group.
 pub const RECENT_PUSHES: usize = 64;
 /// After this long a duty is not given to another, nor a push kept parked. Anti-entropy has it.
@@ -83,10 +92,16 @@ pub const SURVEY_PACES: ((Duration, usize), (Duration, usize)) =
 pub const SURVEY_GAPS: (Duration, Duration) = (ms(4), ms(40));
 /// How long a pass waits for its last echoes, at least and at most.
 pub const ECHO_WAITS: (Duration, Duration) = (ms(100), ms(1500));
-/// The places that a survey measures the way to, and the bands that it may find.
-pub const MOST_PLACES_MEASURED: usize = 32;
-/// A claim with so many bands of the largest group.
-pub const MOST_CLAIM_BYTES: usize = 2600;
+/// The places that a survey measures the way to, and the nearest of them that its claim tells of.
+pub const MOST_PLACES_MEASURED: usize = 128;
+/// See [`MOST_PLACES_MEASURED`].
+pub const MOST_TRIPS: usize = 24;
+/// The knocks that it spends on those, for each member of the group.
+pub const CHART_KNOCKS: usize = 2;
+/// In a smaller group the tree of places would save less than it costs to measure.
+pub const FEWEST_CHARTED: usize = 15;
+/// A claim that sorts the largest group into a hundred sites.
+pub const MOST_CLAIM_BYTES: usize = 7000;
 /// A member leaves a survey to its seniors for this long, each time that their number doubles.
 pub const SURVEY_TURN: Wait = Wait { trips: 16, least: ms(1500), most: s(4) };
 /// One copy in so many sets off a check of its place: as a rule, and after a silence or behind a queue.
@@ -196,3 +211,9 @@ pub const LONGEST_QUEUE: Duration = ms(600);
 pub const UNSEATED_QUEUE_BYTES: usize = 100_000;
 /// A member who has not answered is asked again after this many round trips.
 pub const ASK_TRIPS: u32 = 6;
+/// The bytes a second that the members of a place together spend on leaves that nobody waits for.
+pub const SPARE_BYTES_PER_S: usize = 4000;
+/// About what one takes.
+pub const LEAF_BYTES: usize = 170;
+/// How often a member draws a new turn at what is abroad, since the way is full or the head is at it.
+pub const MOST_PUT_OFF: u8 = 8;

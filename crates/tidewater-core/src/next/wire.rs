@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ids::PersonId, positions::Positions};
+use crate::{ids::PersonId, positions::Positions, surroundings::SiteLabel};
 
 /// What the receiver of an item is to do for others.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -46,10 +46,25 @@ pub struct Claim {
     pub joins: Option<Label>,
     /// Those who were, and are equally far from it or silent.
     pub bands: Vec<Positions>,
-    /// Its round trip to one member of each place, in tenths of a millisecond.
-    pub trips: Vec<(u16, u16)>,
+    /// Those who have said at which site they are.
+    pub sites: Vec<(SiteLabel, Positions)>,
+    /// Its way to one member of each of the nearest places, and to the surveyor itself.
+    pub trips: Vec<Trip>,
     /// Whether over a quarter of the group was silent.
     pub is_split: bool,
+}
+
+/// The way from a surveyor to a member.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Trip {
+    /// The member's position.
+    pub to: u16,
+    /// A byte of its subnet and site. If those change, it no longer stands for the same place.
+    pub check: u8,
+    /// How many routers its echoes have passed.
+    pub routers: u8,
+    /// The round trip, in tenths of a millisecond.
+    pub time: u16,
 }
 
 /// Stands for all of a group's labels.

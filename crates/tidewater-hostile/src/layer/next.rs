@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use tidewater_core::{
-    PersonId, codec,
-    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk},
+    PersonId, SiteLabel, codec,
+    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk, Trip},
 };
 
 use crate::fuzz::nonsense::{edge, few, maybe, positions};
@@ -27,7 +27,7 @@ pub fn claim(label: Label, members: Positions, missing: Positions) -> Claim {
 }
 
 pub fn lists(claim: &Claim) -> Vec<&Positions> {
-    claim.bands.iter().chain([&claim.members]).collect()
+    claim.bands.iter().chain([&claim.members]).chain(claim.sites.iter().map(|it| &it.1)).collect()
 }
 
 pub fn errand(people: &[PersonId]) -> Talk {
@@ -41,7 +41,10 @@ pub fn odd_duty(u: &mut Unstructured, duty: Duty) -> Result<Duty> {
 pub fn odd_claim(u: &mut Unstructured, mut claim: Claim) -> Result<Claim> {
     claim.bands.extend(few(u, positions)?);
     let (joins, trips) = (maybe(u, |u| Ok(Label(edge(u)?)))?, few(u, |u| u.arbitrary())?);
-    Ok(Claim { joins, trips, is_split: u.arbitrary()?, ..claim })
+    let trip = |(to, check, routers, time)| Trip { to, check, routers, time };
+    let trips = trips.into_iter().map(trip).collect();
+    let sites = few(u, |u| Ok((SiteLabel(u.arbitrary()?), positions(u)?)))?;
+    Ok(Claim { joins, trips, sites, is_split: u.arbitrary()?, ..claim })
 }
 
 pub fn odd_talk(u: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {

@@ -46,6 +46,8 @@ pub struct Lead<W> {
     state: State,
     /// Until when it has been left to others, if it has.
     pub turn_at: Option<Instant>,
+    /// How often it has let its turn go.
+    pub put_off: u8,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -123,6 +125,7 @@ impl<W: Topical> Asker<W> {
             request: None,
             state,
             turn_at: None,
+            put_off: 0,
         });
         if self.leads.len() > tuning::MOST_LEADS {
             // One peer can name any number of epochs, and be asked for them all at once.

@@ -169,8 +169,19 @@ fn turn_after_head(cx: &mut Context, common: &Common, lead: &mut Lead<Want>) -> 
     let turn_at =
         *lead.turn_at.get_or_insert_with(|| cx.now + least + span.mul_f32(cx.rng.random()));
     // Behind a queue, what is lacking is probably still being pushed, and would come twice.
-    let is_flowing = cx.now - mesh.pushed_at < tuning::FLOW_GAP;
+    let is_flowing = cx.now - mesh.pulse.pushed_at < tuning::FLOW_GAP;
     let is_queued = is_messages && (is_abroad || is_flowing) && !link::is_calm(cx, lead.peer);
+    // While backlog comes round at home, the head is at it. A second pull would only share its link.
+    let is_coming =
+        is_messages && is_abroad && cx.now - mesh.pulse.pulled_at < tuning::HEAD_STARTS.1;
+    if is_abroad
+        && (is_queued || is_coming)
+        && cx.now >= turn_at
+        && lead.put_off < tuning::MOST_PUT_OFF
+    {
+        (lead.turn_at, lead.put_off) = (None, lead.put_off + 1);
+        return turn_after_head(cx, common, lead);
+    }
     let is_put_off = is_queued && cx.now < turn_at + tuning::PUSH_LIFE;
     is_put_off
         .then(|| cx.now + tuning::RESTLESS_ROUND / 2)

@@ -17,14 +17,14 @@ use super::{
 };
 use crate::{
     context::Context,
-    epochs::roster::Roster,
+    epochs::{header::Epoch, roster::Roster},
     group::common::Common,
     ids::PersonId,
     positions::Positions,
     seam::{GroupView, View},
     time::Instant,
     tuning,
-    wire::{Claim, Label},
+    wire::{Claim, Label, Trip},
 };
 
 /// One node's part in one group's census.
@@ -51,8 +51,8 @@ impl Census {
         self.survey.as_ref().map(|it| it.due_at).or(self.turn_at)
     }
 
-    pub fn on_echo(&mut self, now: Instant, person: PersonId, trip: Duration) {
-        self.survey.iter_mut().for_each(|it| it.on_echo(now, person, trip));
+    pub fn on_echo(&mut self, now: Instant, person: PersonId, echo: link::Echo) {
+        self.survey.iter_mut().for_each(|it| it.on_echo(now, person, echo));
     }
 
     /// A member has fallen silent. If it is not the only one at home, part of the place may be cut off.
@@ -82,10 +82,9 @@ impl Census {
     }
 }
 
-/// Takes the next step. A node that `is_new` to the group may have yet to hear of its map.
-pub fn poll(cx: &mut Context, common: &mut Common, is_new: bool) {
-    let is_ready = !is_new && common.mesh.is_placed(cx.view());
-    let Common { id, keys, mail, mesh, .. } = common;
+/// Takes the next step. A node that is new to the group may have yet to hear of its map, and then not `is_ready`.
+pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
+    let Common { id, keys, mesh, .. } = common;
     let (census, places) = (&mut mesh.census, &mesh.places);
     let head = keys.head.epoch().filter(|it| it.roster.len() >= tuning::FEWEST_SURVEYED);
     if std::mem::replace(&mut census.label, places.label(cx.me)) != census.label || head.is_none() {
@@ -93,12 +92,11 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_new: bool) {
     }
     let Some(head) = head else { return };
     if census.survey.is_none() {
-        let turn = turn(cx, places, head.header.author).filter(|_| is_ready);
+        let turn = is_ready.then(|| turn(cx, places, head)).flatten();
         census.turn_at = turn.map(|wait| census.turn_at.unwrap_or(cx.now + wait));
         let is_turn = census.turn_at.take_if(|at| *at <= cx.now).is_some();
-        if std::mem::take(&mut census.is_drawn) && is_ready && places.is_divisible(cx.me) || is_turn
-        {
-            census.is_quiet = mail.archive.total_for(cx.me).count == 0 && link::is_calm(cx, cx.me);
+        if std::mem::take(&mut census.is_drawn) && is_ready && is_open(cx, places) || is_turn {
+            census.is_quiet = !mesh.is_in_use && link::is_calm(cx, cx.me);
             census.survey = Some(begin(cx, places, census.is_quiet, census.is_quiet));
             census.first = None;
         }
@@ -110,6 +108,7 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_new: bool) {
         return;
     }
     let mut far = far_bands(cx.me, places, survey, census.is_quiet);
+    far.retain(|_| is_open(cx, places));
     if let Some(sides) = census.first.take() {
         let all = far.concat();
         let count = |side: &[PersonId]| 4 * side.iter().filter(|it| all.contains(it)).count();
@@ -148,13 +147,18 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_new: bool) {
     }
 }
 
+/// Whether it takes a survey to say who is with this node. Where there are routers, subnets do.
+fn is_open(cx: &Context, places: &Places) -> bool {
+    places.is_divisible(cx.me) && !link::is_routed(cx)
+}
+
 /// How long this node leaves the survey of its place to others, if that needs one.
-fn turn(cx: &Context, places: &Places, author: PersonId) -> Option<Duration> {
-    let (me, home) = (cx.me, places.around(cx.me));
+fn turn(cx: &Context, places: &Places, head: &Epoch) -> Option<Duration> {
+    let (me, home, author) = (cx.me, places.around(cx.me), head.header.author);
+    (is_open(cx, places) || places.count() > 2 && head.roster.len() >= tuning::FEWEST_CHARTED)
+        .then_some(())?;
     places.of(me).filter(|&it| it < tuning::MOST_PLACES_MEASURED && places.is_orphan(it))?;
-    // Between two subnets there is only one way.
-    (places.is_divisible(me) || places.count() > 2).then_some(())?;
-    let is_blank = places.digest().serials == 0;
+    let is_blank = places.digest().serials == 0 && is_open(cx, places);
     // Whoever has invited a crowd is the first to know of it.
     let rank = home.iter().position(|&it| it == me)? + usize::from(is_blank);
     let rank = if is_blank && author == me { 0 } else { rank };
@@ -170,13 +174,16 @@ fn begin(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> S
     let (me, (quiet, busy)) = (cx.me, tuning::SURVEY_PACES);
 
     let mut survey = Survey::new(cx.now, if is_quiet { quiet } else { busy });
-    let count = match places.is_divisible(me) {
+    let count = match is_open(cx, places) {
         true if is_whole => places.around(me).len(),
         true => tuning::CHECKED_SAMPLE,
         false => 2,
     };
     let home = places.around(me).iter().copied().filter(|&it| it != me);
     survey.add(home.sample(&mut cx.rng, count));
+    let knocks = (0..places.count()).map(|it| places.members(it).len()).sum::<usize>()
+        * tuning::CHART_KNOCKS
+        / places.count();
     let mut abroad = Vec::from_iter((0..places.count()).filter(|&it| Some(it) != places.of(me)));
     abroad.sort_by_key(|&place| Reverse(places.members(place).len()));
     for place in abroad.into_iter().take(tuning::MOST_PLACES_MEASURED) {
@@ -185,7 +192,11 @@ fn begin(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> S
             && places.is_divisible(me)
             && places.of(me).is_some_and(|home| !places.are_apart(home, place));
         let count = if may_be_one && places.count() <= tuning::DETOURS { tuning::FEW } else { 2 };
-        survey.add(places.members(place).iter().copied().sample(&mut cx.rng, count));
+        let count = if places.count() > tuning::MOST_TRIPS { 1 } else { count };
+        survey.chart(
+            places.members(place).iter().copied().sample(&mut cx.rng, count),
+            knocks.div_ceil(count),
+        );
     }
     survey
 }
@@ -219,7 +230,7 @@ struct Finding {
     joins: Option<Label>,
     bands: Vec<Vec<PersonId>>,
     /// The round trip to one member of each place that will result.
-    trips: Band,
+    trips: Vec<(PersonId, Trip)>,
     is_split: bool,
 }
 
@@ -235,11 +246,21 @@ impl Finding {
         near.retain(|it| !bands.iter().any(|band| band.contains(it)));
         let middle = |people: &[PersonId]| {
             let heard = Vec::from_iter(all.iter().flatten().filter(|it| people.contains(&it.1)));
-            heard.get(heard.len().saturating_sub(1) / 2).map(|&&it| it)
+            let (low, high) = (heard.get(heard.len().checked_sub(1)? / 2)?, heard[heard.len() / 2]);
+            Some(((low.0 + high.0) / 2.0, low.1))
         };
         let abroad = (0..places.count()).filter(|&it| it != home).map(|it| places.members(it));
         let parts = abroad.chain(bands.iter().chain([&near]).map(Vec::as_slice));
-        let trips = Band::from_iter(parts.clone().filter_map(middle));
+        let mut trips = Band::from_iter(parts.clone().filter_map(middle));
+        trips.sort_by(|a, b| {
+            survey.routers(a.1).cmp(&survey.routers(b.1)).then(a.0.total_cmp(&b.0))
+        });
+        let trip = |(time, it): (f32, PersonId)| {
+            let time = (time / TRIP_UNIT.as_secs_f32()) as u16;
+            (it, Trip { to: 0, check: places.check(it), routers: survey.routers(it), time })
+        };
+        let trips =
+            trips.into_iter().take(tuning::MOST_TRIPS).chain([(0.0, me)]).map(trip).collect();
         let is_silent =
             |it: &&[PersonId]| middle(it).is_none() && survey.silent().any(|one| it.contains(&one));
         let is_split =
@@ -267,15 +288,16 @@ impl Finding {
         let positions = |people: &Vec<PersonId>| {
             Positions::new(&Vec::from_iter(people.iter().filter_map(|&it| roster.position(it))))
         };
-        let in_units = |&(trip, person): &(f32, PersonId)| {
-            Some((roster.position(person)?, (trip / TRIP_UNIT.as_secs_f32()) as u16))
-        };
+        let trip = |&(it, trip): &(PersonId, Trip)| Some(Trip { to: roster.position(it)?, ..trip });
+        // Where the place has been read, the label is only for the trips.
+        let near = if places.is_divisible(me) { &self.near } else { &vec![me] };
         Claim {
             label: places.fresh(me),
-            members: positions(&self.near),
+            members: positions(near),
             joins: self.joins,
             bands: self.bands.iter().map(positions).collect(),
-            trips: self.trips.iter().filter_map(in_units).collect(),
+            sites: Vec::from_iter(places.site(me).map(|site| (site, positions(near)))),
+            trips: self.trips.iter().filter_map(trip).collect(),
             is_split: self.is_split,
         }
     }

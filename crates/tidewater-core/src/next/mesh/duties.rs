@@ -110,13 +110,13 @@ impl Duties {
         }
     }
 
-    /// Looks into the doubts that are due. Returns the copies to send instead, and when each was first.
+    /// Looks into the doubts that are due. Returns each silent relay, the copy to send instead, and when that was first.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         group: GroupId,
         (places, ring): (&Places, &Ring),
-    ) -> Vec<(Arc<Parcel>, Copy, Instant)> {
+    ) -> Vec<(Arc<Parcel>, PersonId, Copy, Instant)> {
         let (now, mut moved, mut knocked) = (cx.now, Vec::new(), Vec::new());
         self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot }| {
             let is_alive = now - *begun_at < tuning::PUSH_LIFE;
@@ -136,7 +136,12 @@ impl Duties {
             let standby = juniors.clone().chain(&copy.readers).find(|&&it| has_answered(it));
             if let Some(&to) = standby.filter(|_| doubt.rounds > 0) {
                 let readers = copy.readers.iter().map(|&it| if it == to { copy.to } else { it });
-                moved.push((parcel.clone(), Copy { to, readers: readers.collect() }, *begun_at));
+                moved.push((
+                    parcel.clone(),
+                    copy.to,
+                    Copy { to, readers: readers.collect() },
+                    *begun_at,
+                ));
                 link::withdraw(cx, is_its);
                 return false;
             }

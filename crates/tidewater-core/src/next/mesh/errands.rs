@@ -32,7 +32,7 @@ pub fn ask_around(
     let more = ring.others().iter().filter(|it| !near.contains(it) && !ring.is_absent(cx, **it));
     let more = Vec::from_iter(more.take(tuning::LISTEN_PEERS.saturating_sub(ring.partners.len())));
     near.extend(more);
-    near.extend(hellos.listening().into_iter().flat_map(|it| it.overdue()));
+    near.extend(hellos.listening().map(|it| overdue(cx, common, it)).unwrap_or_default());
     let everyone = if common.mesh.is_large() { &near } else { ring.others() };
     let owed = hellos.listening().into_iter().flat_map(|it| it.owed());
     let mut asked: Vec<_> =
@@ -76,6 +76,28 @@ pub fn ask_around(
     seek_through_members(cx, common, &unreached);
     let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
     (is_waiting && has_hope).then_some(wait)
+}
+
+/// Whom to ask for those who are overdue. If a whole place has started together, its first few members
+/// hear from abroad, and then are sure enough for the rest.
+fn overdue(cx: &Context, common: &Common, listening: &Listening) -> Vec<PersonId> {
+    let (places, mut overdue) = (&common.mesh.places, listening.overdue().to_vec());
+    if let Some(envoys) = envoys(cx, common, listening)
+        && overdue.extract_if(.., |it| !places.are_together(cx.me, *it)).count() > 0
+    {
+        overdue.extend(envoys);
+    }
+    overdue
+}
+
+/// Those first few, unless this listener is one of them, or has waited long for them.
+fn envoys(cx: &Context, common: &Common, listening: &Listening) -> Option<Vec<PersonId>> {
+    let Mesh { places, ring, .. } = &common.mesh;
+    let there = places.around(cx.me).iter().copied().filter(|&it| !ring.is_absent(cx, it));
+    let envoys = Vec::from_iter(there.take(tuning::LISTEN_PEERS));
+    let is_left = common.mesh.is_large() && places.count() > 1 && !envoys.contains(&cx.me);
+    (is_left && !common.is_in_doubt() && listening.waited() < tuning::LISTEN_LIMITS.1 / 2)
+        .then_some(envoys)
 }
 
 /// A node in doubt has to reach even those whom only one member hears. The head has probably found
@@ -122,6 +144,7 @@ pub fn is_pooled(cx: &Context, common: &Common, hellos: &Hellos, peer: PersonId)
     let is_heard = |it: &Listening| {
         it.awaits(peer)
             && it.has_answered(peer)
+            && envoys(cx, common, it).is_none_or(|it| !it.contains(&peer))
             && !it.overdue().iter().chain(it.owed()).any(|&it| it == peer)
     };
     let is_parent =

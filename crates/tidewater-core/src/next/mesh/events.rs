@@ -1,7 +1,5 @@
 //! What the node hands a group from the network, where the state has no part in it.
 
-use std::time::Duration;
-
 use rand::seq::IteratorRandom;
 
 use super::{link, parking::Pushed, spreading};
@@ -34,10 +32,11 @@ impl Group {
         ring.others().iter().copied().filter(|&it| !ring.is_absent(cx, it)).take(most)
     }
 
-    pub fn on_echo(&mut self, cx: &mut Context, peer: PersonId, trip: Duration) {
+    pub fn on_echo(&mut self, cx: &mut Context, peer: PersonId, echo: link::Echo) {
         if self.seats(peer) {
             let mesh = &mut self.common.mesh;
-            mesh.census.on_echo(cx.now, peer, trip);
+            mesh.census.on_echo(cx.now, peer, echo);
+            mesh.sites.on_echo(cx.now, peer, echo);
             mesh.ring.on_echo(cx.now, peer);
             mesh.detours.on_echo(cx, self.common.id, peer);
             mesh.on_sign(cx, peer);

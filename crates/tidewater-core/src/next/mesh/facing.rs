@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::{Mesh, asker::Peers, asking, gossip::Reason, greetings, receipts, rounds, spreading};
+use super::{
+    Mesh, asker::Peers, asking, gossip::Reason, greetings, receipts, rounds, sites, spreading,
+};
 use crate::{
     context::Context,
     group::common::Common,
+    identity::Profile,
     ids::PersonId,
     net::Class,
     seam::{GroupOutput, GroupView, View},
@@ -73,7 +76,7 @@ pub fn act(cx: &mut Context, common: &mut Common, output: GroupOutput) {
             gossip.tell(peer, cx.now);
         }
         GroupOutput::Greet(peer, hello) => {
-            let hello = greetings::complete(&common.mesh, peer, hello);
+            let hello = greetings::complete(common, peer, hello);
             cx.transport.talk(peer, Class::Request, common.id, Talk::Hello(hello));
         }
         GroupOutput::Rumour => gossip.has_rumour = true,
@@ -88,7 +91,7 @@ pub fn act(cx: &mut Context, common: &mut Common, output: GroupOutput) {
         }
         GroupOutput::LacksLeaves(peer) => gossip.remind(peer, cx.now + cx.transport.trips(2)),
         GroupOutput::Backlog(epoch) => rounds::spread_backlog(cx, common, epoch),
-        GroupOutput::Gained(count) => common.mesh.on_gained(count),
+        GroupOutput::Gained(count) => common.mesh.on_gained(cx.now, count),
         GroupOutput::NewMessage => gossip.on_message(cx.now, || cx.rng.random()),
         GroupOutput::Publish(parcel, left_out) => spreading::publish(cx, common, parcel, left_out),
         GroupOutput::NewHead => spreading::withdraw_beaten(cx, common),
@@ -100,7 +103,9 @@ fn on_members(cx: &Context, Common { keys, mesh, .. }: &mut Common) {
     let seats = keys.book.seats();
     let profiles =
         seats.seniority().into_iter().filter_map(|(person, _)| keys.book.profile(person));
-    let members = profiles.map(|it| (it.person, it.whereabouts.addresses.first().copied()));
+    let subnet =
+        |it: &Profile| it.whereabouts.addresses.first().map_or(0, |&it| sites::subnet(cx, it));
+    let members = profiles.map(|it| (it.person, subnet(it)));
     mesh.places.on_members(members);
     mesh.ring.arrange(cx.me, &mesh.places);
     mesh.detours.on_members(|person| seats.stands(person));

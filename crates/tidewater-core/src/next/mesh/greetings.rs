@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Mesh, asker::Lead, gossip::Summary};
+use super::{Mesh, asker::Lead, gossip::Summary, leaves};
 use crate::{
     codec,
     context::Context,
@@ -49,7 +49,15 @@ pub fn on_hello(
         let last = common.mesh.differing.remove(&peer);
         let is_repeat = last.is_some_and(|(at, last)| last.leaves == hello.leaves && is_told(at));
         compare_keys(cx, common, peer, hello, is_repeat);
-        if digest_of(hello) != keys_digest(common) {
+        let Common { keys, mesh, .. } = &*common;
+        if !leaves::is_eager(common)
+            && hello.leaves != keys.leaves.digest(&keys.book)
+            && mesh.is_mine(cx.me, peer)
+            && leaves::is_turn(cx, common, peer)
+        {
+            common.mesh.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now);
+        }
+        if digest_of(common, hello) != keys_digest(common) {
             // Its lists are as long as the peer likes, and say nothing of its keys.
             let bare = Hello { yours: Vec::new(), reminder: None, pool: None, ..*hello };
             common.mesh.differing.insert(peer, (cx.now, bare));
@@ -67,8 +75,9 @@ pub fn on_hello(
 }
 
 /// Fills in what the state has left blank.
-pub fn complete(mesh: &Mesh, peer: PersonId, hello: Hello) -> Hello {
-    Hello { is_following: mesh.follows(peer), places: mesh.places.digest(), ..hello }
+pub fn complete(Common { keys, mesh, .. }: &Common, peer: PersonId, hello: Hello) -> Hello {
+    let refreshes = mesh.leaves.count(keys).refreshes;
+    Hello { is_following: mesh.follows(peer), refreshes, places: mesh.places.digest(), ..hello }
 }
 
 /// Holds what members have lately said against this node's keys, if those have changed. What can
@@ -80,12 +89,9 @@ pub fn compare_again(cx: &Context, common: &mut Common) {
         return;
     };
     if std::mem::replace(&mut common.mesh.compared, keys) != keys {
-        for (peer, _) in
-            common.mesh.differing.extract_if(.., |_, (_, hello)| digest_of(hello) == keys)
-        {
-            common.mesh.gossip.on_level(peer, keys);
-        }
-        let differing = std::mem::take(&mut common.mesh.differing);
+        let mut differing = std::mem::take(&mut common.mesh.differing);
+        let level = differing.extract_if(.., |_, (_, hello)| digest_of(common, hello) == keys);
+        Vec::from_iter(level).into_iter().for_each(|(it, _)| common.mesh.gossip.on_level(it, keys));
         differing.iter().for_each(|(&peer, (_, it))| compare_keys(cx, common, peer, it, false));
         common.mesh.differing = differing;
     }
@@ -107,7 +113,7 @@ fn say(
     asked: Option<&Hello>,
 ) {
     let hello = hellos.draft(cx, common, peer, tone, asked);
-    let (hello, summary) = (complete(&common.mesh, peer, hello), summary(common, peer));
+    let (hello, summary) = (complete(common, peer, hello), summary(common, peer));
     // A listener seals nothing until it has its answers, which former members may owe too.
     let is_awaited =
         tone == Tone::Ask && hellos.awaits(peer) || hello.echo.is_some() && common.knows(peer);
@@ -121,13 +127,28 @@ fn say(
 }
 
 /// A digest of all of this node's state but its messages.
-pub fn keys_digest(Common { keys, mesh, .. }: &Common) -> [u8; 16] {
-    let leaves = keys.leaves.digest(&keys.book);
-    digest((keys.book.digest(), leaves, keys.head.tag()), mesh.places.digest())
+pub fn keys_digest(common: &Common) -> [u8; 16] {
+    let Common { keys, mesh, .. } = common;
+    let leaves = (keys.leaves.digest(&keys.book), mesh.leaves.count(keys).refreshes);
+    digest(common, (keys.book.digest(), leaves, keys.head.tag()), mesh.places.digest())
 }
 
-fn digest(keys: (LedgerDigest, LeavesDigest, Option<EpochTag>), places: PlacesDigest) -> [u8; 16] {
-    codec::hash("state", &(keys, places))
+fn digest(
+    common: &Common,
+    (ledger, (all, refreshes), head): (LedgerDigest, (LeavesDigest, u32), Option<EpochTag>),
+    places: PlacesDigest,
+) -> [u8; 16] {
+    codec::hash(
+        "state",
+        &(ledger, leaves::is_eager(common).then_some(all), refreshes, head, places),
+    )
+}
+
+/// Whether a peer's leaves differ in a way that matters.
+fn has_other_leaves(common: &Common, hello: &Hello) -> bool {
+    let Common { keys, mesh, .. } = common;
+    hello.leaves != keys.leaves.digest(&keys.book)
+        && (leaves::is_eager(common) || hello.refreshes != mesh.leaves.count(keys).refreshes)
 }
 
 /// What a hello to this peer would say now.
@@ -153,16 +174,15 @@ fn plan_reply(cx: &Context, common: &mut Common, peer: PersonId) {
     }
 }
 
-fn digest_of(hello: &Hello) -> [u8; 16] {
-    digest((hello.ledger, hello.leaves, hello.head), hello.places)
+fn digest_of(common: &Common, hello: &Hello) -> [u8; 16] {
+    digest(common, (hello.ledger, (hello.leaves, hello.refreshes), hello.head), hello.places)
 }
 
 /// Whether the peer may lack something other than messages.
 fn has_news(common: &Common, peer: PersonId, hello: &Hello) -> bool {
     let Common { keys, mail, mesh, .. } = common;
     let is_further = keys.head.tag().is_some_and(|head| winner::beats(head, hello.head));
-    let differs =
-        hello.leaves != keys.leaves.digest(&keys.book) || hello.places != mesh.places.digest();
+    let differs = has_other_leaves(common, hello) || hello.places != mesh.places.digest();
     // A reader whose invitation fell may have no way to be named, and so nobody greets it.
     let is_owed = !common.knows(peer) && mail.archive.total_for(peer) != hello.tally;
     let has_news =
@@ -172,6 +192,7 @@ fn has_news(common: &Common, peer: PersonId, hello: &Hello) -> bool {
 
 /// Notes whether a member has other leaves or places.
 fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello, is_repeat: bool) {
+    let differs = has_other_leaves(common, hello);
     let Common { keys, mesh, sync, .. } = common;
     // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
     let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
@@ -196,19 +217,19 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
         is_repeat
             || !mesh.places.are_together(cx.me, peer)
             || hello.head.is_some_and(|it| !is_on_branch(it))
-            || hello.refreshes >= keys.leaves.refreshes(&keys.book)
+            || hello.refreshes >= mesh.leaves.count(keys).refreshes
     };
     // In one epoch, the difference is probably a leaf that the push or a bridge has yet to bring.
     let is_pressing = hello.head != keys.head.tag() || keys.is_about_to_commit();
     if has_leaves
         && (is_pressing || mesh.is_mine(cx.me, peer))
-        && hello.leaves != keys.leaves.digest(&keys.book)
+        && differs
         && has_same_members()
         && is_ahead()
     {
         let wait = if is_pressing {
             Duration::ZERO
-        } else if keys.book.seats().standing().iter().any(|&it| keys.leaves.get(it).is_none()) {
+        } else if mesh.leaves.count(keys).missing > 0 {
             // The first leaves of a crowd are not pushed.
             cx.transport.trips(1)
         } else {
@@ -238,7 +259,7 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
 /// Notes whether the peer may hold messages that this node lacks, and what need not be told.
 fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
     let (is_member, my_summary) = (common.seats(peer), summary(common, peer));
-
+    let their_keys = digest_of(common, hello);
     let wants_word = hellos::wants_word(common, peer, hello);
     let Common { mail, mesh, .. } = common;
     let (theirs, mine) = (hello.tally, mail.archive.total_for(peer));
@@ -246,7 +267,7 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
         mesh.asker.retain(|lead| lead.peer != peer || lead.want.topic() != Topic::Messages);
     } else {
         // A small difference is probably only what the push has yet to bring to one or the other.
-        let flight = super::settling_time(cx);
+        let flight = super::settling_time(cx) + mesh.pulse.lateness(cx.now);
         let is_plain = theirs.count.abs_diff(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
         let since = Instant(cx.now.0.saturating_sub(flight.as_micros() as u64));
         let pull = Box::new(Pull::new(theirs, since, hello.tone == Tone::Tell));
@@ -258,7 +279,7 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
         mesh.asker.note(peer, true, Want::Word { after: None, until: None }, cx.now);
     }
     let summary = Summary {
-        keys: digest_of(hello),
+        keys: their_keys,
         messages: if theirs == mine { my_summary.messages } else { (u64::MAX, [0; 8]) },
         is_following: hello.is_following,
     };

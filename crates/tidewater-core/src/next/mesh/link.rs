@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{asker::Peers, places::Places};
+pub use crate::net::Echo;
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
@@ -28,6 +29,11 @@ pub fn is_missed(cx: &Context, peer: PersonId, silence: Duration) -> bool {
 /// Whether the way to a peer leads through other nodes.
 pub fn is_relayed(cx: &Context, peer: PersonId) -> bool {
     cx.transport.net.is_relayed(peer)
+}
+
+/// Whether any datagram has come through a router.
+pub fn is_routed(cx: &Context) -> bool {
+    cx.transport.net.ways().places.is_routed
 }
 
 /// When anything last came from a peer with no relay between.

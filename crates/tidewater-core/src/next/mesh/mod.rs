@@ -9,9 +9,9 @@
 //! | [`facing`] | The view that the state reads, and what each of its outputs does. |
 //! | [`events`] | What the transport tells a group. |
 //! | [`link`] | All that the mesh knows and asks of the node's network. |
-//! | [`places`], [`survey`], [`census`], [`atlas`] | Who is in which place. |
+//! | [`places`], [`sites`], [`survey`], [`census`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
 //! | [`ring`], [`calls`] | Who answers, and whom this node keeps in step with. |
-//! | [`tree`], [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
+//! | [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
 //! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
 //! | [`receipts`] | Whom to ask for receipts. |
@@ -29,17 +29,20 @@ mod events;
 mod facing;
 mod gossip;
 mod greetings;
+mod leaves;
 mod link;
 mod lookout;
 mod parking;
 mod places;
+mod pulse;
 mod push;
 mod receipts;
 mod ring;
 mod rounds;
+mod sites;
 mod spreading;
 mod survey;
-mod tree;
+mod trunks;
 mod wants;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -53,14 +56,17 @@ use duties::Duties;
 pub use facing::act;
 use gossip::Gossip;
 pub use greetings::on_hello;
+use leaves::Leaves;
 use lookout::Lookout;
 use parking::Parking;
 use places::Places;
+use pulse::Pulse;
 use rand::RngExt;
 use receipts::Receipts;
 use ring::Ring;
 use rounds::Rounds;
 pub use rounds::check_in;
+use sites::Sites;
 pub use spreading::unpark;
 
 use super::{common::Common, fetch::Fetch, hellos::Hellos, pushes::Pushes, reports::Reports};
@@ -68,7 +74,7 @@ use crate::{
     context::Context,
     epochs::{header::EpochTag, roster::Roster},
     ids::PersonId,
-    seam::View,
+    seam::{GroupView, View},
     sync::{Topic, Want},
     time::{Allowance, Instant, earliest},
     tuning,
@@ -94,10 +100,13 @@ pub struct Mesh {
     fetched_map: PlacesDigest,
     /// The head and the map when that was last stored.
     stored: Option<(EpochTag, PlacesDigest)>,
-    /// When a new message was last pushed here.
-    pushed_at: Instant,
+    pulse: Pulse,
+    sites: Sites,
+    leaves: Leaves,
     /// Whether it has made a commit since its keys were last settled.
     has_committed: bool,
+    /// Whether it holds any message.
+    is_in_use: bool,
     commit_rank: usize,
     /// Any member can make up labels, and each new one sets the whole group gossiping.
     maps: Allowance,
@@ -126,7 +135,10 @@ impl Mesh {
             fetched_map: PlacesDigest::default(),
             has_committed: false,
             stored: None,
-            pushed_at: Instant::default(),
+            pulse: Pulse::default(),
+            sites: Sites::default(),
+            leaves: Leaves::default(),
+            is_in_use: false,
             commit_rank: 0,
             maps: Allowance::per_second(tuning::MAPS_PER_S),
             courtesy: Allowance::per_second(tuning::UNSEATED_MESSAGES_PER_S),
@@ -137,6 +149,11 @@ impl Mesh {
     /// Whether the group is too large for every member to look after every other.
     fn is_large(&self) -> bool {
         self.ring.others().len() > tuning::MOST_LOOKED_AFTER
+    }
+
+    /// How many relays share the work of a range.
+    fn stripes(&self, now: Instant) -> usize {
+        1 + (self.pulse.bytes_per_s(now) / tuning::STRIPE_BYTES_PER_S) as usize
     }
 
     /// Whether it is for this node to deal with a peer. If everyone did so with those in another place,
@@ -185,6 +202,10 @@ impl Mesh {
         }
         self.detours.on_sign(person);
         if self.ring.on_sign(person) {
+            if self.gossip.owed().any(|it| it == person) && self.places.are_together(cx.me, person)
+            {
+                self.gossip.tell(person, cx.now);
+            }
             self.census.on_return(cx, &self.places, self.ring.head.is_none(), person);
             self.calls.on_return(cx.now, &self.ring);
         }
@@ -207,7 +228,8 @@ impl Mesh {
     }
 
     /// One peer has given this many new messages, which the others who wait probably have too.
-    fn on_gained(&mut self, gained: usize) {
+    fn on_gained(&mut self, now: Instant, gained: usize) {
+        self.pulse.pulled_at = now;
         for want in self.asker.wants_mut() {
             if let Want::Messages(pull) = want {
                 pull.count_down(gained);
@@ -235,12 +257,16 @@ impl Driver {
         reports: &Reports,
     ) -> Option<Instant> {
         atlas::poll(cx, common);
+        common.mesh.is_in_use =
+            common.mesh.is_in_use || common.mail.archive.total_for(cx.me).count > 0;
         rounds::follow_ring(cx, common);
         common.mesh.commit_rank = commit_rank(cx, &common.mesh.ring);
         receipts::poll(cx, common);
         spreading::poll(cx, common);
         greetings::compare_again(cx, common);
-        census::poll(cx, common, !hellos.is_abreast());
+        let is_ready = hellos.is_abreast() && common.mesh.is_placed(cx.view());
+        let is_sorted = sites::poll(cx, common, is_ready);
+        census::poll(cx, common, is_ready && is_sorted);
         for peer in asking::poll(cx, common, fetch) {
             match common.is_outsider(cx, peer) {
                 true => greetings::greet(cx, common, hellos, peer, Tone::Answer),
@@ -249,13 +275,15 @@ impl Driver {
         }
         self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
         let has_news = rounds::is_fresh(cx, common);
-        let Mesh { census, ring, calls, duties, detours, gossip, receipts, .. } = &mut common.mesh;
+        let Mesh { census, sites, ring, calls, duties, detours, gossip, receipts, .. } =
+            &mut common.mesh;
         calls.poll(cx, common.id, ring, has_news);
         earliest([
             receipts.deadline(),
             cx.transport.yields_until(),
             self.rounds.deadline(),
             census.deadline(),
+            sites.deadline(),
             calls.deadline(),
             duties.deadline(),
             detours.deadline(),

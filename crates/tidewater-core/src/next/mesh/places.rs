@@ -1,23 +1,26 @@
 //! The map: who is in which *place*, and how far apart places are.
 //!
 //! A place is some members with no thin link between them, such as those at one access point. Each
-//! subnet is a place. If nearly all are in one subnet, that is divided by [surveys](super::survey).
-//! A surveyor *claims* those who are near it, and sorts the others into bands by their distance.
-//! Such a band is an *orphan* place, until one of its own members has surveyed it.
+//! subnet is one. If nearly all are in one subnet, that is divided: by the sites that its members
+//! read, and for those who read none by [surveys](super::survey). A surveyor *claims* those who are
+//! near it, and sorts the others into bands by their distance. A place is an *orphan* until one of
+//! its own members has measured the ways from there.
 //!
-//! A wrong map costs air or time, and never an answer. So claims are not signed or kept on disk,
-//! and any member may make them. Of two labels for one person, the higher counts.
+//! A wrong map costs air or time, and never an answer. So claims are not signed, and any member may
+//! make them. Of two labels for one person the higher counts, and a site goes before any survey.
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{cell::OnceCell, collections::BTreeMap, time::Duration};
 
+use super::trunks::{Distance, Trunks};
 use crate::{
     api::MAX_MEMBERS,
     codec,
     epochs::roster::Roster,
-    ids::{PersonId, Subnet},
+    ids::PersonId,
     positions::Positions,
+    surroundings::SiteLabel,
     tuning,
-    wire::{Claim, Label, PlacesDigest},
+    wire::{Claim, Label, PlacesDigest, Trip},
 };
 
 /// Places are numbered by the seniority of their first members.
@@ -44,8 +47,15 @@ fn mark(person: PersonId) -> u64 {
     u64::from_be_bytes(codec::prefix(&person.0)) >> (64 - MARK_BITS)
 }
 
-/// The claim that has made a place, and which of its bands that is. The first is the surveyor's own.
-type Name = (Label, u8);
+/// What tells a place from the others in its subnet.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    #[default]
+    None,
+    /// The claim that has made it, and which of its bands it is. The first is the surveyor's own.
+    Band(Label, u8),
+    Site(SiteLabel),
+}
 
 #[derive(Clone, Copy, Default)]
 struct Member {
@@ -54,6 +64,19 @@ struct Member {
     name: Name,
     subnet: u64,
     place: Place,
+    /// How many of its place are senior to it, and how many have lower IDs.
+    ranks: (usize, usize),
+}
+
+impl Member {
+    fn site(&self) -> Option<SiteLabel> {
+        if let Name::Site(site) = self.name { Some(site) } else { None }
+    }
+
+    fn check(&self) -> u8 {
+        let site = self.site().map_or(0, |it| u32::from_le_bytes(it.0));
+        ((self.subnet ^ u64::from(site)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+    }
 }
 
 /// One group's map.
@@ -63,17 +86,19 @@ pub struct Places {
     seniority: Vec<PersonId>,
     /// The members of each place, senior first.
     places: Vec<Vec<PersonId>>,
-    /// The subnet that surveys divide.
+    /// The subnet that is divided.
     main_subnet: Option<u64>,
     /// What each surveyor has measured, and what that says of two places.
-    measured: BTreeMap<Label, Vec<(PersonId, u16)>>,
-    trips: BTreeMap<(Place, Place), u16>,
+    measured: BTreeMap<Label, Vec<(PersonId, Trip)>>,
+    distances: OnceCell<BTreeMap<(Place, Place), Distance>>,
+    trunks: OnceCell<Option<Trunks>>,
     highest: Label,
     digest: PlacesDigest,
     /// Rises with each change.
     pub version: u32,
 }
 
+/// Who is where.
 impl Places {
     /// Someone without a seat is in none.
     pub fn of(&self, person: PersonId) -> Option<Place> {
@@ -85,10 +110,14 @@ impl Places {
         self.members.get(&person).map(|member| member.label).unwrap_or_default()
     }
 
+    /// The site that a member is said to be at.
+    pub fn site(&self, person: PersonId) -> Option<SiteLabel> {
+        self.members.get(&person)?.site()
+    }
+
     /// The claim whose surveyor has made this member's place its own, if one has.
     pub fn founding(&self, person: PersonId) -> Option<Label> {
-        let (label, band) = self.members.get(&person)?.name;
-        (band == 0 && label != Label::default()).then_some(label)
+        if let Name::Band(label, 0) = self.members.get(&person)?.name { Some(label) } else { None }
     }
 
     pub fn count(&self) -> usize {
@@ -109,19 +138,45 @@ impl Places {
         self.of(one) == self.of(other)
     }
 
-    /// Whether none of a place's members has surveyed it.
-    pub fn is_orphan(&self, place: Place) -> bool {
-        !self.members(place).iter().any(|&it| self.label(it).is_of(it))
+    /// Which *range* of its place a member is in, and how many there are senior to it. A range has
+    /// neighbouring IDs, so it takes few bytes to name.
+    pub fn seat(&self, person: PersonId) -> Option<(usize, usize)> {
+        let Member { place, ranks: (seniors, lower), .. } = *self.members.get(&person)?;
+        let size = self.members(place).len();
+        Some((lower * size.div_ceil(tuning::RANGE) / size, seniors))
     }
 
-    /// Whether it is for surveys to say who is with this person, and not for the subnet.
-    pub fn is_divisible(&self, person: PersonId) -> bool {
+    /// Whether a member's subnet does not say enough of where it is.
+    pub fn is_in_main_subnet(&self, person: PersonId) -> bool {
         self.members.get(&person).is_some_and(|it| Some(it.subnet) == self.main_subnet)
+    }
+
+    /// Whether it is for surveys to say who is with this person.
+    pub fn is_divisible(&self, person: PersonId) -> bool {
+        self.is_in_main_subnet(person) && self.site(person).is_none()
+    }
+
+    /// Those in that subnet whom no claim has sorted, senior first.
+    pub fn unsorted(&self) -> impl Iterator<Item = PersonId> {
+        let is_unsorted =
+            |it: &Member| it.name == Name::None && Some(it.subnet) == self.main_subnet;
+        self.seniority
+            .iter()
+            .copied()
+            .filter(move |it| self.members.get(it).is_some_and(is_unsorted))
+    }
+}
+
+/// How far apart places are.
+impl Places {
+    /// Whether none of a place's members has surveyed it.
+    pub fn is_orphan(&self, place: Place) -> bool {
+        self.members(place).iter().all(|&it| self.chart(it).is_none())
     }
 
     /// The round trip between two places, or within one, if it has been measured.
     pub fn trip(&self, one: Place, other: Place) -> Option<Duration> {
-        self.trips.get(&(one.min(other), one.max(other))).map(|&it| TRIP_UNIT * it.into())
+        self.distances().get(&(one.min(other), one.max(other))).map(|it| it.time)
     }
 
     /// Whether two places have been found far from each other, and were not just parted by silence.
@@ -132,9 +187,48 @@ impl Places {
 
     /// The shortest of all.
     pub fn least_trip(&self) -> Option<Duration> {
-        self.trips.values().min().map(|&it| TRIP_UNIT * it.into())
+        self.distances().values().map(|it| it.time).min()
     }
 
+    /// The tree that joins the places, once any way between them has been measured.
+    pub fn trunks(&self) -> Option<&Trunks> {
+        self.trunks.get_or_init(|| Trunks::draw(self.count(), self.distances())).as_ref()
+    }
+
+    /// What a trip to this member has to carry, to count.
+    pub fn check(&self, person: PersonId) -> u8 {
+        self.members.get(&person).map_or(0, Member::check)
+    }
+
+    /// What a member has measured from where it is now.
+    fn chart(&self, person: PersonId) -> Option<&[(PersonId, Trip)]> {
+        let member = self.members.get(&person).filter(|it| it.label.is_of(person))?;
+        let trips = self.measured.get(&member.label)?;
+        trips.iter().any(|it| it.0 == person && it.1.check == member.check()).then_some(trips)
+    }
+
+    /// Where both ends have measured a way, it is the mean.
+    fn distances(&self) -> &BTreeMap<(Place, Place), Distance> {
+        self.distances.get_or_init(|| {
+            let mut distances = BTreeMap::<_, Distance>::new();
+            for (&surveyor, from) in &self.members {
+                for (person, trip) in self.chart(surveyor).into_iter().flatten() {
+                    let to = self.members.get(person).filter(|it| it.check() == trip.check);
+                    let Some(to) = to.filter(|_| *person != surveyor) else { continue };
+                    let new =
+                        Distance { time: TRIP_UNIT * trip.time.into(), routers: trip.routers };
+                    let pair = (from.place.min(to.place), from.place.max(to.place));
+                    let old = distances.entry(pair).or_insert(new);
+                    old.time = (old.time + new.time) / 2;
+                }
+            }
+            distances
+        })
+    }
+}
+
+/// Claims.
+impl Places {
     /// Probably differs between two members who know of different labels.
     pub fn digest(&self) -> PlacesDigest {
         self.digest
@@ -147,25 +241,34 @@ impl Places {
 
     /// All that it knows of those in a roster.
     pub fn claims(&self, roster: &Roster) -> Vec<Claim> {
-        let mut labels = BTreeMap::<Label, (Option<Label>, Vec<Vec<u16>>)>::new();
-        for (at, &person) in (0..).zip(roster.iter()) {
-            let Some(&Member { label, name, .. }) = self.members.get(&person) else { continue };
-            let ((joins, bands), band) = (labels.entry(label).or_default(), usize::from(name.1));
-            *joins = joins.or(Some(name.0).filter(|&it| it != label));
-            bands.resize(bands.len().max(band + 1), Vec::new());
-            bands[band].push(at);
+        let mut labels = BTreeMap::<Label, BTreeMap<Name, Vec<u16>>>::new();
+        for (at, person) in (0..).zip(roster.iter()) {
+            if let Some(&Member { label, name, .. }) = self.members.get(person) {
+                labels.entry(label).or_default().entry(name).or_default().push(at);
+            }
         }
         labels.remove(&Label::default());
-        let claim = |(label, (joins, bands)): (Label, (_, Vec<Vec<u16>>))| {
+        let claim = |(label, names): (Label, BTreeMap<Name, Vec<u16>>)| {
             let trips = self.measured.get(&label).into_iter().flatten();
-            Claim {
-                label,
-                members: Positions::new(&bands[0]),
-                joins,
-                bands: bands[1..].iter().map(|it| Positions::new(it)).collect(),
-                trips: trips.filter_map(|&(it, trip)| Some((roster.position(it)?, trip))).collect(),
-                is_split: false,
+            let trips =
+                trips.filter_map(|&(it, trip)| Some(Trip { to: roster.position(it)?, ..trip }));
+            let mut claim = Claim { label, trips: trips.collect(), ..Claim::default() };
+            for (name, positions) in names {
+                let positions = Positions::new(&positions);
+                match name {
+                    Name::Site(site) => claim.sites.push((site, positions)),
+                    Name::Band(of, 0) => {
+                        (claim.members, claim.joins) =
+                            (positions, Some(of).filter(|&it| it != label));
+                    }
+                    Name::Band(_, band) => {
+                        claim.bands.resize(usize::from(band) - 1, Positions::default());
+                        claim.bands.push(positions);
+                    }
+                    Name::None => {}
+                }
             }
+            claim
         };
         labels.into_iter().map(claim).collect()
     }
@@ -175,18 +278,20 @@ impl Places {
         let (limit, mut is_new) = (self.highest.0.saturating_add(LONGEST_LEAP), false);
         let person = |at: u16| roster.get(usize::from(at)).copied();
         for claim in claims.iter().take(MAX_MEMBERS).filter(|claim| claim.label.0 <= limit) {
-            let bands = [&claim.members].into_iter().chain(&claim.bands);
-            for (band, positions) in (0..).zip(bands.take(tuning::MOST_PLACES_MEASURED)) {
+            let own = (Name::Band(claim.joins.unwrap_or(claim.label), 0), &claim.members);
+            let bands = (1..=u8::MAX).map(|band| Name::Band(claim.label, band)).zip(&claim.bands);
+            let sites = claim.sites.iter().map(|(site, positions)| (Name::Site(*site), positions));
+            for (name, positions) in [own].into_iter().chain(bands).chain(sites).take(MAX_MEMBERS) {
                 for sorted in positions.within(roster.len()).filter_map(person) {
                     let Some(member) = self.members.get_mut(&sorted) else { continue };
-                    if member.label < claim.label {
-                        let name = (claim.joins.filter(|_| band == 0).unwrap_or(claim.label), band);
-                        (member.label, member.name, is_new) = (claim.label, name, true);
+                    let new = Member { label: claim.label, name, ..*member };
+                    if (member.site().is_some(), member.label) < (new.site().is_some(), new.label) {
+                        (*member, is_new) = (new, true);
                     }
                 }
             }
-            let trips = claim.trips.iter().take(2 * tuning::MOST_PLACES_MEASURED);
-            let trips = trips.filter_map(|&(at, trip)| Some((person(at)?, trip)));
+            let trips = claim.trips.iter().take(tuning::MOST_TRIPS + 1);
+            let trips = trips.filter_map(|&trip| Some((person(trip.to)?, trip)));
             self.measured.entry(claim.label).or_insert_with(|| trips.collect());
         }
         if is_new {
@@ -196,12 +301,11 @@ impl Places {
         is_new
     }
 
-    /// These are the members now, senior first, at these addresses.
-    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, Option<SocketAddr>)>) {
+    /// These are the members now, senior first, in these subnets.
+    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, u64)>) {
         let before = std::mem::take(&mut self.members);
         self.seniority.clear();
-        for (person, address) in members {
-            let subnet = address.map_or(0, |it| Subnet::of(it).0);
+        for (person, subnet) in members {
             let old = before.get(&person).copied().unwrap_or_default();
             self.members.insert(person, Member { subnet, ..old });
             self.seniority.push(person);
@@ -217,21 +321,20 @@ impl Places {
         self.places.clear();
         for person in &self.seniority {
             let Some(member) = self.members.get_mut(person) else { continue };
-            let name = if member.name == Name::default() { usual } else { member.name };
+            let name = if member.name == Name::None { usual } else { member.name };
             let key = (member.subnet, (Some(member.subnet) == main_subnet).then_some(name));
             member.place = *numbers.entry(key).or_insert(self.places.len());
             self.places.resize(numbers.len(), Vec::new());
+            member.ranks.0 = self.places[member.place].len();
             self.places[member.place].push(*person);
             self.highest = self.highest.max(member.label);
         }
-        self.trips.clear();
-        for (_, surveyor) in self.members.iter().filter(|(it, member)| member.label.is_of(**it)) {
-            for &(person, trip) in self.measured.get(&surveyor.label).into_iter().flatten() {
-                let Some(other) = self.members.get(&person) else { continue };
-                let pair = (surveyor.place.min(other.place), surveyor.place.max(other.place));
-                self.trips.entry(pair).and_modify(|it| *it = trip.max(*it)).or_insert(trip);
-            }
+        let mut counts = vec![0; self.places.len()];
+        for member in self.members.values_mut() {
+            member.ranks.1 = counts[member.place];
+            counts[member.place] += 1;
         }
+        (self.distances, self.trunks) = Default::default();
         let labels = Vec::from_iter(self.members.values().map(|member| member.label));
         let serials = labels.iter().fold(0, |sum: u64, it| sum.saturating_add(it.0 >> MARK_BITS));
         let hash = if serials == 0 { [0] } else { codec::hash("places", &labels) };

@@ -1,12 +1,15 @@
 //! The push: a new item goes down a tree to everyone in a roster. It promises nothing.
 //!
-//! Whoever has an item cuts its readers into *ranges*, and gives one copy to a *relay* in each, with the
-//! rest of that range as its *duty*. What is for other places goes from head to head, so a thin link
-//! carries one copy and has one sender. This file only says who is sent what duty.
+//! Each copy names the readers whom its receiver is to serve, as its *duty*. What is for other places
+//! goes from head to head along the [trunks](super::trunks), so a thin link carries one copy and has one
+//! sender. A place is cut into *ranges*, and each has a *relay*.
+//!
+//! All authors choose the same relays. So a few nodes send often, and know who answers and how fast,
+//! and in a burst their copies share datagrams. This file only says who is sent what duty.
 
 use std::collections::BTreeMap;
 
-use super::{Mesh, link, places::Place, tree};
+use super::{Mesh, link, places::Place};
 use crate::{
     context::Context,
     ids::PersonId,
@@ -32,6 +35,15 @@ impl Copy {
     fn among(to: PersonId, readers: impl IntoIterator<Item = PersonId>) -> Copy {
         Copy { to, readers: readers.into_iter().filter(|&it| it != to).collect() }
     }
+
+    /// One that stands for all of these, and goes where the first does.
+    fn merged(copies: Vec<Copy>) -> Option<Copy> {
+        let to = copies.first()?.to;
+        Some(Copy::among(
+            to,
+            copies.into_iter().flat_map(|it| it.readers.into_iter().chain([it.to])),
+        ))
+    }
 }
 
 /// The copies that serve some readers, in the order in which they are best sent, and the readers
@@ -44,32 +56,24 @@ pub fn plan(
     is_origin: bool,
 ) -> (Vec<Copy>, Vec<PersonId>) {
     let Mesh { places, ring, .. } = mesh;
-    let (mut home, abroad): (Vec<_>, Vec<_>) = (readers.into_iter())
+    let hands_over = is_origin && readers.len() > tuning::FEW;
+    let (home, abroad): (Vec<_>, Vec<_>) = (readers.into_iter())
         .partition(|&it| places.are_together(cx.me, it) || places.of(it).is_none());
-    // The head sends often, so it knows who answers and how fast. A sender does not.
-    let is_many = home.len() + abroad.len() > tuning::FEW;
-    let head = ring.head.filter(|it| is_origin && is_many && home.contains(it));
+    let head = ring.head.filter(|it| hands_over && abroad.len() > 1 && home.contains(it));
     let (mut copies, mut left) = match head {
-        Some(to) if abroad.len() > 1 => {
-            home.retain(|&it| it != to);
-            (vec![Copy::among(to, abroad)], Vec::new())
-        }
-        _ => crossings(cx, mesh, abroad),
+        Some(to) => (vec![Copy::among(to, abroad)], Vec::new()),
+        None => crossings(cx, mesh, abroad),
     };
-    let (each, trip) = link::pace_at_home(cx, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
-    // A radio that is behind spreads the work over many.
-    let (width, salt) = if link::backlog(cx) > trip.max(tuning::LONGEST_TURN) {
-        (2, u64::from_le_bytes(crate::codec::prefix(&parcel.id)))
-    } else {
-        let in_two_trips = (2 * trip).div_duration_f32(each) as usize;
-        (in_two_trips.clamp(tuning::FEWEST_COPIES, tuning::DIRECT_COPIES), 0)
-    };
-    for readers in tree::ranges(&home, width) {
-        match relay_among(cx, mesh, &readers, salt) {
-            Some(to) => copies.push(Copy::among(to, readers)),
-            None => left.extend(readers),
-        }
+    let stripe = usize::from(parcel.author.0[20]) % mesh.stripes(cx.now);
+    let mut at_home = at_home(cx, mesh, (home, &mut left), hands_over, stripe);
+    if let Some(head) = head {
+        let own = at_home.extract_if(.., |it| it.to == head).next();
+        copies[0].readers.extend(own.into_iter().flat_map(|it| it.readers));
+        at_home.iter_mut().for_each(|it| it.readers.retain(|&it| it != head));
     }
+    let each = link::pace_at_home(cx, parcel.bytes + tuning::COPY_OVERHEAD_BYTES).0;
+    let turn = (tuning::LONGEST_TURN).saturating_sub(link::backlog(cx));
+    copies.extend(fold(at_home, turn.div_duration_f32(each) as usize));
     // One who hears nobody else, as behind NAT, is reached through a relay of the network's.
     let is_tunnelled = |it: &mut PersonId| {
         link::is_relayed(cx, *it)
@@ -80,37 +84,87 @@ pub fn plan(
     (copies, left)
 }
 
-/// The one of a range at home who answers best, and of those, one that differs by sender.
-fn relay_among(cx: &Context, mesh: &Mesh, readers: &[PersonId], salt: u64) -> Option<PersonId> {
-    let rank = |&it: &PersonId| {
-        let reach = cx.view().reach(it);
-        (reach >= Reach::Suspect, link::is_relayed(cx, it), reach, cx.me.affinity(it) ^ salt)
-    };
-    readers.iter().copied().filter(|&it| !mesh.ring.is_absent(cx, it)).min_by_key(rank)
+/// One copy for each other range, and then one for each reader in this node's own. An author that
+/// `hands_over` leaves even that to its relay. Each `stripe` has its own relays.
+fn at_home(
+    cx: &Context,
+    Mesh { places, ring, .. }: &Mesh,
+    (mut readers, left): (Vec<PersonId>, &mut Vec<PersonId>),
+    hands_over: bool,
+    stripe: usize,
+) -> Vec<Copy> {
+    let range_of = |it: PersonId| places.seat(it).or(places.seat(cx.me)).map(|it| it.0);
+    let is_few = readers.len() <= tuning::FEW;
+    readers.push(cx.me);
+    readers.sort_by_cached_key(|&it| (range_of(it), places.of(it).is_none(), places.seat(it)));
+    let (mut copies, mut direct) = (Vec::new(), Vec::new());
+    for range in readers.chunk_by_mut(|&a, &b| range_of(a) == range_of(b)) {
+        range.rotate_left(stripe % range.len());
+        let is_there = |it: &PersonId| *it == cx.me || !ring.is_absent(cx, *it);
+        let is_doubted = |&it: &PersonId| cx.view().reach(it) >= Reach::Suspect;
+        let relay = range.iter().copied().filter(is_there).min_by_key(is_doubted);
+        let is_own = relay == Some(cx.me)
+            || range.contains(&cx.me) && (!hands_over || range.len() <= tuning::FEW);
+        let others = range.iter().copied().filter(|&it| it != cx.me);
+        match relay.filter(|_| !is_own && !is_few) {
+            Some(to) => copies.push(Copy::among(to, others)),
+            None => {
+                others.for_each(|it| if is_there(&it) { direct.push(it) } else { left.push(it) })
+            }
+        }
+    }
+    // Whoever may be gone is no relay for others, should these be folded.
+    direct.sort_by_cached_key(|&it| cx.view().reach(it) >= Reach::Suspect);
+    copies.extend(direct.into_iter().map(Copy::direct));
+    copies
 }
 
-/// The same for readers in other places. A place that does not answer is left to those that do, since
-/// camps often lie in a row.
+/// Merges copies, by halves, until there are about as many as there is `room` for. A radio that is
+/// behind sends only two.
+fn fold(mut copies: Vec<Copy>, room: usize) -> Vec<Copy> {
+    let mut folded = Vec::new();
+    while copies.len() > 2 && copies.len() + folded.len() > room {
+        folded.extend(Copy::merged(copies.split_off(copies.len() / 2)));
+        if room <= 2 {
+            folded.extend(Copy::merged(std::mem::take(&mut copies)));
+        }
+    }
+    folded.extend(copies);
+    folded
+}
+
+/// One copy for each trunk. A place that does not answer is passed by, and left to those that do.
 fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Vec<PersonId>) {
     let Mesh { places, ring, .. } = mesh;
     let mut readers = BTreeMap::<Place, Vec<PersonId>>::new();
     abroad.iter().for_each(|&it| readers.entry(places.of(it).unwrap_or(0)).or_default().push(it));
     let (mut heads, mut left) = (BTreeMap::new(), Vec::new());
     for (&place, readers) in &mut readers {
-        readers.sort_unstable();
-        let members = places.members(place).iter().copied();
-        match ring.first_of(cx, members.filter(|it| readers.binary_search(it).is_ok())) {
+        readers.sort_by_cached_key(|&it| places.seat(it).map(|it| it.1));
+        match ring.first_of(cx, readers.iter().copied()) {
             Some(head) => _ = heads.insert(place, head),
             None => left.append(readers),
         }
     }
-    let home = places.of(cx.me).unwrap_or(Place::MAX);
-    let live = Vec::from_iter([home].into_iter().chain(heads.keys().copied()));
-    let copy = |branch: Vec<Place>| {
-        let (to, all) = (heads[&branch[0]], branch.iter().flat_map(|it| &readers[it]));
-        Copy::among(to, all.copied())
-    };
-    let mut copies = Vec::from_iter(tree::branches(places, &live).into_iter().map(copy));
+    let (live, mut branches) =
+        (Vec::from_iter(heads.keys().copied()), BTreeMap::<_, Vec<_>>::new());
+    let width = live.len().div_ceil(tuning::FEW);
+    for (at, &place) in live.iter().enumerate() {
+        let first = match places
+            .of(cx.me)
+            .filter(|_| live.len() > 1)
+            .and_then(|it| Some((it, places.trunks()?)))
+        {
+            Some((home, trunks)) => trunks.towards(home, place, |it| heads.contains_key(&it)),
+            None => Some(live[at - at % width]),
+        };
+        branches
+            .entry(first.unwrap_or(place))
+            .or_default()
+            .append(readers.entry(place).or_default());
+    }
+    let mut copies =
+        Vec::from_iter(branches.into_iter().map(|(first, all)| Copy::among(heads[&first], all)));
     copies.sort_by_key(|copy| std::cmp::Reverse(copy.readers.len()));
     // Routers lead everywhere or nowhere.
     let ways = if places.is_divisible(cx.me) { tuning::DETOURS } else { 1 };
@@ -121,17 +175,34 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
 /// Those to whom this node would send a short item for this roster, as its origin or as a relay.
 pub fn neighbours(cx: &Context, mesh: &Mesh, roster: &[PersonId]) -> Vec<PersonId> {
     let Mesh { places, ring, .. } = mesh;
-    let (home, abroad): (Vec<_>, Vec<_>) =
-        roster.iter().partition(|&&it| places.are_together(cx.me, it));
-    let mut people = Vec::from_iter(ring.partners.iter().copied().chain(ring.head));
-    if ring.head.is_none() || roster.len() <= tuning::FEW {
-        people.extend(crossings(cx, mesh, abroad).0.into_iter().map(|copy| copy.to));
+    let others = roster.iter().filter(|&&it| it != cx.me);
+    let (home, abroad): (Vec<_>, Vec<_>) = others.partition(|&&it| places.are_together(cx.me, it));
+    let mut copies = at_home(cx, mesh, (home, &mut Vec::new()), roster.len() > tuning::FEW + 1, 0);
+    if ring.head.is_none() || roster.len() <= tuning::FEW + 1 {
+        copies.extend(crossings(cx, mesh, abroad).0);
     }
-    for range in tree::ranges(&home, tuning::DIRECT_COPIES) {
-        match range.contains(&cx.me) {
-            true => people.extend(range.into_iter().filter(|&it| it != cx.me)),
-            false => people.extend(relay_among(cx, mesh, &range, 0)),
+    copies
+        .into_iter()
+        .map(|it| it.to)
+        .chain(ring.partners.iter().copied())
+        .chain(ring.head)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folding_serves_every_reader_once_with_about_as_many_copies_as_there_is_room_for() {
+        let people = Vec::from_iter((0..24).map(|it| PersonId([it; 32])));
+        for (room, count) in [(0, 2), (5, 5), (13, 13), (24, 24)] {
+            let copies = fold(people.iter().copied().map(Copy::direct).collect(), room);
+            let mut served = Vec::from_iter(
+                copies.iter().flat_map(|it| it.readers.iter().chain([&it.to])).copied(),
+            );
+            served.sort_unstable();
+            assert_eq!((copies.len(), &served), (count, &people));
         }
     }
-    people
 }

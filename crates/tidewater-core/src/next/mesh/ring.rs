@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     link,
     places::{Place, Places},
-    tree,
+    trunks::Trunks,
 };
 use crate::{
     context::Context,
@@ -214,11 +214,13 @@ impl Ring {
                 missing.extend(members.take_while(|&it| Some(it) != head));
             }
         }
-        let (live, heads): (Vec<_>, Vec<_>) = heads.into_iter().unzip();
-        let (own, parents) = (live.partition_point(|&it| it < home), tree::span(places, &live));
-        let next = (own + 1) % live.len();
-        let neighbours = (0..live.len()).filter(|&it| parents[it] == own || parents[own] == it);
-        let all = [next].into_iter().chain(neighbours.filter(|&it| it != next));
-        all.filter(|&it| it != own).map(|it| heads[it]).collect()
+        let heads = BTreeMap::from_iter(heads);
+        let heap = Trunks::heap(places.count());
+        let trunks = places.trunks().unwrap_or(&heap);
+        let others = heads.range(home + 1..).chain(heads.range(..home)).map(|it| *it.0);
+        let is_next =
+            |&it: &Place| trunks.towards(home, it, |it| heads.contains_key(&it)) == Some(it);
+        let bridges = others.clone().take(1).chain(others.skip(1).filter(is_next));
+        bridges.map(|it| heads[&it]).collect()
     }
 }

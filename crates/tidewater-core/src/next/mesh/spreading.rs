@@ -97,12 +97,19 @@ fn relay(
     is_new: bool,
 ) {
     let (is_member, Pushed { from, duty, .. }) = (common.seats(pushed.from), pushed);
-    let mesh = &mut common.mesh;
+    let Common { mesh, mail, .. } = common;
     let mut positions = Vec::from_iter(duty.readers.within(parcel.roster.len()));
     let is_seen = mesh.duties.has_seen(&parcel);
     // If it has been here before, whoever had this duty first is doing it after all. And nobody must
     // be able to have an old item sent round again,
-    let is_needless = if is_seen { duty.is_repeat } else { !is_new };
+    let since = Instant(cx.now.0.saturating_sub(tuning::PUSH_LIFE.as_micros() as u64));
+    let is_late = !is_seen
+        && !is_new
+        && mail.archive.arrivals(since).any(|it| parcel.id.starts_with(&it.hint));
+    let is_needless = if is_seen { duty.is_repeat } else { !is_new && !is_late };
+    if is_late {
+        mesh.pulse.on_late(cx.now);
+    }
     // nor one without a seat to have much sent at all.
     let is_short = parcel.bytes <= tuning::UNSEATED_ITEM_BYTES;
     if is_needless
@@ -112,7 +119,7 @@ fn relay(
     }
     if is_new {
         let misses_some = mesh.ring.missing.iter().any(|&it| mesh.places.are_together(cx.me, it));
-        mesh.pushed_at = cx.now;
+        mesh.pulse.on_new(cx.now, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
         mesh.census.draw_lot(cx, misses_some);
         let dependants = mesh.dependants(cx.me, [*from, parcel.author]);
         positions.extend(dependants.into_iter().filter_map(|it| parcel.roster.position(it)));
@@ -130,9 +137,10 @@ fn relay(
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let Common { id, mesh, .. } = common;
     let detours = mesh.detours.poll(cx, *id, &mesh.ring);
-    for (parcel, copy, begun_at) in mesh.duties.poll(cx, *id, (&mesh.places, &mesh.ring)) {
+    for (parcel, relay, copy, begun_at) in mesh.duties.poll(cx, *id, (&mesh.places, &mesh.ring)) {
         tracing::debug!(to = ?copy.to, readers = copy.readers.len(), "moves a duty");
         common.mesh.detours.on_moved(&parcel, copy.to);
+        common.mesh.ring.on_silent(relay);
         send(cx, common, &parcel, (copy, Duty { is_repeat: true, ..Duty::default() }), begun_at);
     }
     for (parcel, copy) in detours {
@@ -161,7 +169,8 @@ pub fn withdraw_beaten(cx: &mut Context, common: &Common) {
 
 /// Takes in a claim of this node's own, and sets it off.
 pub fn push_claim(cx: &mut Context, common: &mut Common, epoch: &Epoch, claim: Claim) {
-    let is_first = common.mesh.places.digest().serials == 0 && epoch.header.author == cx.me;
+    let is_crowd = 2 * common.mesh.places.unsorted().count() > epoch.roster.len();
+    let is_first = is_crowd && epoch.header.author == cx.me;
     common.mesh.on_claims(cx, &epoch.roster, std::slice::from_ref(&claim));
     // A crowd that has just been invited does not know the group yet.
     common.mesh.gossip.has_rumour |= is_first;
@@ -207,6 +216,11 @@ fn send_all(
 ) {
     let mesh = &mut common.mesh;
     mesh.calls.scout(cx, &absent);
+    // Whoever is left out at home is greeted once it is back.
+    absent
+        .iter()
+        .filter(|&&it| mesh.places.are_together(cx.me, it))
+        .for_each(|&it| mesh.gossip.forget(it));
     mesh.detours.add_to(cx, &mesh.ring, parcel, &mut copies, absent);
     for copy in copies {
         let duty = Duty { wants_receipt: witnesses.contains(&copy.to), ..Duty::default() };

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
 
+use super::link::Echo;
 use crate::{ids::PersonId, time::Instant, tuning};
 
 /// Some people who are equally far, nearest first, each with its round trip in seconds.
@@ -16,6 +17,9 @@ pub type Band = Vec<(f32, PersonId)>;
 #[derive(Default)]
 struct Gauge {
     knocks: usize,
+    /// The echoes that are wanted however far it is, if its distance is, and not only its band.
+    wanted: usize,
+    routers: u8,
     /// In seconds, the least first.
     trips: Vec<f32>,
 }
@@ -66,14 +70,29 @@ impl Survey {
         people.into_iter().for_each(|person| _ = self.gauges.entry(person).or_default());
     }
 
+    /// The same for those who stand for places, with up to so many echoes, as jitter calls for.
+    pub fn chart(&mut self, people: impl IntoIterator<Item = PersonId>, echoes: usize) {
+        people
+            .into_iter()
+            .for_each(|person| self.gauges.entry(person).or_default().wanted = echoes);
+    }
+
+    /// How many routers lie on the way to someone.
+    pub fn routers(&self, person: PersonId) -> u8 {
+        self.gauges.get(&person).map_or(0, |it| it.routers)
+    }
+
     pub fn people(&self) -> Vec<PersonId> {
         self.gauges.keys().copied().collect()
     }
 
-    pub fn on_echo(&mut self, now: Instant, person: PersonId, trip: Duration) {
-        let Some(Gauge { trips, knocks }) = self.gauges.get_mut(&person) else { return };
+    pub fn on_echo(&mut self, now: Instant, person: PersonId, echo: Echo) {
+        let Some(Gauge { trips, knocks, routers, .. }) = self.gauges.get_mut(&person) else {
+            return;
+        };
+        *routers = echo.routers.unwrap_or(0);
         if trips.len() < *knocks {
-            let trip = trip.as_secs_f32();
+            let trip = echo.trip.as_secs_f32();
             trips.insert(trips.partition_point(|&it| it < trip), trip);
             self.surpluses.rotate_right(1);
             (self.surpluses[0], self.awaited) = (trip - trips[0], self.awaited.saturating_sub(1));
@@ -171,7 +190,12 @@ impl Survey {
         // Whoever misses so many is not just unlucky.
         let tries = 4 + (16 * (knocks - echoes)).div_ceil(knocks);
         let more = |gauge: &Gauge| match (gauge.trip().zip(near), gauge.trips.len()) {
-            _ if gauge.knocks == 0 => tuning::FEWEST_ECHOES,
+            _ if gauge.knocks == 0 => tuning::FEWEST_ECHOES.min(self.pace.1),
+            (_, 1..) if self.pace.1 == 1 => 0,
+            (Some(_), count) if gauge.wanted > 0 => {
+                let wanted = gauge.wanted.min(if gauge.routers > 0 { 0 } else { needed });
+                wanted.saturating_sub(count) * usize::from(gauge.knocks < wanted)
+            }
             (None, _) => tries.saturating_sub(gauge.knocks).min(gauge.knocks + 1),
             (Some((trip, near)), count) if trip > near.0 + 2.0 * margin(jitter, count) => {
                 usize::from(count < 2 && gauge.knocks < 2 * tuning::FEWEST_ECHOES) * 2

@@ -16,7 +16,7 @@ use super::{
     tuning,
     ways::Slot,
 };
-use crate::{entropy::Entropy, ids::PersonId, time::Instant};
+use crate::{entropy::Entropy, ids::PersonId, surroundings::SiteLabel, time::Instant};
 
 struct Knock<T> {
     person: PersonId,
@@ -103,7 +103,11 @@ impl<T: Clone> Net<T> {
         self.set_time(now);
         let mut indexes = std::iter::repeat_with(|| Index::unused(&mut self.knocks.rng));
         let index = indexes.find(|it| !self.knocks.open.contains_key(it))?;
-        let bytes = noise::knock(person, index, usize::from(is_padded) * tuning::PADDED_BYTES);
+        let bytes = noise::knock(
+            person,
+            index,
+            if is_padded { tuning::PADDED_BYTES } else { noise::SITE_KNOCK_BYTES },
+        );
         let parcel = Parcel { way: Way::Direct(address), bytes, kind: Kind::Probe };
         let (slot, timer, is_main) = self.table.change(person, |peer, shared| {
             let (place, is_main) = (peer.lane(&shared.ways), peer.route.address == Some(address));
@@ -143,7 +147,12 @@ impl<T: Clone> Net<T> {
     }
 
     /// Returns whose echo it is, if it is one.
-    pub(super) fn on_echo(&mut self, now: Instant, index: Index) -> Option<PersonId> {
+    pub(super) fn on_echo(
+        &mut self,
+        now: Instant,
+        index: Index,
+        site: Option<SiteLabel>,
+    ) -> Option<PersonId> {
         let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
         let trip = now - slot.sent_at;
         self.table.change(person, |peer, shared| {
@@ -157,7 +166,11 @@ impl<T: Clone> Net<T> {
                 peer.start_over(shared);
             }
         });
-        self.table.events.push_back(Event::Echo(person, token, Echo { trip, is_padded }));
+        self.table.events.push_back(Event::Echo(
+            person,
+            token,
+            Echo { trip, is_padded, site, routers: self.routers },
+        ));
         Some(person)
     }
 

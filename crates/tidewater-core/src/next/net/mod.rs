@@ -61,6 +61,7 @@ use crate::{
     entropy::Entropy,
     identity::Identity,
     ids::PersonId,
+    surroundings::SiteLabel,
     time::{Allowance, Instant, earliest},
 };
 
@@ -136,6 +137,10 @@ pub struct Echo {
     pub trip: Duration,
     /// Whether both it and the knock were long.
     pub is_padded: bool,
+    /// The site that it says that it is at.
+    pub site: Option<SiteLabel>,
+    /// The routers that it has passed, if the system says.
+    pub routers: Option<u8>,
 }
 
 /// What the network has to tell.
@@ -184,6 +189,8 @@ pub struct Net<T> {
     ticket: u64,
     /// What the last datagram was, and its length.
     last: (Kind, usize),
+    /// This node's site, which its echoes tell of.
+    pub site: Option<SiteLabel>,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -202,6 +209,7 @@ impl<T: Clone> Net<T> {
             routers: None,
             waited: Duration::ZERO,
             ticket: 0,
+            site: None,
             last: (Kind::Ack, 0),
             stats: Stats::default(),
         }

@@ -16,7 +16,10 @@ use super::{
     },
     ways::Place,
 };
-use crate::{Arrival, MAX_DATAGRAM_BYTES, WIRE_VERSION, ids::PersonId, time::Instant};
+use crate::{
+    Arrival, MAX_DATAGRAM_BYTES, WIRE_VERSION, ids::PersonId, surroundings::SiteLabel,
+    time::Instant,
+};
 
 impl<T: Clone> Net<T> {
     /// Takes in a datagram from anyone.
@@ -55,7 +58,7 @@ impl<T: Clone> Net<T> {
             Datagram::Answer { to, from, copy, noise } => {
                 self.on_answer(now, way, (to, from), (copy, noise))
             }
-            Datagram::Unknown { to } => self.on_unknown(now, way, to),
+            Datagram::Unknown { to } => self.on_unknown(now, way, to, bytes[4..].try_into().ok()),
             Datagram::Knock { to } => self.on_knock(now, way, to, bytes.len()),
             Datagram::Sealed { to, number, ciphertext } => {
                 self.on_sealed(now, way, (to, number), ciphertext)
@@ -97,10 +100,17 @@ impl<T: Clone> Net<T> {
         self.table.events.extend(has_restarted.then_some(Event::Restarted(person)));
     }
 
-    fn on_unknown(&mut self, now: Instant, way: &Way, index: Index) -> Option<()> {
+    fn on_unknown(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        index: Index,
+        site: Option<[u8; 4]>,
+    ) -> Option<()> {
         if let Some((person, _)) = way.address().and_then(|from| self.knocks.get(index, from)) {
             self.on_way(person, way);
-            return self.on_echo(now, index).map(drop);
+            let site = site.map(|it| SiteLabel(noise::mask(it, person, index)));
+            return self.on_echo(now, index, site).map(drop);
         }
         self.hints.take(now).then_some(())?;
         let is_meant = |it: &&Peer<T>| {
@@ -136,7 +146,12 @@ impl<T: Clone> Net<T> {
 
     fn refuse(&mut self, now: Instant, way: &Way, index: Index, length: usize) {
         if self.hints.take(now) {
-            let bytes = noise::unknown(index, length);
+            let mut bytes = noise::unknown(index, length);
+            if length + noise::KNOCK_TAG_BYTES == noise::SITE_KNOCK_BYTES {
+                let me = self.table.shared.handshakes.greeting.person;
+                bytes = noise::unknown(index, 0);
+                bytes.extend(self.site.into_iter().flat_map(|it| noise::mask(it.0, me, index)));
+            }
             self.table.shared.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Probe });
         }
     }

@@ -107,6 +107,15 @@ pub fn knock(to: PersonId, index: Index, length: usize) -> Vec<u8> {
     padded([&head, &opening_mac(to, &head)[..KNOCK_TAG_BYTES]].concat(), length)
 }
 
+/// A knock of this length has room for a site in its echo.
+pub const SITE_KNOCK_BYTES: usize = 10;
+
+/// Hides a site in an echo from anyone who does not know whose that is, or shows it again.
+pub fn mask(site: [u8; 4], of: PersonId, index: Index) -> [u8; 4] {
+    let pad = opening_mac(of, &[&[3], &index.0[..]].concat());
+    std::array::from_fn(|at| site[at] ^ pad[at])
+}
+
 fn padded(mut bytes: Vec<u8>, length: usize) -> Vec<u8> {
     bytes.resize(length.max(bytes.len()), 0);
     bytes
