@@ -13,19 +13,14 @@ pub struct Duty {
     pub wants_receipt: bool,
 }
 
-/// What two members say of the network.
+/// All that two members say of the network: "Our place is not as we have been told. Find out, for all of us."
 #[derive(Clone, Serialize, Deserialize)]
-pub enum MeshTalk {
-    /// "Our place is not as we have been told. Find out, for all of us."
-    Survey,
-}
+pub struct MeshTalk;
 
 impl MeshTalk {
     /// A later one of the same kind makes this one needless.
-    pub(crate) fn kind(&self) -> &'static str {
-        match self {
-            MeshTalk::Survey => "survey",
-        }
+    pub(super) fn kind(&self) -> &'static str {
+        "survey"
     }
 }
 

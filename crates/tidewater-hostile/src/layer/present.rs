@@ -30,7 +30,7 @@ pub fn lists(claim: &Claim) -> Vec<&Positions> {
 
 /// Sets a member to finding out who is there, of these people or of all.
 pub fn errand(_: &[PersonId]) -> Talk {
-    Talk::Mesh(MeshTalk::Survey)
+    Talk::Mesh(MeshTalk)
 }
 
 /// Fills in the fields of a duty that only this layer has.
