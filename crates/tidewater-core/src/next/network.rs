@@ -25,7 +25,7 @@ impl Node {
     /// before [`Node::set_addresses`], and also if the addresses have stayed the same.
     pub fn set_surroundings(&mut self, now: Now, surroundings: Surroundings) {
         self.cx.set_time(now);
-        self.cx.transport.net.site = surroundings.site;
+        self.cx.transport.net.set_surroundings(surroundings.clone());
         self.cx.transport.surroundings = surroundings;
         self.groups.settle_all(&mut self.cx);
     }

@@ -128,9 +128,12 @@ pub const HEAP_WIDTH: usize = 4;
 /// The least time between two knocks for a group's missing, and between two at one of them.
 pub const CALL_GAPS: (Duration, Duration) = (ms(300), s(1));
 /// A member who has heard nobody for so long knocks at its partners, while the group has fresh news.
-pub const LONGEST_HUSH: Duration = s(3);
+/// That is a little more than the network leaves between the knocks of whoever watches it.
+pub const LONGEST_HUSH: Duration = ms(3200);
 /// The time between two knocks when all are called.
 pub const ROLL_GAP: Duration = ms(20);
+/// Between two knocks of all who sweep for one group. On a bridged mesh each may cost an ARP broadcast.
+pub const SWEEP_GAP: Duration = ms(5);
 /// How long what is abroad is left to the head: keys, and messages.
 pub const HEAD_STARTS: (Duration, Duration) = (ms(1500), s(5));
 /// What each member of a place adds to the span in which they then take turns at messages, and its longest.

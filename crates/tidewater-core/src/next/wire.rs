@@ -20,6 +20,8 @@ pub struct Duty {
 pub enum MeshTalk {
     /// "I don't hear these members. If you do, name them as your neighbours."
     WhoHears(Vec<PersonId>),
+    /// "Someone here hears none of these. Try them." With a byte of the hash of those who stand.
+    Unheard(u8, Positions),
 }
 
 impl MeshTalk {
@@ -27,6 +29,7 @@ impl MeshTalk {
     pub(crate) fn kind(&self) -> &'static str {
         match self {
             MeshTalk::WhoHears(_) => "who hears",
+            MeshTalk::Unheard(..) => "unheard",
         }
     }
 }

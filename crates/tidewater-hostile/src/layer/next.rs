@@ -48,5 +48,8 @@ pub fn odd_claim(u: &mut Unstructured, mut claim: Claim) -> Result<Claim> {
 }
 
 pub fn odd_talk(u: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {
+    if u.arbitrary()? {
+        return Ok(Talk::Mesh(MeshTalk::Unheard(u.arbitrary()?, positions(u)?)));
+    }
     Ok(errand(&few(u, |u| u.choose(people).copied())?))
 }

@@ -20,15 +20,18 @@ pub struct Calls {
     rolled_at: Option<Instant>,
     /// The rolls that it has called since it became lonely.
     laps: u8,
-    /// When to make sure that anyone can be heard, and how often that has failed in a row.
-    check: (Option<Instant>, u8),
+    /// When to make sure that anyone can be heard, since when that has failed, and how often.
+    check_at: Option<Instant>,
+    doubt: Option<(Instant, u8)>,
+    /// How many followed this node when it last looked.
+    followers: usize,
     /// A reader whom the push has left out.
     scouted: Option<PersonId>,
 }
 
 impl Calls {
     pub fn deadline(&self) -> Option<Instant> {
-        crate::time::earliest([self.due_at, self.check.0])
+        crate::time::earliest([self.due_at, self.check_at])
     }
 
     /// The push has left these readers out.
@@ -49,33 +52,48 @@ impl Calls {
         (self.laps, self.due_at) = (0, Some(cx.now));
     }
 
-    /// Nobody else can know whom an outpost hears. So a node that hears nothing finds out whether it is one.
-    fn check(&mut self, cx: &mut Context, group: GroupId, ring: &mut Ring) {
-        if self.check.0.is_some_and(|at| cx.now < at) {
+    /// Nobody else can know whom an outpost hears. So a node finds out whether its partners still answer
+    /// when it has heard nobody for a while, or someone begins to follow it for want of company.
+    fn check(&mut self, cx: &mut Context, group: GroupId, ring: &mut Ring, followers: usize) {
+        let (now, is_followed) =
+            (cx.now, std::mem::replace(&mut self.followers, followers) < followers);
+        if !is_followed && self.check_at.is_some_and(|at| now < at) {
             return;
         }
-        let heard_at = ring.others().iter().filter_map(|&it| ring.sign_at(cx, it)).max();
-        let due_at = heard_at.unwrap_or_default() + tuning::LONGEST_HUSH;
-        let misses = if cx.now < due_at { 0 } else { self.check.1.saturating_add(1) };
-        let (partners, wait) =
-            (ring.partners.clone(), link::timeout(cx, cx.me).max(tuning::CALL_GAPS.0));
-        self.check = if misses == 0 {
-            (Some(due_at), 0)
-        } else if misses <= link::tries(cx) {
-            partners.iter().take(misses.into()).for_each(|&it| link::knock(cx, group, it));
-            (Some(cx.now + wait), misses)
+        let sign_at = |&it: &PersonId| ring.sign_at(cx, it).max(link::knocked_at(cx, it));
+        let hushed_at = ring.others().iter().filter_map(sign_at).max().unwrap_or_default()
+            + tuning::LONGEST_HUSH;
+        let (since, misses) = self.doubt.take().unwrap_or((now, 0));
+        let is_answered = ring.partners.iter().any(|it| sign_at(it) > Some(since));
+        self.check_at = Some(if is_answered || misses == 0 && !is_followed && now < hushed_at {
+            hushed_at
+        } else if misses < link::tries(cx) && link::is_calm(cx, cx.me) {
+            ring.partners
+                .iter()
+                .take(1 + usize::from(misses))
+                .for_each(|&it| link::knock(cx, group, it));
+            self.doubt = Some((since, misses + 1));
+            now + ring.partners.iter().map(|&it| link::timeout(cx, it)).max().unwrap_or_default()
         } else {
-            partners.into_iter().for_each(|partner| ring.on_silent(partner));
-            self.due_at = Some(cx.now + tuning::ROLL_GAP);
-            (Some(cx.now + tuning::LONGEST_HUSH), 0)
-        };
+            if misses >= link::tries(cx) {
+                ring.partners.clone().into_iter().for_each(|partner| ring.on_silent(partner));
+                self.due_at = Some(now + tuning::ROLL_GAP);
+            }
+            now + tuning::LONGEST_HUSH
+        });
     }
 
     /// Knocks if that is due. It is done seldom unless the group `has_news`.
-    pub fn poll(&mut self, cx: &mut Context, group: GroupId, ring: &mut Ring, has_news: bool) {
-        match has_news && ring.others().len() > 2 * tuning::FEW {
-            true => self.check(cx, group, ring),
-            false => self.check = (None, 0),
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        ring: &mut Ring,
+        (has_news, followers): (bool, usize),
+    ) {
+        match has_news && ring.others().len() > tuning::FEW && !ring.partners.is_empty() {
+            true => self.check(cx, group, ring, followers),
+            false => (self.check_at, self.doubt) = (None, None),
         }
         if self.due_at.take_if(|at| *at <= cx.now).is_some() {
             if !ring.is_lonely && std::mem::take(&mut self.laps) > 0 {
@@ -90,9 +108,8 @@ impl Calls {
             let next =
                 ring.missing.get((self.turn - self.turn / 3) % lap.min(ring.missing.len()).max(1));
             let people = self.roll.pop().or(next.copied()).into_iter().chain(self.scouted.take());
-            // The network takes a hush for a queue, and would make the first lap take minutes.
-            let knock =
-                if ring.is_lonely && self.laps == 1 { link::knock } else { link::try_knock };
+            let is_roll = ring.is_lonely && !self.roll.is_empty() && link::is_calm(cx, cx.me);
+            let knock = if is_roll { link::call } else { link::try_knock };
             people.for_each(|person| knock(cx, group, person));
         }
         let count = ring.missing.len() + usize::from(self.scouted.is_some());

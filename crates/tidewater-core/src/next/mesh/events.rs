@@ -1,6 +1,6 @@
 //! What the node hands a group from the network, where the state has no part in it.
 
-use rand::seq::IteratorRandom;
+use rand::{RngExt, seq::IteratorRandom};
 
 use super::{link, parking::Pushed, spreading};
 use crate::{
@@ -13,23 +13,21 @@ use crate::{
 };
 
 impl Group {
-    /// Whom to knock at, in case they have lost their disks: the next members in the ring, a bridge,
-    /// those who follow this node, and a former member.
+    /// Whom to knock at, in case either end loses its disk: the next member in the ring, a bridge,
+    /// those who follow this node, and now and then a former member, whom all share.
     pub fn watched(&self, cx: &mut Context) -> Vec<PersonId> {
-        let net = cx.transport.view();
+        let (net, ring) = (cx.transport.view(), &self.common.mesh.ring);
         let is_former = |&it: &PersonId| !self.seats(it) && net.heard_at(it).is_some();
         let former = self.people().filter(is_former).choose(&mut cx.rng);
-        let (mesh, ring) = (&self.common.mesh, &self.common.mesh.ring);
-        let next = ring.partners.iter().take(tuning::SUCCESSORS).chain(ring.bridges.first());
-        next.copied().chain(mesh.gossip.followers()).chain(former).collect()
+        let former = former.filter(|_| cx.rng.random_ratio(1, 4));
+        let next = ring.partners.first().into_iter().chain(ring.bridges.first());
+        next.copied().chain(self.common.mesh.gossip.followers()).chain(former).collect()
     }
 
-    /// Who comes after those, for a node that has few to knock at. In a large group they would be
-    /// many more sessions, and it has other peers enough.
+    /// Who comes after those, for a node that has few to knock at. That takes links which lose much.
     pub fn next_watched(&self, cx: &Context) -> impl Iterator<Item = PersonId> {
-        let (mesh, ring) = (&self.common.mesh, &self.common.mesh.ring);
-        let most = if mesh.is_large() { 0 } else { tuning::LEAST_WATCHED };
-        ring.others().iter().copied().filter(|&it| !ring.is_absent(cx, it)).take(most)
+        let count = if link::is_lossy(cx) { tuning::SUCCESSORS } else { 0 };
+        self.common.mesh.ring.partners.iter().copied().take(count)
     }
 
     pub fn on_echo(&mut self, cx: &mut Context, peer: PersonId, echo: link::Echo) {
@@ -38,6 +36,7 @@ impl Group {
             mesh.census.on_echo(cx.now, peer, echo);
             mesh.sites.on_echo(cx.now, peer, echo);
             mesh.ring.on_echo(cx.now, peer);
+            mesh.sweep.on_echo(cx.now, peer);
             mesh.detours.on_echo(cx, self.common.id, peer);
             mesh.on_sign(cx, peer);
             link::pardon(cx, peer);

@@ -42,6 +42,8 @@ struct Contact {
     is_forgetful: bool,
     /// Whether the peer would like to be told of this node's news.
     is_follower: bool,
+    /// Whether it may be the only link to a part of the group, so that each end follows the other.
+    is_thread: bool,
     /// Whether a frame for it was lost, and it has not been greeted since.
     is_owed: bool,
 }
@@ -132,7 +134,21 @@ impl Gossip {
 
     /// Those who have asked to be told of all news.
     pub fn followers(&self) -> impl Iterator<Item = PersonId> {
-        self.contacts.iter().filter(|(_, contact)| contact.is_follower).map(|(&peer, _)| peer)
+        self.contacts.iter().filter(|(_, it)| it.is_follower || it.is_thread).map(|(&peer, _)| peer)
+    }
+
+    /// Whether the sweep has found a peer to be a rare link.
+    pub fn is_thread(&self, peer: PersonId) -> bool {
+        self.contacts.get(&peer).is_some_and(|contact| contact.is_thread)
+    }
+
+    pub fn add_thread(&mut self, peer: PersonId, now: Instant) {
+        self.contacts.entry(peer).or_default().is_thread = true;
+        self.tell(peer, now);
+    }
+
+    pub fn drop_threads(&mut self) {
+        self.contacts.values_mut().for_each(|contact| contact.is_thread = false);
     }
 
     /// Those whom this node has asked for that.

@@ -41,9 +41,19 @@ pub fn met_at(cx: &Context, peer: PersonId) -> Option<Instant> {
     cx.transport.net.met_at(peer)
 }
 
+/// When a peer who watches this node last knocked.
+pub fn knocked_at(cx: &Context, peer: PersonId) -> Option<Instant> {
+    cx.transport.net.knocked_at(peer)
+}
+
 /// The datagrams in a row that a peer must miss before that is more than chance.
 pub fn tries(cx: &Context) -> u8 {
     cx.transport.net.ways().luck.tries()
+}
+
+/// Whether much is lost by chance.
+pub fn is_lossy(cx: &Context) -> bool {
+    cx.transport.net.ways().luck.calm_losses > 0.5
 }
 
 /// How long an answer from this peer may take now.
@@ -70,6 +80,11 @@ pub fn pace_at_home(cx: &Context, bytes: usize) -> (Duration, Duration) {
 /// Asks whether someone is there, in a few bytes and without a session. The caller sets the pace.
 pub fn knock(cx: &mut Context, group: GroupId, peer: PersonId) {
     cx.transport.survey(group, peer, false);
+}
+
+/// The same for a caller who keeps to a budget, even if the peer's whole place answers nothing.
+pub fn call(cx: &mut Context, group: GroupId, peer: PersonId) {
+    cx.transport.call(group, peer, false);
 }
 
 /// The same, unless air is too short for it.

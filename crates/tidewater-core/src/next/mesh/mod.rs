@@ -10,7 +10,7 @@
 //! | [`events`] | What the transport tells a group. |
 //! | [`link`] | All that the mesh knows and asks of the node's network. |
 //! | [`places`], [`sites`], [`survey`], [`census`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
-//! | [`ring`], [`calls`] | Who answers, and whom this node keeps in step with. |
+//! | [`ring`], [`calls`], [`sweep`] | Who answers, and whom this node keeps in step with. |
 //! | [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
 //! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
@@ -42,6 +42,7 @@ mod rounds;
 mod sites;
 mod spreading;
 mod survey;
+mod sweep;
 mod trunks;
 mod wants;
 
@@ -87,6 +88,7 @@ pub struct Mesh {
     census: Census,
     ring: Ring,
     calls: Calls,
+    sweep: sweep::Sweep,
     duties: Duties,
     detours: Detours,
     parking: Parking,
@@ -124,6 +126,7 @@ impl Mesh {
             census: Census::default(),
             ring: Ring::default(),
             calls: Calls::default(),
+            sweep: Default::default(),
             duties: Duties::default(),
             detours: Detours::default(),
             parking: Parking::default(),
@@ -170,6 +173,7 @@ impl Mesh {
     /// not hear the head of that peer's place.
     fn follows(&self, peer: PersonId) -> bool {
         self.ring.is_lonely && self.ring.partners.contains(&peer)
+            || self.gossip.is_thread(peer)
             || self.ring.bridges.contains(&peer) && self.places.around(peer).first() != Some(&peer)
     }
 
@@ -275,9 +279,11 @@ impl Driver {
         }
         self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
         let has_news = rounds::is_fresh(cx, common);
+        sweep::poll(cx, common, has_news);
+        let swept_at = common.mesh.sweep.deadline();
         let Mesh { census, sites, ring, calls, duties, detours, gossip, receipts, .. } =
             &mut common.mesh;
-        calls.poll(cx, common.id, ring, has_news);
+        calls.poll(cx, common.id, ring, (has_news, gossip.followers().count()));
         earliest([
             receipts.deadline(),
             cx.transport.yields_until(),
@@ -285,6 +291,7 @@ impl Driver {
             census.deadline(),
             sites.deadline(),
             calls.deadline(),
+            swept_at,
             duties.deadline(),
             detours.deadline(),
             Some(gossip.deadline()),
@@ -339,6 +346,9 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
             let may_hear = |&it: &PersonId| places.of(it).is_some() && !ring.is_absent(cx, it);
             let people = Vec::from_iter(people.iter().copied().take(tuning::FEW).filter(may_hear));
             detours.on_question(cx, common.id, peer, people);
+        }
+        Talk::Mesh(MeshTalk::Unheard(check, people)) if common.seats(peer) => {
+            sweep::on_unheard(cx, common, peer, (*check, people))
         }
         Talk::WhoElse => receipts::name_neighbours(cx, common, peer),
         Talk::Neighbours(people) if common.seats(peer) => {

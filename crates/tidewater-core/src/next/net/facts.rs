@@ -55,6 +55,11 @@ impl<T: Clone> Net<T> {
         self.table.get(person)?.met_at
     }
 
+    /// When it last knocked directly, which proves nothing.
+    pub fn knocked_at(&self, person: PersonId) -> Option<Instant> {
+        self.table.get(person).filter(|peer| !peer.route.is_relayed())?.watch.knocked_at
+    }
+
     /// Where it is thought to be.
     pub fn address(&self, person: PersonId) -> Option<SocketAddr> {
         self.table.get(person)?.route.address

@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     Class, Echo, Event, Net,
-    peer::{Kind, Parcel, Peer},
+    peer::{Kind, Parcel},
     route::Way,
     session::noise::{self, Index},
     tuning,
@@ -80,12 +80,14 @@ impl<T: Clone> Net<T> {
         ways.is_calm(now, place) || ways.rested_at(now, place, Class::Request) <= now
     }
 
+    /// Pays for one at a peer's place. Hundreds may miss the same few people at once.
+    pub fn admits_knock(&mut self, now: Instant, person: PersonId) -> bool {
+        let place = self.lane(person);
+        self.table.shared.ways.admits_knock(now, place)
+    }
+
     /// Knocks at each address that a peer may have: at once, or not at all. It counts as missed until it is echoed.
     pub fn knock(&mut self, now: Instant, person: PersonId, is_padded: bool, token: T) {
-        let place = self.lane(person);
-        if !self.table.shared.ways.admits_knock(now, place) {
-            return;
-        }
         let Some(route) = self.table.get(person).map(|peer| &peer.route) else { return };
         let ways = route.direct().into_iter().chain(route.other_addresses().filter(|_| !is_padded));
         for address in Vec::from_iter(ways.filter_map(|way| way.address())) {
@@ -154,7 +156,7 @@ impl<T: Clone> Net<T> {
         site: Option<SiteLabel>,
     ) -> Option<PersonId> {
         let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
-        let trip = now - slot.sent_at;
+        let trip = self.table.shared.trip_since(slot.sent_at);
         self.table.change(person, |peer, shared| {
             let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
             shared.ways.on_trip(now, (home, &mut peer.distance), (slot, trip), was_away);
@@ -174,37 +176,16 @@ impl<T: Clone> Net<T> {
         Some(person)
     }
 
-    /// Says at whom to knock in turn, so that one who has lost its disk or was cut off is found.
-    ///
-    /// A turn that is to spare goes to each other peer for a while. Or else one lossy link might be a
-    /// node's only chance, since nobody notices that its other watcher has died.
-    pub fn watch(&mut self, mut people: Vec<PersonId>) {
-        let turns = tuning::KNOCK_LAP.div_duration_f32(tuning::KNOCK_INTERVAL) as usize;
-        if (1..turns).contains(&people.len()) {
-            let is_fit =
-                |it: &&Peer<T>| it.route.is_known && it.is_neighbour() && !people.contains(&it.id);
-            let next = |last| Some(self.table.iter_after(last).find(is_fit)?.id);
-            let spare = self.watch.spare(self.table.shared.handshakes.greeting.person, next);
-            people.extend(spare);
+    /// Says at whom to knock once a lap, so that either end is found if it loses its disk.
+    pub fn watch(&mut self, people: Vec<PersonId>) {
+        let (now, new) = (self.table.shared.now, BTreeSet::from_iter(people));
+        for &person in std::mem::replace(&mut self.watched, new.clone()).difference(&new) {
+            self.table.change(person, |peer, _| peer.watch.set(None));
         }
-        self.watch.replace(people);
-    }
-
-    /// Such a knock gets no answer unless its session is unknown.
-    pub(super) fn keep_watch(&mut self, now: Instant) -> Option<()> {
-        let (table, has_room) = (&self.table, !self.is_congested(now));
-        let is_quiet = |peer: &Peer<T>| {
-            let ways = &table.shared.ways;
-            peer.is_idle()
-                && peer.heard_at.is_none_or(|at| now - at > tuning::KNOCK_INTERVAL)
-                && ways.rested_at(now, peer.place(ways), Class::Request) <= now
-        };
-        let person = self.watch.next(now, has_room, |it| table.get(it).is_some_and(is_quiet))?;
-        self.table.change(person, |peer, shared| {
-            let bytes = noise::knock(person, peer.sessions.remote_index(), 0);
-            shared.ways.rest(now, peer.place(&shared.ways), Class::Request, 0, 0);
-            shared.enqueue(Parcel { way: peer.route.way()?, bytes, kind: Kind::Probe });
-            Some(())
-        })?
+        for person in new {
+            // Many start together.
+            let first_at = now + tuning::KNOCK_LAP * u32::from(person.0[0]) / 512;
+            self.table.change(person, |peer, _| peer.watch.set(Some(first_at)));
+        }
     }
 }

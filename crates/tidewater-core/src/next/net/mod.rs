@@ -42,7 +42,12 @@ mod tuning;
 mod usual;
 mod ways;
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use knocks::Knocks;
 use lines::Turn;
@@ -50,7 +55,7 @@ use peer::{Kind, Parcel, Peer};
 use relay::Relay;
 pub use route::Hop;
 use route::{Forward, Way};
-use search::{Interest, Search, Watch};
+use search::{Interest, Search};
 use table::Table;
 use ways::Label;
 pub use ways::Place;
@@ -61,7 +66,7 @@ use crate::{
     entropy::Entropy,
     identity::Identity,
     ids::PersonId,
-    surroundings::SiteLabel,
+    surroundings::{SiteLabel, Surroundings},
     time::{Allowance, Instant, earliest},
 };
 
@@ -176,21 +181,17 @@ pub struct Net<T> {
     table: Table<T>,
     knocks: Knocks<T>,
     search: Search,
-    watch: Watch,
+    watched: BTreeSet<PersonId>,
     relay: Relay,
     /// Those who are owed an ack.
     acks: VecDeque<PersonId>,
     hints: Allowance,
     /// The routers that the datagram in hand has passed.
     routers: Option<u8>,
-    /// How long that datagram lay in the socket.
-    pub waited: Duration,
     /// Counts the bytes of all frames, and so tells their age.
     ticket: u64,
     /// What the last datagram was, and its length.
     last: (Kind, usize),
-    /// This node's site, which its echoes tell of.
-    pub site: Option<SiteLabel>,
     /// The counts that concern datagrams.
     pub stats: Stats,
 }
@@ -203,13 +204,11 @@ impl<T: Clone> Net<T> {
             knocks: Knocks::new(rng.clone()),
             table: Table::new(identity, rng),
             search: Search::new(),
-            watch: Watch::default(),
+            watched: BTreeSet::new(),
             acks: VecDeque::new(),
             hints: Allowance::per_second(tuning::HINTS_PER_S),
             routers: None,
-            waited: Duration::ZERO,
             ticket: 0,
-            site: None,
             last: (Kind::Ack, 0),
             stats: Stats::default(),
         }
@@ -218,6 +217,12 @@ impl<T: Clone> Net<T> {
     /// Says at which addresses this node is.
     pub fn set_home(&mut self, now: Instant, addresses: &[SocketAddr]) {
         self.table.shared.ways.set_home(now, addresses);
+        self.table.change_all(|_, _| {});
+    }
+
+    /// Says what the device reads of its place.
+    pub fn set_surroundings(&mut self, surroundings: Surroundings) {
+        self.table.shared.ways.places.surroundings = surroundings;
         self.table.change_all(|_, _| {});
     }
 
@@ -352,7 +357,6 @@ impl<T: Clone> Net<T> {
             }
         }
         self.keep_searching(now);
-        self.keep_watch(now);
     }
 
     /// The next datagram: acks and other replies first, and then whatever the ways allow.
@@ -391,7 +395,7 @@ impl<T: Clone> Net<T> {
 
     fn first_timer(&self) -> Option<Instant> {
         let peers = self.table.first_timer().map(|(at, _)| at);
-        earliest([peers, self.knocks.deadline(), self.watch.deadline()])
+        earliest([peers, self.knocks.deadline()])
     }
 
     /// A timer that is long overdue shows that the node has slept.

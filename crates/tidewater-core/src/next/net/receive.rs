@@ -30,7 +30,7 @@ impl<T: Clone> Net<T> {
     /// The same, with all that the system says of how it came.
     pub fn receive_as(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]) {
         self.set_time(now);
-        (self.routers, self.waited) = (arrival.routers(), arrival.waited);
+        (self.routers, self.table.shared.waited) = (arrival.routers(), arrival.waited);
         if bytes.len() <= MAX_DATAGRAM_BYTES
             && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {
@@ -133,9 +133,12 @@ impl<T: Clone> Net<T> {
     /// nothing, so one from a peer who is down only has that peer probed.
     fn on_knock(&mut self, now: Instant, way: &Way, index: Index, length: usize) -> Option<()> {
         let owner = self.owner(index).and_then(|it| self.table.get(it));
-        match owner.filter(|peer| peer.route.may_have_come(peer.id, way)) {
-            Some(peer) if peer.is_up() => {}
-            Some(peer) => self.search.hurry(now, peer.id),
+        let owner = owner.filter(|peer| peer.route.may_have_come(peer.id, way));
+        match owner.map(|peer| (peer.id, peer.is_up())) {
+            Some((person, is_up)) => {
+                self.table.change(person, |peer, _| peer.watch.on_knock(now));
+                (!is_up).then(|| self.search.hurry(now, person));
+            }
             None => {
                 self.refuse(now, way, index, length - noise::KNOCK_TAG_BYTES);
                 way.address().inspect(|&from| self.on_sounded(from));
@@ -150,7 +153,8 @@ impl<T: Clone> Net<T> {
             if length + noise::KNOCK_TAG_BYTES == noise::SITE_KNOCK_BYTES {
                 let me = self.table.shared.handshakes.greeting.person;
                 bytes = noise::unknown(index, 0);
-                bytes.extend(self.site.into_iter().flat_map(|it| noise::mask(it.0, me, index)));
+                let site = self.ways().places.surroundings.site;
+                bytes.extend(site.into_iter().flat_map(|it| noise::mask(it.0, me, index)));
             }
             self.table.shared.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Probe });
         }

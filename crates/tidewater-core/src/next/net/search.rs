@@ -1,9 +1,9 @@
-//! Discovery: which silent peer to probe next, and which quiet one to knock at.
+//! Discovery: which silent peer to probe next.
 //!
 //! Each pace has an allowance of its own that needs no acks, so a heal is always found, and a
 //! partition costs the same however many peers lie behind it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Class, Net, Reach,
@@ -313,58 +313,5 @@ impl<T: Clone> Net<T> {
             ways.into_iter().map(|way| peer.try_way(shared, way)).sum()
         });
         cost.unwrap_or(0)
-    }
-}
-
-/// The peers who are knocked at in turn. A knock gets no answer unless its session is unknown,
-/// which is how a node with an empty disk, who knows nobody, is found.
-#[derive(Default)]
-pub struct Watch {
-    people: VecDeque<PersonId>,
-    knock_at: Instant,
-    /// Who has the turn that is to spare, and whether they have had it.
-    spare: Option<(PersonId, bool)>,
-}
-
-impl Watch {
-    /// Who has that turn. Once taken it passes to the `next` after them, beginning after `me`.
-    pub fn spare(
-        &mut self,
-        me: PersonId,
-        next: impl FnOnce(PersonId) -> Option<PersonId>,
-    ) -> Option<PersonId> {
-        if self.spare.is_none_or(|(_, is_taken)| is_taken) {
-            self.spare = next(self.spare.map_or(me, |(last, _)| last)).map(|it| (it, false));
-        }
-        self.spare.map(|(person, _)| person)
-    }
-
-    /// Those who stay keep their turns.
-    pub fn replace(&mut self, people: Vec<PersonId>) {
-        let mut new: BTreeSet<_> = people.into_iter().collect();
-        self.people.retain(|person| new.remove(person));
-        self.people.extend(new);
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        (!self.people.is_empty()).then_some(self.knock_at)
-    }
-
-    /// The next who is silent, if it is time.
-    pub fn next(
-        &mut self,
-        now: Instant,
-        has_room: bool,
-        is_silent: impl Fn(PersonId) -> bool,
-    ) -> Option<PersonId> {
-        self.deadline().filter(|&at| at <= now)?;
-        let count = if has_room { self.people.len() as u32 } else { 1 };
-        self.knock_at = now + tuning::KNOCK_INTERVAL.min(tuning::KNOCK_LAP / count);
-        let at = self.people.iter().position(|&person| is_silent(person))?;
-        if let Some((spare, is_taken)) = &mut self.spare {
-            *is_taken |= self.people.range(..=at).any(|it| it == spare);
-        }
-        self.people.rotate_left(at + 1);
-        self.people.back().copied()
     }
 }

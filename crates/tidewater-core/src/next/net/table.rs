@@ -2,7 +2,10 @@
 //!
 //! A peer changes only through [`Table::change`], so none of those can go stale.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use super::{
     Class, Event, Reach,
@@ -21,6 +24,8 @@ use crate::{entropy::Entropy, identity::Identity, ids::PersonId, time::Instant};
 pub struct Shared {
     /// The latest time that the layer has been told.
     pub now: Instant,
+    /// How long the datagram in hand lay in the socket. That is no part of any round trip.
+    pub waited: Duration,
     pub ways: Ways,
     pub usual: Usual,
     pub mtu: Mtu,
@@ -34,6 +39,11 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// The round trip of the datagram in hand. After a step of the clock, its stamp may be too old to be true.
+    pub fn trip_since(&self, sent_at: Instant) -> Duration {
+        (self.now - sent_at).checked_sub(self.waited).unwrap_or(self.now - sent_at)
+    }
+
     /// If the driver does not poll, replies to anyone must not pile up.
     pub fn enqueue(&mut self, parcel: Parcel) {
         if self.ready.len() < tuning::MOST_READY {
@@ -83,6 +93,7 @@ impl<T: Clone> Table<T> {
         let handshakes = Handshakes::new(identity, rng.clone());
         let shared = Shared {
             now,
+            waited: Default::default(),
             ways: Ways::default(),
             usual,
             mtu: Mtu::new(),

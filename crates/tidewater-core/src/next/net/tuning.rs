@@ -69,10 +69,10 @@ pub const BRIEF_SEARCH_LIFE: Duration = s(2);
 /// Where links are lossy and there is no congestion, probes through guides go so much more often.
 /// At a loss of a quarter, three in four of those get no answer back.
 pub const LOSSY_HASTE: u32 = 3;
-/// Between knocks at watched peers, which then cost 32 bytes a second.
-pub const KNOCK_INTERVAL: Duration = s(1);
-/// But however many they are, each has its turn within this, unless there is congestion.
+/// Between two knocks at a watched peer. Two laps and a recovery fit in the ten seconds.
 pub const KNOCK_LAP: Duration = s(3);
+/// How long a ward is knocked for after its last knock. After that it is left to whoever watches it.
+pub const WARD_LIFE: Duration = s(120);
 
 // Paths.
 

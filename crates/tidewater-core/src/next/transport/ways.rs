@@ -7,11 +7,21 @@ impl Transport {
     /// Knocks, unless the brake forbids it.
     pub fn knock(&mut self, group: GroupId, peer: PersonId) {
         self.introduce(peer);
-        self.net.may_knock(self.now, peer).then(|| self.survey(group, peer, false));
+        if self.net.may_knock(self.now, peer) {
+            self.survey(group, peer, false);
+        }
+    }
+
+    /// Knocks at once, unless its place is abroad and has lately answered none.
+    pub fn survey(&mut self, group: GroupId, peer: PersonId, is_padded: bool) {
+        self.introduce(peer);
+        if self.net.admits_knock(self.now, peer) {
+            self.call(group, peer, is_padded);
+        }
     }
 
     /// Knocks at once. The caller sets the pace.
-    pub fn survey(&mut self, group: GroupId, peer: PersonId, is_padded: bool) {
+    pub fn call(&mut self, group: GroupId, peer: PersonId, is_padded: bool) {
         self.introduce(peer);
         let token = Token { group, job: None, is_hello: false, commit: None };
         self.net.knock(self.now, peer, is_padded, token);

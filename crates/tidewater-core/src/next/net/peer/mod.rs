@@ -9,18 +9,21 @@
 //! | `repair` | A probe first, and a repeat only of what was lost. |
 //! | `dial` | Handshakes, which are sent and repaired like frames. |
 //! | `record` | What a silence means. |
+//! | `watch` | Finding one who has lost its disk. |
 
 mod dial;
 mod receive;
 mod record;
 mod repair;
 mod send;
+mod watch;
 
 use std::time::Duration;
 
 use rand::RngExt;
 use record::Record;
 use repair::Doubt;
+use watch::Watch;
 
 use super::{
     Class, Outgoing, Reach,
@@ -108,6 +111,7 @@ pub struct Peer<T> {
     pub route: Route,
     pub sessions: Sessions,
     pub record: Record,
+    pub watch: Watch,
     pub label: Label,
     pub distance: Distance,
     pub outbox: Outbox<T>,
@@ -141,6 +145,7 @@ impl<T: Clone> Peer<T> {
             route: Route::default(),
             sessions: Sessions::new(rng.random(), Index::unused(rng)),
             record: Record::NEW,
+            watch: Watch::default(),
             label: Label::default(),
             distance: Distance::default(),
             outbox: Outbox::new(rng.random()),
@@ -240,12 +245,14 @@ impl<T: Clone> Peer<T> {
 
     pub fn deadline(&self) -> Option<Instant> {
         let probe_at = self.doubt.as_ref().map(|doubt| doubt.probe_at);
-        earliest([self.due_at(), probe_at, self.outbox.expires_at(), self.sessions.expires_at()])
+        let expiry = earliest([self.outbox.expires_at(), self.sessions.expires_at()]);
+        earliest([self.due_at(), probe_at, expiry, self.watch.deadline()])
     }
 
     pub fn tick(&mut self, shared: &mut Shared) {
         self.outbox.expire(shared.now);
         self.sessions.expire(shared.now);
+        self.keep_watch(shared);
         self.repair(shared);
     }
 

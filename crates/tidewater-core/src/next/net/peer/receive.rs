@@ -10,6 +10,7 @@ use crate::net::{
     table::Shared,
     tuning,
 };
+use crate::time::Instant;
 
 /// How far back an ack reaches, to make up for those that were lost: usually, and after a probe.
 const ACK_SPANS: (u32, u32) = (7, 42);
@@ -50,7 +51,8 @@ impl<T: Clone> Peer<T> {
             let oldest = number.saturating_sub(if is_probe { ACK_SPANS.1 } else { ACK_SPANS.0 });
             let is_last_word = is_probe && packet.ack.is_some();
             let numbers = (oldest, number);
-            let mut new = OwedAck { session, numbers, way, is_last_word, since: now };
+            let since = Instant(now.0.saturating_sub(shared.waited.as_micros() as u64));
+            let mut new = OwedAck { session, numbers, way, is_last_word, since };
             if let Some(old) = self.owed_ack.take().filter(|owed| owed.session == session) {
                 new.numbers = (oldest.min(old.numbers.0), number.max(old.numbers.1));
             }
@@ -103,19 +105,25 @@ impl<T: Clone> Peer<T> {
             self.detour(now, way);
         }
         let is_on_route = is_same_way && flight.is_direct != self.route.is_relayed();
-        if let Some(held) = held.filter(|_| is_on_route) {
+        let trip = shared.trip_since(flight.slot.sent_at);
+        // A peer who has slept says nothing of the way. Nor may its word make that seem much shorter.
+        let is_telling = |it: &Duration| *it <= trip / 2 && it.as_millis() < u8::MAX.into();
+        if held.is_some_and(|it| !is_telling(&it)) {
+            self.distance.lost = 0;
+        } else if let Some(held) = held.filter(|_| is_on_route) {
             let home = if flight.is_direct { self.home(&shared.ways) } else { self.relayed() };
-            let (trip, was_away) = (now - flight.slot.sent_at, self.was_away(&shared.ways));
-            // No claim of the peer's may make the way seem much shorter than it is.
-            let on_the_way = trip - held.min(trip / 2);
+            let (on_the_way, was_away) = (trip - held, self.was_away(&shared.ways));
             shared.ways.on_trip(
                 now,
                 (home, &mut self.distance),
                 (flight.slot, on_the_way),
                 was_away,
             );
-            shared.usual.on_trip(trip);
-            self.trip = Some(trip);
+        }
+        if held.is_some() && is_on_route {
+            // Whoever waits for an answer waits for processors too.
+            shared.usual.on_trip(now - flight.slot.sent_at);
+            self.trip = Some(now - flight.slot.sent_at);
         }
         // An outage says nothing of how lossy links are.
         if !self.record.is_down() && !flight.slot.is_counted {

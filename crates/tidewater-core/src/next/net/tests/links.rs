@@ -281,14 +281,13 @@ fn a_knock_is_no_proof_of_life_but_has_a_peer_who_is_down_tried() {
     mesh.run(s(5));
     assert_eq!((mesh.nets[0].heard_at(mesh.ids[1]), mesh.reach(0, 1)), (heard_at, Reach::Down));
     mesh.heal();
-    // The next knock is due about 20 ms from now.
-    mesh.run(ms(100));
+    mesh.run(tuning::KNOCK_LAP);
     assert_eq!(mesh.reach(0, 1), Reach::Up);
 }
 
 #[test]
 fn watching_costs_a_knock_for_each_peer_in_three_seconds_and_finds_a_node_that_knows_nobody() {
-    for (peers, most_bytes_per_s) in [(1, 35), (3, 35), (8, 88), (24, 264)] {
+    for (peers, most_bytes_per_s) in [(1, 16), (3, 48), (8, 128), (24, 384)] {
         let mut mesh = Mesh::acquainted(peers + 1);
         mesh.nets[0].watch(mesh.ids[1..].to_vec());
         mesh.wake(0, mesh.now);
@@ -367,14 +366,27 @@ fn a_crowd_of_absent_peers_neither_starves_a_retry_nor_has_backlog_kept_for_one_
 }
 
 #[test]
-fn a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it() {
-    let mut mesh = Mesh::acquainted(4);
-    mesh.ids.clone().into_iter().for_each(|person| mesh.nets[0].recognise(person));
-    mesh.wipe(3);
-    for _ in 0..5 {
-        mesh.nets[0].watch(vec![mesh.ids[1]]);
-        mesh.wake(0, mesh.now);
-        mesh.run(s(2));
+fn a_node_that_knows_nobody_is_found_by_the_peer_whom_it_watched() {
+    for absence in [0, 10, 60].map(s) {
+        let mut mesh = Mesh::acquainted(2);
+        mesh.nets[1].watch(vec![mesh.ids[0]]);
+        mesh.wake(1, mesh.now);
+        mesh.run(s(10));
+        mesh.wipe(1);
+        mesh.cut(|_, _| true);
+        mesh.run(absence);
+        mesh.heal();
+        mesh.run(s(4));
+        assert_eq!(mesh.reach(1, 0), Reach::Up, "{absence:?}");
     }
-    assert_eq!(mesh.reach(3, 0), Reach::Up);
+}
+
+#[test]
+fn a_watched_peer_who_has_died_is_found_out() {
+    let mut mesh = familiar();
+    mesh.nets[0].watch(vec![mesh.ids[1]]);
+    mesh.cut(|_, _| true);
+    mesh.wake(0, mesh.now);
+    mesh.run(s(40));
+    assert_eq!(mesh.reach(0, 1), Reach::Down);
 }

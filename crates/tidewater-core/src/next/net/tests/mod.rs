@@ -5,6 +5,7 @@ mod congestion;
 mod edge;
 mod links;
 mod paths;
+mod stalls;
 
 use std::collections::BTreeMap;
 
@@ -45,7 +46,7 @@ enum Step {
     Wake(usize),
     /// A datagram has left its sender's radio.
     Cross(usize, usize, Vec<u8>),
-    Arrive(usize, usize, Vec<u8>),
+    Arrive(usize, usize, Vec<u8>, Duration),
 }
 
 /// Says of a sender, a receiver and a datagram whether a rule applies.
@@ -61,6 +62,8 @@ struct Mesh {
     jitter: Duration,
     loss: f64,
     drops: Rule,
+    /// For each node, the period at which it wakes for its datagrams, and whether they wait in its socket.
+    naps: Vec<(Duration, bool)>,
     radios: Vec<Channel>,
     /// A channel, and which datagrams have to share it.
     shared: Option<(Channel, Rule)>,
@@ -90,6 +93,7 @@ impl Mesh {
             jitter: ms(0),
             loss: 0.0,
             drops: Box::new(|_, _, _| false),
+            naps: vec![Default::default(); count],
             radios: vec![Channel::new(100_000, ms(500)); count],
             shared: None,
             steps: BTreeMap::new(),
@@ -200,8 +204,9 @@ impl Mesh {
                 Step::Wake(node) if self.wakes[node] == Some(at) => self.poll(node),
                 Step::Wake(_) => {}
                 Step::Cross(from, to, bytes) => self.cross(from, to, bytes),
-                Step::Arrive(from, to, bytes) => {
-                    self.nets[to].receive(at, self.addresses[from], &bytes);
+                Step::Arrive(from, to, bytes, waited) => {
+                    let arrival = crate::Arrival { waited, ..self.addresses[from].into() };
+                    self.nets[to].receive_as(at, arrival, &bytes);
                     self.wake(to, at);
                 }
             }
@@ -245,7 +250,10 @@ impl Mesh {
         };
         if let Some(at) = left_at.filter(|_| !self.rng.random_bool(self.loss)) {
             let at = at + self.delay + self.jitter.mul_f64(self.rng.random());
-            self.plan(at, Step::Arrive(from, to, bytes));
+            let (period, is_stamped) = self.naps[to];
+            let woken_at = Instant(at.0.next_multiple_of((period.as_micros() as u64).max(1)));
+            let waited = (woken_at - at) * is_stamped.into();
+            self.plan(woken_at, Step::Arrive(from, to, bytes, waited));
         }
     }
 }

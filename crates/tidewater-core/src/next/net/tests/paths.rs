@@ -76,7 +76,7 @@ fn a_relay_forwards_no_more_than_its_limit() {
     for _ in 0..2000 {
         let forward = Forward { behind: Vec::new(), ahead: ahead.clone(), datagram };
         let (_, bytes) = mesh.nets[0].carry(Hop::of(mesh.ids[2]), forward).unwrap();
-        mesh.plan(mesh.now, Step::Arrive(0, 2, bytes));
+        mesh.plan(mesh.now, Step::Arrive(0, 2, bytes, Duration::ZERO));
         mesh.run(ms(1));
     }
     let most = tuning::FORWARDING.at_once + 2 * tuning::FORWARDING.per_s;

@@ -8,6 +8,8 @@ use crate::time::Instant;
 
 /// The pause after a start or a sleep. Many may have woken together.
 const WAKING: Seconds = 0.15;
+/// A shorter one is none.
+const LEAST: Seconds = 0.002;
 /// The least of a pause that one ack leaves.
 const EASING: f32 = 0.6;
 
@@ -27,7 +29,8 @@ impl Brake {
     /// Without news it wears off.
     pub fn pause(&self, now: Instant) -> Seconds {
         let halvings = || age(now, self.set_at) / (1.0 + 2.0 * self.pause);
-        if self.pause < 0.002 { 0.0 } else { self.pause * (-halvings()).exp2() }
+        let pause = if self.pause < LEAST { 0.0 } else { self.pause * (-halvings()).exp2() };
+        if pause < LEAST { 0.0 } else { pause }
     }
 
     /// The same, if a queue is the reason.

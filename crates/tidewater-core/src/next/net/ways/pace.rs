@@ -13,6 +13,8 @@ const ALLOWANCE: (f32, f32) = (150.0, 3.0);
 /// Between knocks at a place abroad that has given no prompt answer since.
 const KNOCK_GAP: Seconds = 0.25;
 const LONGEST_REST: Seconds = 4.0;
+/// The share of their rests that messages keep on a way abroad.
+const ABROAD: f32 = 0.25;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Price {
@@ -26,8 +28,8 @@ pub enum Price {
 
 #[derive(Default)]
 pub struct Pace {
-    /// When each class may next send on a way that is braked: to others, and to strangers.
-    rests: [[Instant; CLASSES.len()]; 2],
+    /// When each class last sent on a way that is braked, and when it may next.
+    rests: [(Instant, Instant); CLASSES.len()],
     allowed_at: Instant,
 }
 
@@ -45,17 +47,22 @@ impl Ways {
         Some(self.path(place).opens_at(has_more_room)?.max(self.rested_at(now, place, class)))
     }
 
-    /// When anything of this class may.
+    /// When anything of this class may. Messages rest for each place apart, since few send them abroad
+    /// and each for many. A rest that another way has asked for holds up a calmer one only briefly.
     pub fn rested_at(&self, now: Instant, place: Place, class: Class) -> Instant {
-        let at = self.pace.rests[usize::from(place == Place::Strangers)][class as usize];
-        if at <= now { now } else { at.min(now + 8 * self.pause(now, place)) }
+        let (since, until) = match class {
+            Class::Urgent | Class::Live => self.path(place).rest,
+            _ if place == Place::Strangers => self.path(place).rest,
+            _ => self.pace.rests[class as usize],
+        };
+        if until <= now { now } else { until.min(since + 8 * self.pause(now, place)).max(now) }
     }
 
     /// Behind a queue each class pauses after each datagram: keys least, and the others the less the
     /// more datagrams are `waiting`, since whoever serves many needs a larger share.
     pub fn rest(&mut self, now: Instant, place: Place, class: Class, bytes: usize, waiting: usize) {
         let pause = self.braking(now, place, Brake::pause);
-        if pause < 0.002 {
+        if pause == 0.0 {
             return;
         }
         let (size, waiting) = ((bytes.max(300) + 300) as f32 / 600.0, waiting.min(48) as f32);
@@ -69,8 +76,14 @@ impl Ways {
             Class::Request => 3.0 * gravity / (1.0 + waiting / 8.0),
             Class::Backlog => 7.0 * gravity / (1.0 + waiting / 8.0),
         };
-        self.pace.rests[usize::from(place == Place::Strangers)][class as usize] =
-            now + span((pause * size * factor).min(LONGEST_REST));
+        let is_carried = matches!(class, Class::Urgent | Class::Live | Class::Backlog);
+        let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
+        let rest = (now, now + span((pause * size * factor).min(LONGEST_REST)));
+        match class {
+            Class::Urgent | Class::Live => self.path_mut(place).rest = rest,
+            _ if place == Place::Strangers => self.path_mut(place).rest = rest,
+            _ => self.pace.rests[class as usize] = rest,
+        }
     }
 
     /// Whether a knock may go there, however it is paced. Hundreds may miss the same few people at once,

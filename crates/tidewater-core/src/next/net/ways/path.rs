@@ -56,6 +56,8 @@ pub struct Path {
     /// The peers who have fallen silent since the last ack, and when the first was tried.
     hush: (u8, Instant),
     pub(super) brake: Brake,
+    /// When a message last left while it was braked, and when the next may.
+    pub(super) rest: (Instant, Instant),
     /// The probes that acks have earned.
     pub(super) credit: f32,
     /// When the knocks since the last prompt one will have been paid for.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{ids::Subnet, net::Hop};
+use crate::{ids::Subnet, net::Hop, surroundings::Surroundings};
 
 /// Those who lie behind the same links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +49,7 @@ impl Label {
 
 #[derive(Default)]
 pub struct Places {
+    pub surroundings: Surroundings,
     /// Those that this node is on.
     subnets: Vec<Subnet>,
     /// Whether any datagram has come through a router, and any from another subnet through none.
@@ -63,13 +64,19 @@ impl Places {
         std::mem::replace(&mut self.subnets, subnets) != self.subnets && !self.is_bridged
     }
 
-    /// Another subnet is another place, until one is seen to have no router before it.
+    /// What lies beyond the netmask is another place. With no netmask, another /24 is, until one is
+    /// seen to have no router before it. Within a subnet, only a label parts two places.
     pub fn of(&self, address: SocketAddr, label: Label) -> Place {
         let subnet = Subnet::of(address);
-        match self.is_own(subnet) {
-            false if !self.is_bridged => Place::Subnet(subnet.0),
-            _ if self.is_routed => Place::Home,
-            _ => label.name.map_or(Place::Home, Place::Label),
+        let is_on_link = self.surroundings.is_on_link(address.ip().to_canonical());
+        // Some meshes route within one netmask.
+        match is_on_link
+            .filter(|_| !self.is_routed)
+            .unwrap_or(self.is_bridged || self.is_own(subnet))
+        {
+            false => Place::Subnet(subnet.0),
+            true if self.is_routed => Place::Home,
+            true => label.name.map_or(Place::Home, Place::Label),
         }
     }
 

@@ -1,0 +1,71 @@
+//! Finding a peer who has lost its disk. It knows nobody, so someone who hears it must call.
+//!
+//! A node knocks at each peer whom it *watches*, once a lap. That draws no answer unless the session
+//! is unknown there. It also makes the knocker a *ward*, who is missed if its knocks stop. So one small
+//! datagram a lap looks after both ends, and only a loss costs more.
+
+use super::{Kind, Parcel, Peer};
+use crate::{
+    net::{Class, session::noise, table::Shared, tuning},
+    time::{Instant, earliest},
+};
+
+#[derive(Default)]
+pub struct Watch {
+    /// If it is watched, when it is next knocked at.
+    knock_at: Option<Instant>,
+    /// When it last knocked here.
+    pub knocked_at: Option<Instant>,
+    /// If it is a ward, when it is next missed.
+    missed_at: Option<Instant>,
+}
+
+impl Watch {
+    pub fn deadline(&self) -> Option<Instant> {
+        earliest([self.knock_at, self.missed_at])
+    }
+
+    /// Has it knocked at from then on, unless it is watched already. With `None`, it is so no longer.
+    pub fn set(&mut self, first_at: Option<Instant>) {
+        self.knock_at = first_at.map(|at| self.knock_at.unwrap_or(at));
+    }
+
+    /// It has knocked. Only one who does so regularly is a ward.
+    pub fn on_knock(&mut self, now: Instant) {
+        let last = self.knocked_at.replace(now);
+        if self.missed_at.is_some() || last.is_some_and(|at| now - at < 3 * tuning::KNOCK_LAP) {
+            self.missed_at = Some(now + tuning::KNOCK_LAP * 7 / 6);
+        }
+    }
+}
+
+impl<T: Clone> Peer<T> {
+    pub(super) fn keep_watch(&mut self, shared: &mut Shared) {
+        let (now, place) = (shared.now, self.place(&shared.ways));
+        let is_quiet_for = |time| self.heard_at.is_none_or(|at| now - at > time);
+        let (mut is_due, mut is_doubted) = (false, false);
+        if self.watch.knock_at.is_some_and(|at| at <= now) {
+            self.watch.knock_at = Some(now + tuning::KNOCK_LAP);
+            // Its death would leave this node unwatched, and the next in line too.
+            (is_due, is_doubted) = (true, is_quiet_for(tuning::SEARCH_LIFE));
+        }
+        if self.watch.missed_at.take_if(|at| *at <= now).is_some()
+            && is_quiet_for(tuning::KNOCK_LAP)
+        {
+            let is_kept = now - self.watch.knocked_at.unwrap_or_default() < tuning::WARD_LIFE;
+            self.watch.missed_at = is_kept.then(|| now + tuning::KNOCK_LAP / 2);
+            (is_due, is_doubted) = (is_due || self.record.is_silent, true);
+        }
+        if !self.is_idle() || shared.ways.rested_at(now, place, Class::Request) > now {
+            return;
+        }
+        // Behind a queue knocks are thinned out, so their lack says nothing.
+        if is_doubted && !self.record.is_silent && !shared.ways.is_congested(now, place) {
+            self.begin_doubt(now);
+        } else if let Some(way) = self.route.way().filter(|_| is_due) {
+            let bytes = noise::knock(self.id, self.sessions.remote_index(), 0);
+            shared.ways.rest(now, place, Class::Request, 0, 0);
+            shared.enqueue(Parcel { way, bytes, kind: Kind::Probe });
+        }
+    }
+}
