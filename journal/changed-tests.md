@@ -588,7 +588,7 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 | test | change |
 |---|---|
 | `jams::known_issue_hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds` | **Other seeds.** It expected a miss among seeds 3 to 12, and since the seam was cut all ten hold, though the bug is open. It now has seed 13, the first after those that misses. Seeds 14 to 20 and 94 held. Workload and limit are the same. |
-| `jams::hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds_on_two_seeds` | Stricter. It is now `…_on_these_seeds`, with a case for each of its two seeds and of those ten. About one seed in ten misses, so a change that gives seeds another course can turn one red. |
+| `jams::hundreds_on_thin_and_lossy_radios_agree_in_ten_seconds_on_two_seeds` | Stricter. It is now `…_on_these_seeds`, with a case for each of its two seeds and of those ten. One seed of these nineteen missed, so a change that gives seeds another course can turn one red. |
 | The other loops over seeds in `jams.rs`, and `words_and_rosters_are_true_after_long_splits_with_much_turnover` | The same seeds, workloads and limits. Each seed is a case, or they run side by side in one. |
 | `scenarios_that_once_broke_a_promise_no_longer_do`, and the two tests of the first swarm | The same files and demands, as a case for each scenario in `kept.rs`. |
 | `sheet::every_usual_way_of_saving_gives_the_same_table` | Now `…_the_same_roster`, with eleven more ways. Its file in Windows-1252 is read only when that is named, and another test demands the refusal. |

@@ -17,6 +17,7 @@ that makes sense, and one run each unless two are given. The 41 minutes were not
 | Those ten seeds | 60 to 100 each on one thread, and 1,770 together on 32 |
 | The longest single thread, `and_so_it_does_after_thirty_thousand` | 515 |
 | The browsers | 490, and 470 s by the clock with two files at a time |
+| Real nodes in Rust; the outside check; the API's fuzzing | 164; 64; 111. By the clock on three cores 343, 175 and 114 s |
 | Clippy; the smoke of `next-mesh` | 40 once the libraries are checked; 570 |
 
 ## What each change gains
@@ -31,7 +32,7 @@ that makes sense, and one run each unless two are given. The 41 minutes were not
 | `opt-level = 3` for the core, with assertions on | `one-pair.toml` 7.9 and 8.0 s → 6.1 and 6.4. Two thousand updates 28.8 and 31.5 → 22.3 and 25.6. A model check 7.6 → 6.8. The core is not on the build's longest chain. It is only for runs of the whole pool, since it would slow each rebuild |
 | Lint, sabotage and `next-mesh` take turns at the one target folder, while the tests run from a list that needs no lock | No second build of the libraries, which took 1,550 s once when sabotage's copy missed the tree's Cargo settings. `next-mesh` shares them through Cargo's build folder, and keeps its drill apart |
 | The programs are built once, and passed on in `TIDEWATER_BIN` | Three parts each asked Cargo for the programs without the tests' features, which could build them again, and would now swap them under running tests |
-| A sixth of the cores for real nodes, and a quarter for the browsers | Those parts, about 20 minutes on three cores, run beside the pool, and nothing can starve them |
+| A sixth of the cores for real nodes, and a quarter for the browsers | Those parts, 18 minutes in a row on three cores, run beside the pool, and nothing can starve them |
 
 With fewer than 16 cores, the parts run one after another, each on all of them.
 
