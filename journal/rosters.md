@@ -36,9 +36,13 @@ would refuse true notes and lists of groups, which worked before. But two joined
 wide as the headings. So a row of several lines is refused unless it has exactly that width, or if a cell begins with the line break. What passes is byte for byte what a spreadsheet would write
 for one person, and a note names the row.
 
+Of 600 random sheets with one to three stray marks, the first form still lost a person from one: it looked for line breaks after trimming the cell. With that mended, of 3,000 it
+refused 2,465 and read everyone from 533. In two the marks had replaced a whole row, which a note named.
+
 ## Giving it again
 
-The register says who has a kit, by name, and now also each group's ID. Only the rest is made.
+The register says who has a kit, by name, and now also each group's ID. Only the rest is made. A new name that has the `likeness` of an earlier one,
+which the roster lacks, is refused as a likely respelling. A wholly new name for the same person can't be told from a newcomer, so new officers are named in a note.
 
 | how a newcomer gets an earlier group | outcome |
 |---|---|

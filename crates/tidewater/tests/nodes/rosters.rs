@@ -155,6 +155,20 @@ fn a_changed_roster_adds_only_what_is_new_and_the_newcomer_gets_their_groups() {
 }
 
 #[test]
+fn a_respelled_officer_gets_no_second_kit() {
+    let office = Office::open();
+    let roster = Roster::in_folder(office.0.path());
+    roster.write(&["José,yes,All"]);
+    roster.made(&chartered("kit"));
+    roster.write(&["Jose,yes,All"]);
+    fails_saying(&mut roster.provision(&chartered("kit2")), "\"Jose\" looks like \"José\"");
+    roster.write(&["Jose,yes,All", "José,yes,All"]);
+    let second = roster.made(&chartered("kit2"));
+    assert_eq!(names(&second["people"]), ["Jose"]);
+    assert!(second["notes"][0].as_str().unwrap().starts_with("New officers"));
+}
+
+#[test]
 fn a_register_without_a_list_of_groups_is_extended_by_their_names() {
     let office = Office::open();
     let mut roster = Roster::in_folder(office.0.path());

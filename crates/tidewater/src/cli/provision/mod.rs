@@ -75,7 +75,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     );
     let Some(into) = args.out.as_deref().filter(|_| !args.preview) else {
         let register = earlier_register(&args)?;
-        return preview(&Plan::of(roster, &register), &register, out);
+        return preview(&Plan::of(roster, &register)?, &register, out);
     };
     let advice = if args.charter.is_none() && Register::is_in(into) {
         format!(", and to add to this kit give --earlier {}", into.display())
@@ -92,7 +92,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
         }
         None => (None, earlier_register(&args)?),
     };
-    let plan = Plan::of(roster, &register);
+    let plan = Plan::of(roster, &register)?;
     let mut made = Outcome::of(&plan, &register, Vec::new(), Vec::new());
     if !plan.newcomers.is_empty() || !plan.groups.is_empty() {
         create_private_dir(into).with_context(|| format!("can't create {}", into.display()))?;

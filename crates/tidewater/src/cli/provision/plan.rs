@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use anyhow::{Result, ensure};
+
 use super::{
     roster::{Person, Roster, key},
     some_of,
 };
-use crate::cli::register::{Entry, Register};
+use crate::{
+    cli::register::{Entry, Register},
+    names::likeness,
+};
 
 #[derive(Default)]
 pub struct Plan {
@@ -31,7 +36,7 @@ pub struct Seats {
 }
 
 impl Plan {
-    pub fn of(Roster { people, notes }: Roster, register: &Register) -> Plan {
+    pub fn of(Roster { people, notes }: Roster, register: &Register) -> Result<Plan> {
         let mut places = HashMap::<_, Vec<_>>::new();
         for (place, entry) in register.people.iter().enumerate() {
             places.entry(key(&entry.name)).or_default().push(place);
@@ -68,7 +73,31 @@ impl Plan {
             }
             plan.known.push(person.name);
         }
-        plan
+        plan.check_newcomers(register)?;
+        Ok(plan)
+    }
+
+    /// Someone whose name has been respelled must not get a second identity unnoticed.
+    fn check_newcomers(&mut self, register: &Register) -> Result<()> {
+        let listed = BTreeSet::from_iter(self.known.iter().map(|it| key(it)));
+        let absent = register.people.iter().filter(|it| !listed.contains(&key(&it.name)));
+        let absent = HashMap::<_, _>::from_iter(absent.map(|it| (likeness(&it.name), &it.name)));
+        let alike = self.newcomers.iter().filter_map(|Person { name, .. }| {
+            let likeness = Some(likeness(name)).filter(|it| !it.is_empty())?;
+            Some(format!("{name:?} looks like {:?}", absent.get(&likeness)?))
+        });
+        let alike = some_of(alike);
+        ensure!(
+            alike.is_empty(),
+            "nothing was made, since a new name looks like one in an earlier kit: {alike}. For the \
+             same person, spell it as before. For another, list both"
+        );
+        let officers = self.newcomers.iter().filter(|it| it.is_officer);
+        let officers = some_of(officers.map(|it| &it.name));
+        if !officers.is_empty() && !register.people.is_empty() {
+            self.notes.push(format!("New officers, beside any of the earlier kits: {officers}."));
+        }
+        Ok(())
     }
 
     fn seats(&mut self, group: &str, is_earlier: bool) -> &mut Seats {

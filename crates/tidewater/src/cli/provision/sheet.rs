@@ -95,7 +95,7 @@ fn part(text: &str, delimiter: u8) -> Vec<Row> {
                 cell.starts_with('\n')
                     || cell.contains('\n') && cell.contains(char::from(delimiter))
             };
-            let has_several_lines = cells.iter().any(|it| it.contains('\n'));
+            let has_several_lines = record.iter().any(|it| it.contains('\n'));
             let has_swallowed = record.iter().any(has_a_row)
                 || has_several_lines && is_unclosed(&text.as_bytes()[start..], delimiter);
             rows.push(Row { number, cells, is_banner: false, has_several_lines, has_swallowed });

@@ -168,5 +168,6 @@ fn marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed() {
         let error = refusal(format!("name,groups,notes\n{rows}\n"));
         assert!(error.contains("row 2: a quotation mark"), "{error}");
     }
+    assert!(refusal("notes,name,groups\n,Ana,\"G\n\",Ben,G\n").contains("row 2: a quotation mark"));
     assert!(refusal("name,groups\nAna,\"\nBen\",x\n").contains("row 2: a quotation mark"));
 }
