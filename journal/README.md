@@ -22,6 +22,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
+| | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |

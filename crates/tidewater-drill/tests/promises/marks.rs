@@ -76,6 +76,16 @@ fn a_joiner_who_was_once_in_a_refused_ledger_is_not_marked_while_its_join_is_on_
     assert!(events.iter().filter_map(Happening::message).all(|it| !it.after_removal));
 }
 
+#[test]
+fn a_joiner_is_not_marked_while_the_ledger_with_its_join_crawls_over_a_thin_link() {
+    let (mut mesh, group) = hear_a_joiner_first();
+    mesh.set_link(LinkKeys { node_kbit_s: Some(64.0), ..quick_link() });
+    mesh.run_for(secs(10));
+    assert!(marked(&mesh, 0, group).is_empty() && !has(&mesh, 0, group, "honest"));
+    mesh.wait_for(secs(120), |mesh| has(mesh, 0, group, "honest"));
+    assert_eq!(marked(&mesh, 0, group), [""; 0]);
+}
+
 /// The reader can't tell this joiner from someone whom a removed member has let in.
 #[test]
 fn a_joiner_who_is_marked_while_nobody_can_be_asked_is_cleared_once_its_join_comes() {

@@ -162,6 +162,26 @@ fn what_a_removed_member_writes_is_marked_and_slow() {
 }
 
 #[test]
+fn a_members_push_does_not_vouch_for_what_a_removed_member_wrote() {
+    let mut siege = Siege::start(4, 5);
+    let (thief, victim, id) = (siege.turn(3), siege.person(0), siege.id);
+    // Its remover has joined since, and it is invited again. So only a holder can say that it wrote in time.
+    siege.add(0, id, 4);
+    siege.run_for(SETTLE);
+    siege.remove(4, id, 3);
+    siege.run_for(SETTLE);
+    siege.add(0, id, 3);
+    siege.run_for(SETTLE);
+    let mut accomplice = siege.turn(2);
+    let mut sealed = thief.forger.message(&thief.forger.head, 1, "after my removal");
+    sealed.is_in_time = true;
+    accomplice.push(victim, Item::Message(sealed));
+    siege.pass(2 * MOMENT, &mut [&mut accomplice]);
+
+    assert_eq!(Vec::from_iter(siege.shown(0).iter().map(|it| it.after_removal)), [true]);
+}
+
+#[test]
 fn numbers_skipped_before_a_removal_are_no_way_round_the_mark() {
     let mut siege = Siege::start(4, 4);
     let (mut thief, victim, id) = (siege.turn(3), siege.person(0), siege.id);
