@@ -20,6 +20,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
+| | [bodies](bodies.md) | How does a message carry new things, when its bytes and ID are stored and signed? |
+| | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |

@@ -603,3 +603,8 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 | "coordinates are read as they are shown, and nonsense is not" | `11,24 125,00` is now a position. `11,24` and `11,24,5` take its place among what must be refused. |
 | "an @ mentions the longest name that fits…" | The same demands, of the function's new name. |
 | `args::a_position_is_two_angles_on_earth` | Moved to `cli/position.rs`, with all its cases and more. |
+
+## Times and IDs in `read`
+
+`read` now begins each message with its time and ID. Six tests compared its whole output or the start of its lines: two in `technician.rs`, two in `strangers.rs`, and one each in `orders.rs` and `app.rs`.
+They make the same demands of the rest of the line, through `harness::undated`, which also demands the time and the ID. The two unit tests in `app/export.rs` call a new function, and expect the same text.

@@ -99,6 +99,7 @@ function Steps({ mesh }) {
       ${step("change", "2. Change members", mesh.split, "On both sides. You can also do it in the apps.")}
       ${step("heal", "3. Heal the mesh", mesh.split, "One branch wins, with all the changes.")}
     </ol>
+    <p class="hint">Then open "Log of the shift", below either app's groups, to print it all.</p>
     ${error && html`<p class="problem" role="alert">${error}</p>`}
   `;
 }

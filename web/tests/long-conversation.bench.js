@@ -79,7 +79,8 @@ try {
   console.log(`elements in the page: ${await medic.page.locator("*").count()}`);
 
   await timed("jumping to the end and marking all read", async () => {
-    await medic.press(" new");
+    // A short conversation has been scrolled to its end already.
+    if (MESSAGES > 1000) await medic.press(" new");
     await until("all is read", async () => (await medic.page.title()) === "Tidewater");
   });
   await timed("sending, until shown", () =>
@@ -88,6 +89,23 @@ try {
   for (const text of ["bridge", "clinic roof", "Report 777:", "zz"]) {
     await timed(`searching for "${text}"`, () => reader.api("GET", `/app/search?text=${text}`));
   }
+  await sleep(2000);
+  const shift = new Date().toISOString();
+  for (let n = 0; n < Math.min(MESSAGES, 1000); n++) await senders[n % 2].say(group, report(n));
+  await medic.press("All groups", "Log of the shift");
+  // The field takes whole minutes, and this shift began seconds ago.
+  const from = medic.page.getByLabel("From", { exact: true });
+  await from.evaluate((it, value) => Object.assign(it, { type: "text", value }), shift);
+  for (let run = 0; run < 3; run++) {
+    await timed("a shift's log as CSV", () => medic.download("Save as CSV"));
+    await timed("a shift's log as a page", async () => {
+      const opened = medic.page.context().waitForEvent("page");
+      await medic.press("Page to print");
+      await (await opened).locator("footer").waitFor();
+      await (await opened).close();
+    });
+  }
+  await medic.press("Close", "North sector");
   await timed("exporting", () =>
     medic.download("Members and settings", "Export conversation", "Export"),
   );

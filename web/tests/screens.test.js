@@ -134,6 +134,8 @@ for (const [viewport, code] of ROUNDS) {
     await visit("network", [s.technical.title], s.technical.winner);
     await medic.press(s.backToConversation);
     if (viewport === PHONE) await medic.press(s.allGroups);
+    await visit("log", [s.log.title, s.log.choose], s.log.periodHint);
+    await medic.press(s.close);
     await visit("request", [s.requestFrom("Ваse")], s.lookalikeInviter);
     await visit("block", [s.block], s.blockNote);
     await medic.press(s.cancel);

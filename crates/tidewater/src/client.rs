@@ -1,7 +1,7 @@
 //! A small blocking client of the HTTP API, for the command line and the tests.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Read},
     time::Duration,
 };
 
@@ -70,6 +70,11 @@ impl Client {
         Ok(self.request("GET", path, Vec::new())?.read_to_string()?)
     }
 
+    /// The same for one of any length.
+    pub fn download(&self, path: &str) -> Result<impl Read + use<>> {
+        Ok(self.request("GET", path, Vec::new())?.into_reader())
+    }
+
     /// The events after a cursor, then each new one as it comes. It ends when the node does.
     pub fn follow(&self, after: u64) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
         let body = self.request("GET", &format!("/v1/events/stream?after={after}"), Vec::new())?;
@@ -98,7 +103,9 @@ impl Client {
 }
 
 fn json<T: DeserializeOwned>(body: Body) -> Result<T> {
-    serde_json::from_reader(BufReader::new(body.into_reader())).context(
+    let mut bytes = Vec::new();
+    body.into_reader().read_to_end(&mut bytes).context("the node's answer broke off")?;
+    serde_json::from_slice(&bytes).context(
         "the node's answer was not understood; if it is another version of tidewater, restart it",
     )
 }

@@ -78,6 +78,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let discovery =
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(interfaces.clone().follow(node.clone(), phones.clone()));
+    tokio::spawn(api::search::prepare(node.clone()));
     if opened.node.is_copy() && !folder.keeps_births() {
         phones.unpair_all();
         claim.distrust_token(&endpoint.token);

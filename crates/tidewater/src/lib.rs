@@ -18,6 +18,7 @@ pub mod identity;
 pub mod interfaces;
 pub mod kit;
 mod log;
+pub mod logbook;
 pub mod names;
 pub mod phones;
 pub mod random;

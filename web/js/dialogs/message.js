@@ -16,6 +16,7 @@ import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, partnerIn, personIn } from "../words/people.js";
 import { NOTATIONS } from "../words/position.js";
 import { sentAt } from "../words/text.js";
+import { MessageMark } from "./log.js";
 import { openMyPosition } from "./position.js";
 import { RollCall } from "./roll-call.js";
 
@@ -67,6 +68,7 @@ function MessageDialog({ entry }) {
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
       <${Facts} entry=${entry} message=${message} />
       ${asksMe(group, message) && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
+      <${MessageMark} id=${message.id} />
       <${Problem} error=${error} />
       <div class="buttons even">
         ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}

@@ -615,6 +615,31 @@ export default {
   deleteNote:
     "All its messages are erased from this device. If someone who is away may still need this copy, it is kept, hidden, until they have them. This can't be undone.",
   delete: "Delete",
+  log: {
+    title: "Log of the shift",
+    form: "Form",
+    forms: { ics309: "All messages (ICS 309)", ics214: "Those that I have marked (ICS 214)" },
+    fields: {
+      incident: "Incident",
+      from: "From",
+      to: "Until",
+      zone: "Time zone",
+      net: "Net",
+      operator: "Operator",
+      prepared_by: "Prepared by",
+      position: "ICS position (ICS 214)",
+      agency: "Agency (ICS 214)",
+    },
+    periodHint: "Leave both empty for the last 12 hours.",
+    more: "Rest of the heading",
+    noGroup: "Choose at least one group.",
+    choose: "Mark entries for the ICS 214",
+    nothing: "Nothing is logged for this period.",
+    earlier: "Earlier entries",
+    mark: "In my activity log (ICS 214)",
+    saveSheet: "Save as CSV",
+    openPage: "Page to print",
+  },
   exportTitle: "Export conversation",
   exportNote: "The file is not encrypted. Anyone who gets it can read every message.",
   export: "Export",
@@ -630,6 +655,10 @@ export default {
     no_answer: "Tidewater is not answering on this device. Start it, and try again.",
     out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",
+    bad_period:
+      "The period has to end after it begins, and neither time may be in an hour in which the clocks change.",
+    bad_zone: "There is no such time zone. Give a name such as America/Chicago or UTC.",
+    log_too_long: "This log would be too long. Choose a shorter period, or fewer groups.",
     bad_card:
       "This is not a valid contact card. Ask its owner to show it again, and copy all of it.",
     bad_certificate:

@@ -623,6 +623,31 @@ export default {
   deleteNote:
     "Todos sus mensajes se borran de este equipo. Si alguien ausente aún puede necesitar esta copia, se conserva oculta hasta que los reciba. No se puede deshacer.",
   delete: "Borrar",
+  log: {
+    title: "Registro del turno",
+    form: "Formulario",
+    forms: { ics309: "Todos los mensajes (ICS 309)", ics214: "Los que he marcado (ICS 214)" },
+    fields: {
+      incident: "Incidente",
+      from: "Desde",
+      to: "Hasta",
+      zone: "Zona horaria",
+      net: "Red",
+      operator: "Operador",
+      prepared_by: "Preparado por",
+      position: "Cargo en el SCI (ICS 214)",
+      agency: "Institución (ICS 214)",
+    },
+    periodHint: "Deja ambos vacíos para las últimas 12 horas.",
+    more: "Resto del encabezado",
+    noGroup: "Elige al menos un grupo.",
+    choose: "Marcar entradas para el ICS 214",
+    nothing: "No hay nada registrado en este periodo.",
+    earlier: "Entradas anteriores",
+    mark: "En mi registro de actividades (ICS 214)",
+    saveSheet: "Guardar CSV",
+    openPage: "Para imprimir",
+  },
   exportTitle: "Exportar la conversación",
   exportNote: "El archivo no está cifrado. Quien lo consiga podrá leer todos los mensajes.",
   export: "Exportar",
@@ -639,6 +664,11 @@ export default {
     out_of_reach:
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",
     bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",
+    bad_period:
+      "El periodo debe terminar después de empezar, y ninguna de sus horas puede caer en el cambio de hora.",
+    bad_zone: "Esa zona horaria no existe. Escribe un nombre como America/Bogota o UTC.",
+    log_too_long:
+      "Este registro sería demasiado largo. Elige un periodo más corto, o menos grupos.",
     bad_card:
       "Esta tarjeta de contacto no es válida. Pide que te la muestren de nuevo, y cópiala entera.",
     bad_certificate:

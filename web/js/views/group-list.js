@@ -1,5 +1,6 @@
 // My groups, with what is unread in each; and below them, without a sound, strangers' requests.
 
+import { openLog } from "../dialogs/log.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
 import { draftOf } from "../node/drafts.js";
@@ -51,6 +52,7 @@ export function GroupList() {
           ? html`<div class="splash"><${FirstSteps} /></div>`
           : html`<div class="scroll">
               ${rows(acceptedGroups().sort(byAttention))}
+              ${acceptedGroups().length > 0 && html`<button class="row" onClick=${openLog}><${Icon} name="log" />${t.log.title}</button>`}
               ${
                 requests.length > 0 &&
                 html`<h2 class="section">${t.requests}</h2>

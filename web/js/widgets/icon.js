@@ -23,6 +23,7 @@ const STROKES = {
   download: "M12 4v11M7 10l5 5 5-5M5 20h14",
   key: `${ring(8, 15, 4)}M11 12l9-9M16 7l3 3`,
   leave: "M10 4H5v16h5M10 12h10M16 8l4 4-4 4",
+  log: "M5 3h14v18H5zM9 8h6M9 12h6M9 16h4",
   order: "M6 21V4M6 4h13l-3 4.5 3 4.5H6",
   pencil: "M4 20l1-5L16 4l4 4L9 19zM13 7l4 4",
   people: `${ring(9, 8, 3.5)}M2.5 20c0-7 13-7 13 0M16 4.5a3.5 3.5 0 0 1 0 7M18 15c2 .7 3.5 2.3 3.5 5`,

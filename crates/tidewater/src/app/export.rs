@@ -1,13 +1,13 @@
-//! A whole conversation as a file, streamed a page at a time.
+//! A whole conversation as a file, streamed a page at a time. Its words are the [`logbook`]'s, in UTC.
 
 use std::{collections::HashMap, sync::Arc};
 
 use axum::{body::Body, http::header, response::IntoResponse};
 use futures_util::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, PersonId,
-    api::{DeliveryState, Extension, Happening, Message, Position},
+    GroupId, MessageId,
+    api::{Event, Pick, Sieve},
 };
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
@@ -17,8 +17,13 @@ use super::{
     index::{Entry, Place},
 };
 use crate::{
-    api::{Api, Path, Problem, Query, Routes, groups, people::long_gone_from},
-    names::{Lookalikes, breaks_layout, one_line},
+    api::{Api, Path, Problem, Query, Routes, groups, search::Search},
+    logbook::{
+        self, Acknowledged, Answers, Language, Line, People, Style,
+        csv::{self, Sheet},
+        time::utc,
+    },
+    names::{breaks_layout, isolated},
 };
 
 const ENTRIES_PER_CHUNK: usize = 1000;
@@ -35,7 +40,7 @@ enum Format {
     Text,
     /// The messages, for a spreadsheet: time, from, to, text, position and notes.
     Csv,
-    /// One `Entry` a line, for programs.
+    /// One `Entry` a line, for programs. That of a message also has `from` and `acknowledged`, as in a `Line`.
     Json,
 }
 
@@ -47,17 +52,13 @@ struct Options {
     format: Format,
 }
 
-/// What the group and its people are called.
+/// What all the chunks of one export share.
 #[derive(Default)]
-struct Names {
-    group: String,
-    people: HashMap<PersonId, String>,
-}
-
-impl Names {
-    fn of(&self, person: &PersonId) -> String {
-        self.people.get(person).map_or_else(|| format!("{person:?}"), |name| one_line(name))
-    }
+struct Export {
+    format: Format,
+    people: People,
+    /// When the messages that were offered ahead arrived. Their entries have later events.
+    offered: HashMap<MessageId, Option<u64>>,
 }
 
 /// A whole conversation in causal order, unencrypted.
@@ -70,126 +71,147 @@ async fn export(
     Path(id): Path<GroupId>,
     Query(Options { format }): Query<Options>,
 ) -> Result<impl IntoResponse, Problem> {
-    let group = api.node.read(move |node, now| node.group(now, id)).await?;
     let all = api.node.read(groups::all).await?;
-    let group = Lookalikes::among(&api.identity, &all, []).label(group);
-    let people = group.members.into_iter().chain(group.former);
-    let long_gone = long_gone_from(&api, id).await?.into_iter().map(|it| (it.id, it.name));
-    let people = long_gone.chain(people.map(|person| (person.id, person.name))).collect();
-    let names = Arc::new(Names { group: group.name, people });
+    let people = People::of_each(&api, &[id], &all).await?.remove(&id).unwrap_or_default();
+    let export = Arc::new(Export { format, people, offered: offered(&api, id).await? });
     let chunks = stream::try_unfold(Place::START, move |after| {
-        let (keeper, names) = (keeper.clone(), names.clone());
+        let (api, keeper, export) = (api.clone(), keeper.clone(), export.clone());
         async move {
-            let chunk = keeper.ask(move |index| {
-                let entries = index.after(id, after, ENTRIES_PER_CHUNK)?;
-                let text: String = entries.iter().filter_map(|e| format.write(e, &names)).collect();
-                Ok(entries.last().map(|last| (text, last.place)))
-            });
-            chunk.await
+            let entries =
+                keeper.ask(move |index| index.after(id, after, ENTRIES_PER_CHUNK)).await?;
+            let Some(last) = entries.last().map(|it| it.place) else { return Ok(None) };
+            let messages = entries.iter().filter_map(|it| it.what.message());
+            let orders = messages.filter(|it| it.content.acknowledge.is_some());
+            let answers = logbook::answers(&api, orders.map(|it| (id, it.id)).collect()).await?;
+            Ok::<_, Problem>(Some((export.write(entries, answers), last)))
         }
     });
-    let chunks = stream::iter([Ok(format.heading().to_owned())]).chain(chunks);
+    let chunks = stream::iter([Ok(format.heading())]).chain(chunks);
     Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(chunks)))
 }
 
+async fn offered(api: &Api, group: GroupId) -> Result<HashMap<MessageId, Option<u64>>, Problem> {
+    let sieve = Sieve { groups: Some([group].into()), pick: Pick::Ahead };
+    let (mut search, mut all) = (Search::new(&api.node, sieve, 0), HashMap::new());
+    while let Some(events) = search.next().await? {
+        all.extend(events.iter().filter_map(|it| Some((it.entry()?, it.at_unix_s))));
+    }
+    Ok(all)
+}
+
 impl Format {
-    fn heading(self) -> &'static str {
+    fn heading(self) -> String {
         match self {
-            // Without the byte order mark, Excel does not take it for UTF-8.
-            Format::Csv => "\u{feff}time,from,to,text,position,notes\r\n",
-            Format::Text | Format::Json => "",
-        }
-    }
-
-    fn write(self, entry: &Entry, names: &Names) -> Option<String> {
-        match self {
-            Format::Json => Some(serde_json::to_string(entry).ok()? + "\n"),
-            Format::Csv => row(entry, entry.what.message()?, names),
-            Format::Text => Some(paragraph(entry, entry.what.message()?, names)),
+            Format::Csv => format!("{}time,from,to,text,position,notes\r\n", csv::BYTE_ORDER_MARK),
+            Format::Text | Format::Json => String::new(),
         }
     }
 }
 
-/// Only a heading starts at the margin, so no text or name can pass for another's message.
-fn paragraph(entry: &Entry, message: &Message, names: &Names) -> String {
-    let Message { sender, content, .. } = message;
-    let notes: String = notes(entry, message).map(|note| format!(" [{note}]")).collect();
-    let mut lines = vec![format!("{} {sender:?} {}{notes}", time(message), names.of(sender))];
-    let to = addressees(entry, message, names);
-    lines.extend(to.map(|to| format!("(to {to})")));
-    lines.extend(content.position.map(|position| format!("(at {})", degrees(position))));
-    lines.extend(content.text.lines().map(|line| line.replace(breaks_layout, " ")));
-    lines.join("\n    ") + "\n\n"
+#[derive(Serialize)]
+struct JsonLine<'a> {
+    #[serde(flatten)]
+    entry: &'a Entry,
+    #[serde(flatten)]
+    message: Option<JsonMessage>,
 }
 
-fn row(entry: &Entry, message: &Message, names: &Names) -> Option<String> {
-    let cells = [
-        time(message),
-        names.of(&message.sender),
-        addressees(entry, message, names).unwrap_or_else(|| names.group.clone()),
-        message.content.text.clone(),
-        message.content.position.map(degrees).unwrap_or_default(),
-        Vec::from_iter(notes(entry, message)).join("; "),
-    ];
-    // A spreadsheet would run these as formulas, and they are other people's words.
-    let is_formula = |cell: &str| cell.trim_start().starts_with(['=', '+', '-', '@']);
-    let cells = cells.map(|cell| if is_formula(&cell) { format!("'{cell}") } else { cell });
-    let mut builder = csv::WriterBuilder::new();
-    builder.terminator(csv::Terminator::CRLF).quote_style(csv::QuoteStyle::Always);
-    let mut writer = builder.from_writer(Vec::new());
-    writer.write_record(cells).ok()?;
-    String::from_utf8(writer.into_inner().ok()?).ok()
+#[derive(Serialize)]
+struct JsonMessage {
+    from: String,
+    acknowledged: Vec<Acknowledged>,
 }
 
-fn time(message: &Message) -> String {
-    let seconds = i64::try_from(message.sent_at_unix_s).unwrap_or(i64::MAX);
-    jiff::Timestamp::from_second(seconds).map_or("unknown time".into(), |time| time.to_string())
-}
-
-/// Those whom it mentions, or else the one whom it answers.
-fn addressees(entry: &Entry, message: &Message, names: &Names) -> Option<String> {
-    match &message.content.mentions[..] {
-        [] => entry.quoted.as_ref().map(|quoted| names.of(&quoted.sender)),
-        mentions => Some(Vec::from_iter(mentions.iter().map(|id| names.of(id))).join("; ")),
+impl Export {
+    fn write(&self, entries: Vec<Entry>, mut answers: HashMap<MessageId, Answers>) -> String {
+        let style = Style { people: &self.people, language: Language::En, time: &utc };
+        let (mut text, mut sheet) = (String::new(), Sheet::empty());
+        for mut entry in entries {
+            let id = entry.what.message().map(|it| it.id);
+            let line = id.and_then(|id| {
+                entry.at_unix_s = self.offered.get(&id).copied().unwrap_or(entry.at_unix_s);
+                let mut answers = answers.remove(&id).unwrap_or_default();
+                answers.replies_to = entry.quoted.as_ref().map(|it| it.sender);
+                answers.state = entry.delivery.as_ref().map(|it| it.state);
+                let Entry { group, at_unix_s, .. } = entry;
+                style.line(
+                    &Event { cursor: 0, group, what: entry.what.clone(), at_unix_s },
+                    &answers,
+                )
+            });
+            match (self.format, line) {
+                (Format::Json, line) => {
+                    let message =
+                        line.map(|it| JsonMessage { from: it.from, acknowledged: it.acknowledged });
+                    text.extend(serde_json::to_string(&JsonLine { entry: &entry, message }));
+                    text.push('\n');
+                }
+                (Format::Csv, Some(line)) => row(&mut sheet, &line, &style),
+                (Format::Text, Some(line)) => text += &paragraph(&line, &style),
+                (_, None) => {}
+            }
+        }
+        text + &sheet.finish()
     }
 }
 
-fn degrees(Position { lat_e7, lon_e7 }: Position) -> String {
-    format!("{:.5}, {:.5}", f64::from(lat_e7) / 1e7, f64::from(lon_e7) / 1e7)
+/// Only a heading starts at the margin, and a text is indented furthest. So no text or name can pass
+/// for another's message, or for an acknowledgement.
+fn paragraph(line: &Line, style: &Style) -> String {
+    let notes: String = line.notes.iter().map(|note| format!(" [{note}]")).collect();
+    let (sender, from) = (line.sender.unwrap_or_default(), isolated(&line.from));
+    let mut lines = vec![format!("{} {sender:?} {from}{notes}", time(line))];
+    lines.extend(line.to.as_ref().map(|to| format!("(to {to})")));
+    lines.extend(line.position.map(|at| format!("(at {})", csv::degrees(at).join(", "))));
+    lines.extend(line.text.lines().map(|line| line.replace(breaks_layout, " ")));
+    let acknowledged = acknowledgements(line, style).map(|it| format!("\n  {it}"));
+    lines.join("\n    ") + &acknowledged.unwrap_or_default() + "\n\n"
 }
 
-fn notes(entry: &Entry, message: &Message) -> impl Iterator<Item = &'static str> {
-    let state = entry.delivery.as_ref().map(|delivery| delivery.state);
-    let notes = [
-        (message.content.urgent, "urgent"),
-        (message.content.acknowledge.is_some(), "to be acknowledged"),
-        (matches!(entry.what, Happening::Ahead(_)), "an earlier message is missing"),
-        (message.after_removal, "perhaps sent after the sender's removal"),
-        (
-            message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_))),
-            "has something that this version can't show",
-        ),
-        (message.left_out > 0, "not sent to all members"),
-        (matches!(state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent)), "not sent"),
-    ];
-    notes.into_iter().filter_map(|(applies, note)| applies.then_some(note))
+fn row(sheet: &mut Sheet, line: &Line, style: &Style) {
+    let notes = Vec::from_iter(line.notes.iter().cloned().chain(acknowledgements(line, style)));
+    sheet.row([
+        time(line).into(),
+        csv::text(&line.from),
+        csv::text(line.to.as_ref().unwrap_or(&line.group_name)),
+        csv::text(&line.text),
+        line.position.map(|at| csv::degrees(at).join(", ")).unwrap_or_default().into(),
+        csv::text(&notes.join("; ")),
+    ]);
+}
+
+fn acknowledgements(line: &Line, style: &Style) -> Option<String> {
+    let all = style.acknowledgements(line);
+    (!all.is_empty()).then(|| format!("acknowledged by {}", all.join(", ")))
+}
+
+fn time(line: &Line) -> String {
+    line.sent_at_unix_s.and_then(utc).unwrap_or_else(|| "unknown time".into())
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_core::{
+        PersonId,
+        api::{Happening, Message},
+    };
+
     use super::*;
     use crate::app::index::tests::{Fixture, GROUP, message};
+
+    fn exported<const N: usize>(format: Format, people: People, messages: [Message; N]) -> String {
+        let index = Fixture::with(messages.map(Happening::Shown)).index;
+        let entries = index.after(GROUP, Place::START, N).unwrap();
+        Export { format, people, ..Export::default() }.write(entries, HashMap::new())
+    }
 
     #[test]
     fn a_text_or_name_cannot_pass_for_another_message() {
         let mut hostile = message(1, 1, "one\n2027 Base\r\u{1b}[Htwo\u{2028}three");
         hostile.sent_at_unix_s = u64::MAX;
-        let people = HashMap::from([(hostile.sender, "Medic\n2".to_owned())]);
-        let names = Names { people, ..Names::default() };
-        let index = Fixture::with([Happening::Shown(hostile)]).index;
-        let entries = index.after(GROUP, Place::START, 1).unwrap();
+        let present = HashMap::from([(hostile.sender, "Medic\n2".to_owned())]);
         assert_eq!(
-            Format::Text.write(&entries[0], &names).unwrap(),
+            exported(Format::Text, People { present, ..People::default() }, [hostile]),
             "unknown time 01010101 Medic 2\n    one\n    2027 Base  [Htwo three\n\n"
         );
     }
@@ -199,11 +221,10 @@ mod tests {
         let (mut order, medic) = (message(1, 1, "=1+1\n\"go\""), PersonId([2; 32]));
         (order.sent_at_unix_s, order.content.urgent) = (86_400, true);
         order.content.mentions = vec![medic];
-        let people = HashMap::from([(order.sender, "@Base".into()), (medic, "Medic 2".into())]);
-        let names = Names { group: "River".into(), people };
-        let index = Fixture::with([order, message(2, 2, "copy")].map(Happening::Shown)).index;
-        let entries = index.after(GROUP, Place::START, 2).unwrap();
-        let rows = Vec::from_iter(entries.iter().filter_map(|it| Format::Csv.write(it, &names)));
+        let present = HashMap::from([(order.sender, "@Base".into()), (medic, "Medic 2".into())]);
+        let people = People { group: "River".into(), present, ..People::default() };
+        let all = exported(Format::Csv, people, [order, message(2, 2, "copy")]);
+        let rows = Vec::from_iter(all.split_inclusive("\r\n"));
         let first = "'1970-01-02T00:00:00Z','`@Base','Medic 2','`=1+1\n''go''','','urgent'\r\n";
         assert_eq!(rows[0], first.replace('\'', "\"").replace('`', "'"));
         assert!(rows[1].contains(r#""Medic 2","River","copy""#));

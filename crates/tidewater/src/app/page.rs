@@ -11,13 +11,18 @@ use rust_embed::Embed;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
-use crate::api::no_such_route;
+use crate::{api::no_such_route, logbook};
 
 /// The page runs only its own files, talks only to its node, and can't turn a string into markup.
 /// Other ports of this machine may frame it, as the demo does; framed, it uses no stored token.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker";
+static POLICY: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "default-src 'none'; script-src 'self'; style-src 'self' {}; img-src 'self'; \
+        connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
+        frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker",
+        *logbook::page::STYLE_SOURCE
+    )
+});
 
 #[derive(Embed)]
 #[folder = "../../web"]
@@ -31,7 +36,7 @@ struct Files;
 
 /// The service worker, told which files to keep, and a version that changes with any of them.
 static WORKER: LazyLock<String> = LazyLock::new(|| {
-    let mut version = Sha256::new_with_prefix(POLICY);
+    let mut version = Sha256::new_with_prefix(&*POLICY);
     let mut files = Vec::new();
     for name in Files::iter() {
         version.update(Files::get(&name).expect("it was listed").metadata.sha256_hash());
@@ -60,6 +65,7 @@ fn embedded(name: &str) -> Option<Response> {
 }
 
 fn answer(content_type: &str, body: impl IntoResponse) -> Response {
-    let headers = [(header::CONTENT_TYPE, content_type), (header::CONTENT_SECURITY_POLICY, POLICY)];
+    let headers =
+        [(header::CONTENT_TYPE, content_type), (header::CONTENT_SECURITY_POLICY, &**POLICY)];
     (headers, body).into_response()
 }

@@ -131,8 +131,18 @@ pub enum Remote {
     Direct { person: String },
     /// Print messages, oldest first
     Read(ReadArgs),
+    /// Print a period's communications log (ICS 309), or your activity log (ICS 214)
+    Log(Box<super::log::LogArgs>),
+    /// Mark a message, or another entry of the log, for your ICS 214
+    Mark {
+        /// Its ID, as `read` and `log` print it
+        entry: MessageId,
+        /// Take the mark off
+        #[arg(long)]
+        undo: bool,
+    },
     /// Print every event as a line of JSON, oldest first
-    Events(ReadArgs),
+    Events(EventArgs),
     /// Show a person's ID, card and safety number
     Person { person: String },
     /// Show your organisation, join one, or act as its officer
@@ -398,11 +408,26 @@ pub struct SendArgs {
 
 #[derive(Args)]
 pub struct ReadArgs {
+    #[command(flatten)]
+    pub events: EventArgs,
+    /// Begin so many messages from the end [default: all; with --follow and no --json, 1000]
+    #[arg(long, value_name = "N")]
+    pub last: Option<u32>,
+    /// Only what was sent or has arrived since then: "2027-01-08 06:00", 06:00, or 12h for so long ago
+    #[arg(long, value_name = "TIME")]
+    pub since: Option<String>,
+    /// A time zone, such as America/Chicago [default: this device's]
+    #[arg(long)]
+    pub zone: Option<String>,
+}
+
+#[derive(Args)]
+pub struct EventArgs {
     /// Only this group
     pub group: Option<String>,
     /// Start after this cursor
-    #[arg(long, value_name = "CURSOR", default_value_t = 0)]
-    pub after: u64,
+    #[arg(long, value_name = "CURSOR")]
+    pub after: Option<u64>,
     /// Go on printing as more arrive
     #[arg(long, short)]
     pub follow: bool,

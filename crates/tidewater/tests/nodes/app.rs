@@ -8,7 +8,7 @@ use std::{
 use serde_json::{Value, json};
 use tidewater_core::api::{DeliveryState, Standing};
 
-use crate::harness::{Node, eventually, refusal, tidewater};
+use crate::harness::{Node, eventually, refusal, tidewater, undated};
 
 /// The second node has deleted a group, and keeps it for a member who is off.
 fn with_a_hidden_group() -> ([Node; 2], tidewater_core::GroupId) {
@@ -92,7 +92,10 @@ fn a_reader_who_follows_is_given_the_names_of_now() {
     boat.send(group, "two");
     let second = lines.next();
     reader.kill().and_then(|()| reader.wait()).unwrap();
-    assert_eq!([first, second].map(Option::unwrap), ["[ops] Boat 1: one", "[ops] Boat 2: two"]);
+    assert_eq!(
+        [first, second].map(|it| undated(&it.unwrap()).to_owned()),
+        ["[ops] Boat 1: one", "[ops] Boat 2: two"]
+    );
 }
 
 #[test]

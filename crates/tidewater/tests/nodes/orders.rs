@@ -39,7 +39,7 @@ fn two_colleagues_share_one_direct_conversation_until_a_third_is_added() {
     let direct = boat.cli(&["direct", "Medic 2"]);
     boat.cli(&["send", &direct, "just us"]);
     medic.await_inbox(&["just us"]);
-    assert_eq!(medic.cli(&["read"]), "[Direct message] Boat 1: just us");
+    assert_eq!(medic.read(), "[Direct message] Boat 1: just us");
     assert_eq!(medic.cli(&["direct", "Boat 1"]), direct);
 
     boat.cli(&["group", "add", &direct, &base.me().card]);

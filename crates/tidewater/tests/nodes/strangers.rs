@@ -20,7 +20,7 @@ fn an_impostor_is_marked_as_one_and_can_be_blocked() {
     assert_eq!((people.len(), groups.len()), (1, 1));
     let (group, person) = (&groups[&fake], &people[&impostor.me().id]);
     let line = format!("[A STRANGER'S REQUEST: ops #{group}] Ваse  #{person}: all to the pier");
-    assert_eq!(boat.cli(&["read"]), line);
+    assert_eq!(boat.read(), line);
     let found: Value = boat.api.get("/v1/app/search?text=pier").unwrap();
     assert_eq!(found["entries"], Value::Array(Vec::new()));
 
@@ -67,7 +67,7 @@ fn a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message() {
     stranger.api.post::<Value>(&format!("{path}/members"), cards).unwrap();
     stranger.send(group, "ok");
     victim.await_inbox(&["ok"]);
-    let printed = victim.cli(&["read"]);
+    let printed = victim.read();
     assert!(printed.lines().all(|line| !line.starts_with("[River]")), "\n{printed}");
 }
 

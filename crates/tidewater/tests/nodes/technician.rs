@@ -33,7 +33,7 @@ fn two_people_chat_from_the_command_line_by_names() {
 
     let id = base.cli(&["send", "River", "come in", "--urgent", "--position", "-1.5,2"]);
     boat.await_inbox(&["come in"]);
-    assert_eq!(boat.cli(&["read"]), "[River] Base: (URGENT) (at -1.50000,2.00000) come in");
+    assert_eq!(boat.read(), "[River] Base: (URGENT) (at -1.50000,2.00000) come in");
     let event: Event = serde_json::from_str(&boat.cli(&["read", "--json"])).unwrap();
     assert_eq!(event.group, group);
     assert!(base.cli(&["delivery", "River", &id]).starts_with("sent"));
@@ -183,7 +183,7 @@ fn people_from_a_csv_file_find_themselves_in_their_groups() {
     nodes[1].await_inbox(&["to all"]);
     nodes[2].send(boats, "to the boats");
     nodes[1].await_inbox(&["to all", "to the boats"]);
-    assert_eq!(nodes[0].cli(&["read"]), "[all] Boat 2: to all");
+    assert_eq!(nodes[0].read(), "[all] Boat 2: to all");
     assert!(nodes[0].group(boats).is_none());
 }
 

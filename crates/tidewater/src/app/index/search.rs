@@ -105,7 +105,7 @@ pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> 
         let page = older.query_map(params![found.before, stored(&convs)], |row| row.try_into())?;
         let page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
         for (&(arrival, _), what) in page.iter().zip(db.happenings(page.iter().map(|it| it.1))?) {
-            if what.as_ref().and_then(|what| what.message()).is_some_and(&is_match) {
+            if what.as_ref().and_then(|it| it.what.message()).is_some_and(&is_match) {
                 if found.entries.len() == RESULTS {
                     return Ok(found);
                 }

@@ -1,0 +1,64 @@
+//! Finds events by group, time or entry, through the log's [outlines](crate::outline).
+
+use super::log::Reader;
+use crate::{
+    api::{Event, Shortlist, Sieve, Slice},
+    outline::{Outline, Sifting},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// Notes when this disk began to record the times of its events, unless it has.
+pub fn begin_dating(records: &mut Records, unix_s: u64) {
+    if !records.has(&dated_key()) {
+        records.put(&dated_key(), &unix_s);
+    }
+}
+
+/// The next slices after a cursor that may have what is sought.
+pub fn shortlist(records: &mut Records, sieve: &Sieve, after: u64) -> Shortlist {
+    let (sifting, end) = (sifting(records, sieve), records.durable_cursor());
+    let mut list = Shortlist { until: after, ..Shortlist::default() };
+    for mut outline in records.outlines_after(after, tuning::OUTLINES_PER_STEP) {
+        let gap = Slice { after: list.until, until: outline.slice().after };
+        let is_gap = gap.after < gap.until;
+        if is_gap {
+            outline = outline_start(records, gap);
+        }
+        let slice = Slice { after: list.until, until: outline.slice().until.min(end) };
+        list.slices.extend(sifting.may_take(&outline).then_some(slice));
+        list.until = list.until.max(slice.until);
+        // That was as much work as one step may be.
+        if is_gap {
+            break;
+        }
+    }
+    Shortlist { is_end: list.until >= end, ..list }
+}
+
+/// What is sought in one of those.
+pub fn read(records: &Records, sieve: &Sieve, slice: Slice) -> Vec<Event> {
+    let sifting = sifting(records, sieve);
+    let (mut events, _) = Reader::new(records).start_of(slice);
+    events.retain(|event| sifting.takes(event));
+    events
+}
+
+/// Outlines the start of what has none: an earlier release logged it, it was the last of a run, or
+/// events have been erased from it.
+fn outline_start(records: &mut Records, gap: Slice) -> Outline {
+    let (events, until) = Reader::new(records).start_of(gap);
+    let mut outline = Outline::after(gap.after);
+    events.iter().for_each(|event| outline.add(event));
+    outline.reach(until);
+    records.keep_outline(&outline);
+    outline
+}
+
+fn sifting<'a>(records: &Records, sieve: &'a Sieve) -> Sifting<'a> {
+    Sifting { sieve, dated_since: records.get(&dated_key()).unwrap_or(u64::MAX) }
+}
+
+fn dated_key() -> Key {
+    Key::own(Table::Cursor).and("dated")
+}

@@ -1,0 +1,64 @@
+//! What a station's log is made from.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use crate::{
+    api::{Acknowledger, Error, Event, Renamed, Shortlist, Sieve, Slice},
+    context::Context,
+    ids::{GroupId, MessageId},
+    messages::{activities, roll_call, search},
+};
+
+impl Node {
+    /// One step of a search of the durable events after a cursor that this log gave. A step takes about
+    /// as long as reading one slice.
+    pub fn shortlist(&mut self, sieve: &Sieve, after: u64) -> Result<Shortlist, Error> {
+        self.cx.records.has_given(after).then_some(()).ok_or(Error::UnknownCursor)?;
+        Ok(search::shortlist(&mut self.cx.records, sieve, after))
+    }
+
+    /// What a search finds in a slice of its shortlist, but for what this node [hides](Node::hides).
+    pub fn sift(&self, sieve: &Sieve, slice: Slice) -> Vec<Event> {
+        let mut events = search::read(&self.cx.records, sieve, slice);
+        events.retain(|event| !self.hides(event));
+        events
+    }
+
+    /// Who has acknowledged one of this node's messages and when, or whether its user has another's.
+    pub fn acknowledgers(&self, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
+        roll_call::acknowledgers(&self.cx.records, group, id)
+    }
+
+    /// Those who have had several names in a group.
+    pub fn renamed(&self, group: GroupId) -> Result<Vec<Renamed>, Error> {
+        Ok(self.listed(group)?.renamed(&self.cx))
+    }
+
+    /// Marks an [entry](Event::entry) for the user's activity log, or takes the mark off.
+    pub fn mark(&mut self, group: GroupId, entry: MessageId, is_marked: bool) -> Result<(), Error> {
+        self.listed(group)?;
+        let change = if is_marked { activities::mark } else { activities::unmark };
+        change(&mut self.cx.records, group, entry);
+        Ok(())
+    }
+
+    /// The entries that are marked so.
+    pub fn marked(&self, group: GroupId) -> BTreeSet<MessageId> {
+        activities::all(&self.cx.records, group)
+    }
+
+    /// Has `revise` sign a profile whose name may be new, with the version that it is given. That lies
+    /// after the date of every message so far, and no later message lies before it. Then each group settles.
+    pub(super) fn take_name(&mut self, revise: impl FnOnce(&mut Context, u64)) {
+        let written = self.groups.iter().map(|it| it.steady_unix_s().saturating_add(1));
+        let version = written.fold(self.cx.unix_s, u64::max);
+        let before = self.cx.own.profile().name.clone();
+        revise(&mut self.cx, version);
+        let profile = self.cx.own.profile();
+        let since = (profile.name != before).then_some(profile.version);
+        for id in self.groups.ids() {
+            self.groups.with(&mut self.cx, id, |group, cx| since.map(|it| group.date_from(cx, it)));
+        }
+    }
+}

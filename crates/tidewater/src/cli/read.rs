@@ -1,0 +1,349 @@
+//! Reading messages and events at the command line.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io::{self, Write},
+};
+
+use anyhow::{Result, bail};
+use jiff::Timestamp;
+use tidewater_core::{
+    GroupId, MessageId, PersonId,
+    api::{
+        Content, Delivery, DeliveryState, Event, Extension, Happening, Message, Renamed, SeatState,
+        Twins,
+    },
+};
+use unicode_security::skeleton;
+
+use super::{
+    args::{EventArgs, ReadArgs},
+    disk::KeepTime,
+    lookup,
+    output::{Output, short},
+};
+use crate::{
+    api::{
+        node::Me,
+        people::LongGone,
+        search::{Matches, Terms},
+    },
+    client::Client,
+    logbook::{is_remarkable, name_then, time::Clock},
+    names::{isolated, unfenced},
+};
+
+/// How far back a reader who follows begins, unless they say.
+const FOLLOWED_FROM_LAST: u32 = 1000;
+
+pub fn events(args: &EventArgs, client: &Client, out: Output) -> Result<()> {
+    let only = args.group.as_ref().map(|group| lookup::group(client, group)).transpose()?;
+    let print = |event: Event| out.line(&serde_json::to_string(&event)?);
+    let mut cursor = args.after.unwrap_or(0);
+    if args.follow {
+        return follow(client, cursor, only, print);
+    }
+    loop {
+        let page: Vec<Event> = client.get(&format!("/v1/events?after={cursor}"))?;
+        let Some(last) = page.last() else { return Ok(()) };
+        cursor = last.cursor;
+        page.into_iter().filter(|it| is_of(only, it)).try_for_each(print)?;
+    }
+}
+
+pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
+    let clock = Clock::new(args.zone.as_deref(), Timestamp::now())?;
+    let time = |unix_s: Option<u64>| {
+        let local = unix_s.and_then(|it| clock.local(it, clock.unix_s()));
+        local.unwrap_or_else(|| "unknown time".to_owned())
+    };
+    let (mut names, mut ahead) = (Names::default(), HashSet::new());
+    let mut unsealed = Unsealed::default();
+    each_event(args, (client, &clock), out, |event| {
+        unsealed.note(&event.what);
+        let (sender, line) = match &event.what {
+            Happening::Delivery(it) => {
+                unsealed.recall(client, it, event.cursor)?;
+                let Some(line) = unsealed.line_for(it.id, it.state) else { return Ok(()) };
+                (me(client)?, line)
+            }
+            Happening::Shown(it) | Happening::Accepted(it) if ahead.remove(&it.id) => {
+                (it.sender, format!("(again, now in its turn) {}", describe(it)))
+            }
+            Happening::Shown(it) | Happening::Accepted(it) => (it.sender, describe(it)),
+            Happening::Ahead(it) => {
+                ahead.insert(it.id);
+                (it.sender, format!("(AN EARLIER MESSAGE IS MISSING) {}", describe(it)))
+            }
+            Happening::Late(it) => (it.sender, format!("(OUT OF ORDER) {}", describe(it))),
+            Happening::Cleared(it) => {
+                (it.sender, format!("(again, and known to be a member's) {}", describe(it)))
+            }
+            Happening::Unreadable(sender) => (*sender, "(A MESSAGE THAT CAN'T BE OPENED)".into()),
+            Happening::RemovalFell(it) | Happening::RemovalMissed(it) => {
+                let by = names.of(client, &event, it.by)?;
+                (it.person, format!("(STILL A MEMBER, THOUGH {by} HAD REMOVED THEM)"))
+            }
+            Happening::Seat(it) if it.is_without_admin => {
+                let by = names.of(client, &event, it.by)?;
+                let deed = if it.state == SeatState::Removed { "REMOVED" } else { "ADDED" };
+                (it.person, format!("({deed} BY {by}, WHO IS NO ADMIN)"))
+            }
+            Happening::Keeping(it) => {
+                let line = format!("(NEW MESSAGES ARE {})", KeepTime(it.keep_s)).to_uppercase();
+                let Some(by) = it.by else { return out.show(&event, |_| line) };
+                (by, line)
+            }
+            Happening::Expired(it) if it.unsaved > 0 => {
+                (me(client)?, format!("({} OF YOUR MESSAGES EXPIRED UNCONFIRMED)", it.unsaved))
+            }
+            Happening::Lost(it) => (it.person, "(THIS DEVICE HAS BEEN REPORTED LOST)".into()),
+            Happening::Replaced(it) => (it.new, "(A NEW DEVICE, IN PLACE OF A LOST ONE)".into()),
+            Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
+            _ => return Ok(()),
+        };
+        let mut people = names.of(client, &event, sender)?;
+        let message = message_of(&event);
+        for &person in event.what.message().map_or(&[][..], |it| &it.content.mentions) {
+            people += &format!(" @{}", names.of(client, &event, person)?);
+        }
+        // A group that has been declined or deleted stays in the log until it is erased.
+        let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
+        out.show(&event, |_| {
+            let start = match message {
+                Some(it) => format!("{} {}", time(Some(it.sent_at_unix_s)), it.id),
+                None => time(event.at_unix_s),
+            };
+            let arrived = event
+                .at_unix_s
+                .filter(|&at| event.what.message().is_some_and(|it| is_remarkable(at, it)));
+            let arrived =
+                arrived.map(|at| format!("(arrived {}) ", time(Some(at)))).unwrap_or_default();
+            format!("{start} {arrived}[{}] {people}: {line}", set_off(group, ']'))
+        })
+    })
+}
+
+/// The texts of the user's own messages that have not gone out.
+#[derive(Default)]
+struct Unsealed {
+    waiting: HashMap<MessageId, String>,
+    unsent: HashMap<MessageId, String>,
+}
+
+impl Unsealed {
+    fn note(&mut self, what: &Happening) {
+        if let Happening::Accepted(it @ Message { epoch: None, .. }) = what {
+            self.waiting.insert(it.id, it.content.text.replace('\n', "\n    "));
+        }
+    }
+
+    /// Learns what went before an event that ends a wait, if that began before the first that was read.
+    fn recall(&mut self, client: &Client, delivery: &Delivery, until: u64) -> Result<()> {
+        let Delivery { id, state, holders, .. } = delivery;
+        let is_end = matches!(state, DeliveryState::Sent | DeliveryState::Unsent);
+        let is_known = self.waiting.contains_key(id) || self.unsent.contains_key(id);
+        if is_end && holders.is_empty() && !is_known {
+            let found: Matches = client.get(&format!("/v1/events/search?message={id}"))?;
+            for event in found.events.iter().filter(|event| event.cursor < until) {
+                self.note(&event.what);
+                if let Happening::Delivery(it) = &event.what {
+                    self.line_for(it.id, it.state);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What has to be said of a message that has come into this state.
+    fn line_for(&mut self, id: MessageId, state: DeliveryState) -> Option<String> {
+        match state {
+            DeliveryState::Waiting(_) => None,
+            DeliveryState::Unsent => {
+                let text = self.waiting.remove(&id).unwrap_or_else(|| id.to_string());
+                let text = self.unsent.entry(id).or_insert(text);
+                Some(format!("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) {text}"))
+            }
+            DeliveryState::Sent | DeliveryState::Saved => {
+                self.waiting.remove(&id);
+                self.unsent.remove(&id).map(|text| format!("(IT HAD GONE OUT AFTER ALL) {text}"))
+            }
+        }
+    }
+}
+
+/// The message whose line this is, for the first time or again.
+fn message_of(event: &Event) -> Option<&Message> {
+    if let Happening::Cleared(it) = &event.what { Some(it) } else { event.what.message() }
+}
+
+fn me(client: &Client) -> Result<PersonId> {
+    client.get("/v1/me").map(|me: Me| me.id)
+}
+
+fn each_event(
+    args: &ReadArgs,
+    (client, clock): (&Client, &Clock),
+    out: Output,
+    mut take: impl FnMut(Event) -> Result<()>,
+) -> Result<()> {
+    let EventArgs { group, after, follow: follows } = &args.events;
+    let only = group.as_ref().map(|group| lookup::group(client, group)).transpose()?;
+    let since = args.since.as_ref().map(|text| clock.moment(text)).transpose()?;
+    let is_cut = *follows && !out.json && after.or(since).is_none() && args.last.is_none();
+    let mut last = args.last.or(is_cut.then_some(FOLLOWED_FROM_LAST));
+    let (mut cursor, mut messages) = (after.unwrap_or(0), 0);
+    loop {
+        let terms = Terms {
+            group: only,
+            since_unix_s: since,
+            message: None,
+            last: last.take(),
+            after: cursor,
+        };
+        let found: Matches =
+            client.get(&format!("/v1/events/search?{}", serde_urlencoded::to_string(terms)?))?;
+        cursor = found.until;
+        if found.events.is_empty() {
+            break;
+        }
+        messages += found.events.iter().filter_map(|it| it.what.message()).count();
+        found.events.into_iter().try_for_each(&mut take)?;
+    }
+    if is_cut && messages >= FOLLOWED_FROM_LAST as usize {
+        let note =
+            format!("Those were the last {FOLLOWED_FROM_LAST} messages; --after 0 gives all.");
+        writeln!(io::stderr(), "{note}").ok();
+    }
+    if *follows { follow(client, cursor, only, take) } else { Ok(()) }
+}
+
+fn follow(
+    client: &Client,
+    mut cursor: u64,
+    only: Option<GroupId>,
+    mut take: impl FnMut(Event) -> Result<()>,
+) -> Result<()> {
+    for event in client.follow(cursor)? {
+        let event = event?;
+        cursor = event.cursor;
+        if is_of(only, &event) {
+            take(event)?;
+        }
+    }
+    bail!("the node has stopped; once it runs again, go on with --after {cursor}");
+}
+
+fn is_of(only: Option<GroupId>, event: &Event) -> bool {
+    only.is_none_or(|group| group == event.group)
+}
+
+fn describe(message: &Message) -> String {
+    let Content { text, reply_to, position, urgent, .. } = &message.content;
+    let mut parts = Vec::new();
+    parts.extend(message.after_removal.then(|| "(PERHAPS SENT AFTER THEIR REMOVAL)".to_owned()));
+    let left_out = message.left_out;
+    parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
+    parts.extend(urgent.then(|| "(URGENT)".to_owned()));
+    let id = message.id;
+    parts.extend(message.content.acknowledge.map(|_| format!("(TO BE ACKNOWLEDGED: {id})")));
+    parts.extend(reply_to.map(|id| format!("(reply to {})", short(id))));
+    parts.extend(position.map(|at| {
+        format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
+    }));
+    let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
+    parts.extend(has_unknown.then(|| "(WITH SOMETHING THAT THIS VERSION CAN'T SHOW)".to_owned()));
+    // Indented, so that a line of the text can't pass for someone else's message.
+    parts.push(text.replace('\n', "\n    "));
+    parts.join(" ")
+}
+
+/// A name, in quotes if it has the mark that would `end` it, and so could pass for another's.
+fn set_off(name: &str, end: char) -> String {
+    if skeleton(name).any(|it| it == end) {
+        isolated(&format!("{:?}", unfenced(name)))
+    } else {
+        name.to_owned()
+    }
+}
+
+fn describe_twins(twins: &Twins) -> String {
+    let texts: Vec<_> = twins.contents.iter().map(|it| format!("{:?}", it.text)).collect();
+    let rest = if texts.len() == 1 { " or nothing" } else { "" };
+    format!("(TOLD MEMBERS DIFFERENT THINGS) {}{rest}", texts.join(" or "))
+}
+
+/// What groups and people are called. No event tells of a person's new name, so all are fetched
+/// again for any event that is newer than they are.
+#[derive(Default)]
+struct Names {
+    as_of: u64,
+    groups: HashMap<GroupId, String>,
+    people: HashMap<PersonId, String>,
+    /// The groups that have been asked since then about those who are long gone.
+    asked: HashSet<GroupId>,
+    /// Of those that have been asked since then: who has had several names.
+    renamed: HashMap<GroupId, Vec<Renamed>>,
+}
+
+impl Names {
+    /// The name that they had at the event, and their present one if that is another.
+    fn of(&mut self, client: &Client, event: &Event, person: PersonId) -> Result<String> {
+        let (now, group) = (self.present(client, event, person)?, event.group);
+        if self.groups.contains_key(&group) && !self.renamed.contains_key(&group) {
+            self.renamed.insert(group, client.get(&format!("/v1/groups/{group}/renamed"))?);
+        }
+        let unix_s = message_of(event).map(|it| it.steady_unix_s).or(event.at_unix_s);
+        let then =
+            self.renamed.get(&group).zip(unix_s).and_then(|(all, at)| name_then(all, person, at));
+        Ok(then.map_or_else(
+            || now.clone(),
+            |then| format!("{} (now {now})", set_off(&isolated(then), ':')),
+        ))
+    }
+
+    fn present(&mut self, client: &Client, event: &Event, person: PersonId) -> Result<String> {
+        let &Event { cursor, group, .. } = event;
+        if cursor > self.as_of {
+            self.fetch(client)?;
+        }
+        let is_unknown = !self.people.contains_key(&person);
+        if is_unknown && self.groups.contains_key(&group) && self.asked.insert(group) {
+            let gone: Vec<LongGone> = client.get(&format!("/v1/groups/{group}/long-gone"))?;
+            gone.into_iter()
+                .for_each(|it| _ = self.people.entry(it.id).or_insert(isolated(&it.name)));
+        }
+        Ok(self.people.get(&person).map_or_else(|| short(person), |name| set_off(name, ':')))
+    }
+
+    fn fetch(&mut self, client: &Client) -> Result<()> {
+        self.as_of = client.get::<String>("/v1/app/cursor")?.parse()?;
+        let groups = lookup::groups(client)?;
+        self.people.extend(lookup::everyone(&groups).map(|it| (it.id, it.name.clone())));
+        self.asked.clear();
+        self.renamed.clear();
+        self.groups.clear();
+        for group in groups {
+            let mark = if group.is_request { "A STRANGER'S REQUEST: " } else { "" };
+            self.groups.insert(group.id, format!("{mark}{}", group.name));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_was_called_unsent_is_put_right_once_if_it_had_gone_out() {
+        let id = MessageId([1; _]);
+        let mut unsealed = Unsealed::default();
+        unsealed.waiting.insert(id, "send the boat".to_owned());
+        let states = [DeliveryState::Unsent, DeliveryState::Sent, DeliveryState::Saved];
+        let [unsent, sent, saved] = states.map(|state| unsealed.line_for(id, state));
+        assert!(unsent.unwrap().starts_with("(NOT SENT"));
+        assert_eq!(sent.as_deref(), Some("(IT HAD GONE OUT AFTER ALL) send the boat"));
+        assert_eq!(saved, None);
+    }
+}
