@@ -277,7 +277,7 @@ impl<T: Clone> Peer<T> {
         self.give_up(shared);
         self.sessions.close();
         (self.reassembly, self.flights, self.acked, self.owed_ack) = Default::default();
-        self.record = record;
+        (self.record, self.watch) = (record, Watch::default());
     }
 
     fn due_at(&self) -> Option<Instant> {

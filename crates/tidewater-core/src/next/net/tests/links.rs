@@ -390,3 +390,11 @@ fn a_watched_peer_who_has_died_is_found_out() {
     mesh.run(s(40));
     assert_eq!(mesh.reach(0, 1), Reach::Down);
 }
+
+#[test]
+fn a_watched_peer_who_is_forgotten_leaves_no_timer() {
+    let mut mesh = familiar();
+    mesh.nets[0].watch(vec![mesh.ids[1]]);
+    mesh.nets[0].forget(mesh.ids[1]);
+    assert_eq!(mesh.nets[0].deadline(), None);
+}
