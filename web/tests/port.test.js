@@ -92,7 +92,7 @@ testInEachBrowser("a page that is loaded from it gets no token, and no text", as
   const { heard, leave } = await squat(t, node, thief);
   await user.sees("Tidewater has stopped on this device");
   await user.say("The safe house is at 12");
-  await user.sees("Only on this page");
+  await user.sees("Only on this page, and lost if you reload or close it");
   await (await user.page.context().newPage()).goto(`${origin}/any`);
   const loot = await lootIn(heard);
   assert.doesNotMatch(loot.body, new RegExp(`${node.token}|safe house`));

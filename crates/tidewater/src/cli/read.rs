@@ -35,6 +35,8 @@ use crate::{
 
 /// How far back a reader who follows begins, unless they say.
 const FOLLOWED_FROM_LAST: u32 = 1000;
+const REPLACED_HERE: &str = "(THIS DEVICE REPLACES A LOST ONE, AND LACKS WHAT WAS SENT SINCE THAT \
+                             WAS REPORTED; ASK FOR ANY NEWER ORDERS)";
 
 pub fn events(args: &EventArgs, client: &Client, out: Output) -> Result<()> {
     let only = args.group.as_ref().map(|group| lookup::group(client, group)).transpose()?;
@@ -98,6 +100,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 (me(client)?, format!("({} OF YOUR MESSAGES EXPIRED UNCONFIRMED)", it.unsaved))
             }
             Happening::Lost(it) => (it.person, "(THIS DEVICE HAS BEEN REPORTED LOST)".into()),
+            Happening::Replaced(it) if it.new == me(client)? => (it.new, REPLACED_HERE.into()),
             Happening::Replaced(it) => (it.new, "(A NEW DEVICE, IN PLACE OF A LOST ONE)".into()),
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             _ => return Ok(()),

@@ -28,12 +28,13 @@ fn a_restored_node_says_whom_it_waits_for_and_one_command_goes_on_without_them()
     for whom in [&[&*id, "Boat 1"][..], &[&id], &["--all"]] {
         restore(&mut base);
         sent.push(["for one", "for a group", "for all"][sent.len()]);
-        base.send(group, sent[sent.len() - 1]);
+        let message = base.send(group, sent[sent.len() - 1]).to_string();
         eventually("it names the boat", || {
             base.group(group).is_some_and(|it| it.unheard == [gone])
         });
         let shown = base.cli(&["group", "show", &id]);
         assert!(shown.contains("wait for an answer from Boat 1") && shown.contains("read along"));
+        assert!(base.cli(&["delivery", &id, &message]).contains("an answer from Boat 1"));
         let advice = tidewater(&base.data).arg("doctor").output().unwrap().stdout;
         assert!(String::from_utf8_lossy(&advice).contains("tidewater group pass-over"));
         assert_eq!(medic.inbox(), sent[..sent.len() - 1]);

@@ -82,6 +82,7 @@ fn an_officer_in_no_group_revokes_a_device_and_its_replacement_gets_the_history(
     assert!(spare.group(boats).is_none());
     luis.cli(&["group", "confirm", "boats", "Ana"]);
     spare.await_inbox(&["from before"]);
+    assert!(spare.cli(&["read"]).contains("LACKS WHAT WAS SENT SINCE"));
 }
 
 #[test]

@@ -105,9 +105,13 @@ pub(super) fn is_late(db: &Index, conv: i64, place: Place) -> Result<bool> {
     let below = "SELECT 1 FROM entry INDEXED BY in_order
         WHERE conv = ?1 AND clock BETWEEN ?2 AND ?3 AND (clock, turn) > (?2, ?4) AND NOT unread
         LIMIT 1 OFFSET ?5";
-    Ok(mark - place.clock > CROSSING_TICKS
+    let is_passed = mark - place.clock > CROSSING_TICKS
         || place.clock <= mark
-            && db.sql(below)?.exists(params![conv, place.clock, mark, place.turn, MOST_CROSSED])?)
+            && db.sql(below)?.exists(params![conv, place.clock, mark, place.turn, MOST_CROSSED])?;
+    // A user can write without reading, as at the command line. They will come to it in its turn then.
+    let unread_above = "SELECT 1 FROM entry INDEXED BY unread_on_time
+        WHERE conv = ? AND unread AND NOT late AND clock < ? AND NOT urgent AND NOT for_me";
+    Ok(is_passed && !db.sql(unread_above)?.exists([conv, place.clock])?)
 }
 
 pub(super) fn mark_late(db: &Index, conv: i64, missed: &[Place]) -> Result<()> {

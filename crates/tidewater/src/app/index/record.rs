@@ -73,6 +73,7 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
         .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?
         .insert(params![conv, place.clock, place.turn, what, unread, late])?;
     pins::note(db, conv, arrival, message)?;
+    db.sieve.borrow_mut().note(arrival, message);
     // One that has an epoch already has come back after a lost disk, with others' messages to follow.
     if !unread && message.epoch.is_none() {
         read_marks::raise(db, conv, place)?;
@@ -191,6 +192,7 @@ fn expire(db: &Index, conv: i64, cursor: u64, expired: &Expired) -> Result<()> {
 }
 
 fn forget(db: &Index, conv: i64) -> Result<()> {
+    forget_traces(db, conv, i64::MAX)?;
     for table in ["entry", "applied", "draft", "forebear"] {
         db.db.execute(&format!("DELETE FROM {table} WHERE conv = ?"), [conv])?;
     }
@@ -199,6 +201,7 @@ fn forget(db: &Index, conv: i64) -> Result<()> {
 
 /// A deleted group can stay on the disk for others, and come back with a new invitation.
 pub(super) fn forget_up_to(db: &Index, conv: i64, cursor: u64) -> Result<()> {
+    forget_traces(db, conv, cursor.cast_signed())?;
     let sql = "DELETE FROM entry WHERE conv = ? AND what BETWEEN 0 AND ?";
     if db.sql(sql)?.execute([conv, cursor.cast_signed()])? == 0 {
         return Ok(());
@@ -211,4 +214,12 @@ pub(super) fn forget_up_to(db: &Index, conv: i64, cursor: u64) -> Result<()> {
         "UPDATE conversation SET unread = (SELECT count(*) FROM entry WHERE conv = ?1 AND unread)
         WHERE number = ?1";
     db.sql(sql)?.execute([conv]).map(drop)
+}
+
+fn forget_traces(db: &Index, conv: i64, up_to: i64) -> Result<()> {
+    let mut arrivals = db.sql("SELECT arrival FROM entry WHERE conv = ? AND what <= ?")?;
+    for arrival in arrivals.query_map([conv, up_to], |row| row.get(0))? {
+        db.sieve.borrow_mut().forget(arrival?);
+    }
+    Ok(())
 }

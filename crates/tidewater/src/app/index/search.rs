@@ -1,6 +1,6 @@
 //! Finding messages by any part of their text or of their sender's name, in any script.
 //!
-//! It reads them, the latest first. An index of words would take more room than the messages do,
+//! It reads those that the [sieve](super::sieve) lets through, the latest first. An index of words would take more room than the messages do,
 //! and would outlive those that are erased.
 
 use std::collections::BTreeSet;
@@ -17,6 +17,7 @@ use super::{
     EVENTS_PER_CALL, Entry, Index, Pin,
     entry::{select, stored},
     folding::fold,
+    sieve::{ShortSender, Trace, Trigrams, short_sender},
 };
 
 pub(super) const RESULTS: usize = 50;
@@ -98,53 +99,97 @@ pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> 
         WHERE arrival < ? AND conv IN (SELECT value FROM json_each(?)) AND {kind}
         ORDER BY arrival DESC LIMIT {EVENTS_PER_CALL}"
     ))?;
-    let is_match = matcher(scope, search);
+    let wanted = Wanted::new(scope, search);
     let mut found =
         Found { entries: Vec::new(), more: true, before: search.before.unwrap_or(i64::MAX) };
     for _ in 0..MOST_READ / EVENTS_PER_CALL {
         let page = older.query_map(params![found.before, stored(&convs)], |row| row.try_into())?;
-        let page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
+        let mut page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
+        let (is_last, end) = (page.len() < EVENTS_PER_CALL, page.last().map(|it| it.0));
+        page.retain(|it| db.sieve.borrow().get(it.0).is_none_or(|it| wanted.may_be(it)));
         for (&(arrival, _), what) in page.iter().zip(db.happenings(page.iter().map(|it| it.1))?) {
-            if what.as_ref().and_then(|it| it.what.message()).is_some_and(&is_match) {
+            let Some(message) = what.as_ref().and_then(|it| it.what.message()) else { continue };
+            db.sieve.borrow_mut().note(arrival, message);
+            if wanted.is(message) {
                 if found.entries.len() == RESULTS {
-                    return Ok(found);
+                    return Ok(Found { before: arrival + 1, ..found });
                 }
                 found.entries.extend(select(db, "entry e WHERE e.arrival = ?", [arrival])?);
             }
-            found.before = arrival;
         }
-        if page.len() < EVENTS_PER_CALL {
+        found.before = end.unwrap_or(found.before);
+        if is_last {
             return Ok(Found { more: false, ..found });
         }
     }
     Ok(found)
 }
 
-/// Whether each word of a search is in a message's text, its sender's name or its position.
-fn matcher(scope: &Scope, search: &Search) -> impl Fn(&Message) -> bool {
-    let names: Vec<_> = scope.people.iter().map(|(id, name)| (*id, fold(name))).collect();
-    let with_senders = |word: &str| {
-        let senders = names.iter().filter(|(_, name)| name.contains(word));
-        let number = word.trim_matches([',', ';', '(', ')', '°']).replace(',', ".");
-        (word.to_owned(), BTreeSet::from_iter(senders.map(|(id, _)| *id)), number)
-    };
-    let typed = fold(&search.text);
-    let words: Vec<_> = typed.split_whitespace().take(MOST_WORDS).map(with_senders).collect();
-    let has_digits = typed.matches(|c: char| c.is_ascii_digit()).count() >= FEWEST_DIGITS;
-    let needs_position = matches!(search.only, Some(Only::Positions));
-    let near = search.lat_e7.zip(search.lon_e7);
-    move |Message { content, sender, .. }| {
-        let is_near = content.position.zip(near).is_some_and(|(at, (lat, lon))| {
+/// A search, made ready to be held against messages.
+struct Wanted {
+    /// Each has to be in a message's text, its sender's name or its position.
+    words: Vec<Word>,
+    /// Whether they can be meant as part of a position.
+    has_digits: bool,
+    needs_position: bool,
+    near: Option<(i32, i32)>,
+}
+
+struct Word {
+    folded: String,
+    trigrams: Trigrams,
+    /// As it would stand in a position.
+    number: String,
+    /// Those whose names have it.
+    senders: BTreeSet<PersonId>,
+    short_senders: BTreeSet<ShortSender>,
+}
+
+impl Wanted {
+    fn new(scope: &Scope, search: &Search) -> Wanted {
+        let names: Vec<_> = scope.people.iter().map(|(id, name)| (*id, fold(name))).collect();
+        let word = |word: &str| {
+            let senders = names.iter().filter(|(_, name)| name.contains(word)).map(|(id, _)| *id);
+            Word {
+                folded: word.to_owned(),
+                trigrams: Trigrams::of(word),
+                number: word.trim_matches([',', ';', '(', ')', '°']).replace(',', "."),
+                short_senders: senders.clone().map(short_sender).collect(),
+                senders: senders.collect(),
+            }
+        };
+        let typed = fold(&search.text);
+        Wanted {
+            words: typed.split_whitespace().take(MOST_WORDS).map(word).collect(),
+            has_digits: typed.matches(|c: char| c.is_ascii_digit()).count() >= FEWEST_DIGITS,
+            needs_position: matches!(search.only, Some(Only::Positions)),
+            near: search.lat_e7.zip(search.lon_e7),
+        }
+    }
+
+    /// Never no where [`Wanted::is`] says yes.
+    fn may_be(&self, trace: &Trace) -> bool {
+        let may_have = |it: &Word| {
+            trace.text.may_contain(it.trigrams) || it.short_senders.contains(&trace.sender)
+        };
+        match trace.has_position {
+            true => self.has_digits || self.near.is_some() || self.words.iter().all(may_have),
+            false => !self.needs_position && self.words.iter().all(may_have),
+        }
+    }
+
+    fn is(&self, Message { content, sender, .. }: &Message) -> bool {
+        let is_near = content.position.zip(self.near).is_some_and(|(at, (lat, lon))| {
             at.lat_e7.abs_diff(lat).max(at.lon_e7.abs_diff(lon)) <= NEAR_E7
         });
-        let (text, place) =
-            (fold(&content.text), content.position.filter(|_| has_digits).map(spelled));
-        let has_words = words.iter().all(|(word, senders, number)| {
-            text.contains(word)
-                || senders.contains(sender)
-                || place.as_ref().is_some_and(|it| it.contains(number))
+        let text = fold(&content.text);
+        let place = content.position.filter(|_| self.has_digits).map(spelled);
+        let has_words = self.words.iter().all(|word| {
+            text.contains(&word.folded)
+                || word.senders.contains(sender)
+                || place.as_ref().is_some_and(|it| it.contains(&word.number))
         });
-        is_near || has_words && (content.position.is_some() || !needs_position)
+        is_near || has_words && (content.position.is_some() || !self.needs_position)
     }
 }
 

@@ -553,3 +553,32 @@ fn search_finds_a_position_by_its_numbers_or_by_a_place_near_it() {
         ["here"]
     );
 }
+
+#[test]
+fn a_search_reads_few_of_the_messages_that_have_been_read_once() {
+    let chatter = (2..2000).map(|clock| shown(1, clock, &format!("report {clock} from the ferry")));
+    let mut fixture = Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter));
+    let (lookup, reads) = (lookup_in(fixture.log.clone()), Arc::new(Mutex::new(0)));
+    let counter = reads.clone();
+    fixture.index.lookup = Box::new(move |cursors| {
+        *counter.lock().unwrap() += cursors.len();
+        lookup(cursors)
+    });
+    let cost = || {
+        assert_eq!(fixture.find("NEEDLE"), ["needle"]);
+        std::mem::take(&mut *reads.lock().unwrap())
+    };
+    assert!(cost() < 20);
+    // As after a restart.
+    fixture.index.sieve.take();
+    assert!(cost() >= 1999 && cost() < 20);
+    fixture.add([Happening::Deleted]);
+    assert!(fixture.index.sieve.borrow().get(1).is_none(), "a deleted message has left a trace");
+}
+
+#[test]
+fn what_lands_among_unread_messages_is_not_late_although_the_user_has_written_since() {
+    let mine = Happening::Accepted(message(1, 9, "mine"));
+    let fixture = Fixture::with([shown(2, 1, "unread"), mine, shown(3, 4, "slow")]);
+    assert_eq!(fixture.unread_and_late(), (2, 0));
+}
