@@ -13,6 +13,7 @@
 | No badge on a phone; Enter in an input method; right-to-left mentions; `@` before text; search after Back | | | the same |
 | A private chat took messages after the other had left, and writing again made a second | The node looked only for one with both seated | It invites them again, and refuses messages meanwhile | `orders::a_private_conversation_that_…`, `leaving.test.js` |
 | Five of six messages "arrived late" | A new index went through the code for a copy, which compared with the read mark at the end of the log | It compares with the copy's own mark. A step that cleared such flags in older files was built and taken out: an upgrade is to change no mark, and a true one can't always be told from a false one | `keeper::nothing_is_late_…` |
+| A third of a busy history was late | Whatever landed above the user's own line was, though they had read nothing | Not if an unread message stands above it. Of 75,001, 25,958 became 2,734, which did cross the user's lines | `index::tests::what_lands_among_unread_…` |
 | `Mary's` and `STRASSE` found nothing, nor did a position | | One list of cases holds the node's folding and the page's together | `folding.json` |
 | An iPhone never rang | The sound was started by the alarm, and WebKit starts it only in a tap | Every tap starts it. If it is not running, there is a notification | `iphone.test.js` |
 | Older phones failed | Lookbehind and `light-dark()` were the two that were reported. A check against MDN's data found nested styles, ranges in media queries, `toSorted`, `toWellFormed`, `OffscreenCanvas` and `URLSearchParams.size`. Without the last, no query was sent at all before iOS 17 | All replaced | `oldest.test.js` |
@@ -39,3 +40,19 @@ The order that was sent between the report and the confirmation is sealed to nei
 
 `29,76` is no longer a position at the command line, and a script that gives whole degrees needs a space. A tap on an iPhone may pause other apps' sound, since only that kind passes the silent switch.
 Messages that come back after a deletion are on the disk again, sealed, though never shown: anti-entropy would else offer them for ever.
+
+## A long history
+
+100,000 messages of nine words by four members, through the API, in the `dev` profile on three cores of a busy server. Old and new ran in turn, three times.
+
+| | before | with the sieve |
+|---|---|---|
+| a search for the oldest | 2.10 to 2.35 s | 0.06 to 0.10 s |
+| the same, first after a start | 2.18 to 2.28 s | 2.18 to 2.34 s |
+| the first page, with no index | 5.3, 5.9, 6.1 s | 5.9, 6.8, 5.5 s |
+
+The sieve is 256 bits for each message, one for each run of three bytes, and is only in memory. On the disk it would make the first search quick too. But the index is brought up to date only when the app asks,
+so an expired message's bits would stay for as long as nobody opened it, and a short text can be guessed from them.
+
+**The first page is no faster.** About 2.2 s of it is reading the messages, as a cold search shows, and the profile is flat: nothing has 5%. So no tuning reaches half a second.
+It takes building the index as messages come, at some 60 µs each on every node, also those whose app is never opened; or a first page from the log's end while the rest is built. Neither was tried.

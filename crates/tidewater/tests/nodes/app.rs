@@ -101,6 +101,8 @@ fn a_reader_who_follows_is_given_the_names_of_now() {
 #[test]
 fn what_was_deleted_with_a_group_stays_gone_when_that_comes_back_before_it_is_erased() {
     let ([base, boat], group) = with_a_hidden_group();
+    // Until then, to add it would be to add a member.
+    eventually("the base has heard", || base.group(group).unwrap().former.len() == 1);
     base.cli(&["group", "add", "ops", &boat.me().card]);
     boat.await_membership(group);
     boat.accept(group);
