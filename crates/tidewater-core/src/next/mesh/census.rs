@@ -41,7 +41,10 @@ pub struct Census {
     label: Label,
     turn_at: Option<Instant>,
     drawn_at: Instant,
+    rested_at: Instant,
     is_drawn: bool,
+    /// Whether some at home are known to be there, though this node does not hear them.
+    is_cut: bool,
     /// When much of the group was last known to be silent.
     pub split_at: Option<Instant>,
 }
@@ -63,6 +66,12 @@ impl Census {
                 .rng
                 .random_ratio(1, tuning::SILENCES_PER_CHECK * places.around(cx.me).len() as u32);
         }
+    }
+
+    /// Another member hears some whom this node does not. If they are at home, that is two places.
+    pub fn on_helped(&mut self, cx: &Context, places: &Places, people: &[PersonId]) {
+        let count = people.iter().filter(|&&it| places.are_together(cx.me, it)).count();
+        self.is_cut |= count >= tuning::FEWEST_FAR && self.rested_at <= cx.now;
     }
 
     /// A member is back. If its place was only parted from this one by silence, the head looks again.
@@ -88,16 +97,24 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     let (census, places) = (&mut mesh.census, &mesh.places);
     let head = keys.head.epoch().filter(|it| it.roster.len() >= tuning::FEWEST_SURVEYED);
     if std::mem::replace(&mut census.label, places.label(cx.me)) != census.label || head.is_none() {
-        (census.survey, census.turn_at, census.is_drawn) = (None, None, false);
+        (census.survey, census.turn_at, census.is_drawn, census.is_cut) = Default::default();
     }
     let Some(head) = head else { return };
     if census.survey.is_none() {
         let turn = is_ready.then(|| turn(cx, places, head)).flatten();
         census.turn_at = turn.map(|wait| census.turn_at.unwrap_or(cx.now + wait));
         let is_turn = census.turn_at.take_if(|at| *at <= cx.now).is_some();
-        if std::mem::take(&mut census.is_drawn) && is_ready && is_open(cx, places) || is_turn {
+        census.is_cut &= is_ready && is_open(cx, places);
+        // A band that has been parted by silence may well be several places that don't hear each other.
+        let is_orphan = is_turn && is_open(cx, places);
+        census.is_cut |= is_orphan && mesh.is_in_use;
+        if std::mem::take(&mut census.is_drawn) && is_ready && is_open(cx, places)
+            || is_turn
+            || census.is_cut
+        {
             census.is_quiet = !mesh.is_in_use && link::is_calm(cx, cx.me);
-            census.survey = Some(begin(cx, places, census.is_quiet, census.is_quiet));
+            census.survey =
+                Some(begin(cx, places, census.is_quiet || census.is_cut, census.is_quiet));
             census.first = None;
         }
     }
@@ -109,7 +126,10 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     }
     let mut far = far_bands(cx.me, places, survey, census.is_quiet);
     far.retain(|_| is_open(cx, places));
-    if let Some(sides) = census.first.take() {
+    let is_silent = |band: &Vec<PersonId>| survey.silent().any(|it| band.contains(&it));
+    if std::mem::take(&mut census.is_cut) && far.iter().any(is_silent) {
+        far.retain(is_silent);
+    } else if let Some(sides) = census.first.take() {
         let all = far.concat();
         let count = |side: &[PersonId]| 4 * side.iter().filter(|it| all.contains(it)).count();
         far.retain(|_| {
@@ -136,7 +156,8 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     let finding = Finding::new(cx.me, places, survey, far);
     (census.survey, census.is_drawn) = (None, false);
     // One who hears nobody may be in a jam, and must not try again at once.
-    census.turn_at = Some(cx.now + tuning::IDLE_ROUND);
+    census.rested_at = cx.now + tuning::IDLE_ROUND;
+    census.turn_at = Some(census.rested_at);
     let is_orphan = places.of(cx.me).is_some_and(|it| places.is_orphan(it));
     let is_news = |it: &Finding| {
         it.joins.is_some() || !it.bands.is_empty() || it.is_split && !mesh.was_split(cx.now)
@@ -173,7 +194,16 @@ fn turn(cx: &Context, places: &Places, head: &Epoch) -> Option<Duration> {
 fn begin(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> Survey {
     let (me, (quiet, busy)) = (cx.me, tuning::SURVEY_PACES);
 
-    let mut survey = Survey::new(cx.now, if is_quiet { quiet } else { busy });
+    let mut survey = Survey::new(
+        cx.now,
+        if is_quiet {
+            quiet
+        } else if link::is_calm(cx, me) {
+            (busy.0 / 3, busy.1)
+        } else {
+            busy
+        },
+    );
     let count = match is_open(cx, places) {
         true if is_whole => places.around(me).len(),
         true => tuning::CHECKED_SAMPLE,

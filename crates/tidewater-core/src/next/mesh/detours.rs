@@ -11,7 +11,7 @@ use std::{
 
 use rand::seq::IteratorRandom;
 
-use super::{link, push::Copy, ring::Ring};
+use super::{link, places::Places, push::Copy, ring::Ring};
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
@@ -104,7 +104,7 @@ impl Detours {
         &mut self,
         cx: &mut Context,
         group: GroupId,
-        ring: &Ring,
+        (places, ring): (&Places, &Ring),
     ) -> Vec<(Arc<Parcel>, Copy)> {
         let (now, mut due, mut unheard) = (cx.now, Vec::new(), Vec::new());
         if self.due_at.take_if(|at| *at <= now).is_none() {
@@ -137,7 +137,7 @@ impl Detours {
         let is_new = unheard.iter().any(|it| !self.asked.contains(it));
         let rest = if is_new { tuning::DETOUR_RESTS.0 } else { self.rest.1 };
         if !unheard.is_empty() && self.rest.0 + rest <= now && link::is_calm(cx, cx.me) {
-            self.ask(cx, group, ring, unheard);
+            self.ask(cx, group, (places, ring), unheard);
         }
         due
     }
@@ -148,7 +148,13 @@ impl Detours {
         held.for_each(|it| it.copies.retain(|copy| !copy.readers.contains(&relay)));
     }
 
-    fn ask(&mut self, cx: &mut Context, group: GroupId, ring: &Ring, unheard: Vec<PersonId>) {
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        (places, ring): (&Places, &Ring),
+        unheard: Vec<PersonId>,
+    ) {
         let ((least, most), (due_at, rest)) = (tuning::DETOUR_RESTS, self.rest);
         let rest = if cx.now - due_at > 2 * most { least } else { (2 * rest).clamp(least, most) };
         self.rest = (cx.now + 2 * link::timeout(cx, cx.me), rest);
@@ -161,15 +167,19 @@ impl Detours {
         fit.sort_by_cached_key(|&it| std::cmp::Reverse(ring.sign_at(cx, it)));
         fit.truncate(2 * tuning::FEW);
         fit.sort_unstable();
-        for _ in 0..fit.len().min(tuning::DETOURS) {
+        // Those whom one member of a place does not hear, another place is likelier to than a neighbour.
+        let abroad = (0..places.count()).filter(|&it| Some(it) != places.of(cx.me));
+        let heads = abroad.filter_map(|it| {
+            ring.first_of(cx, places.members(it).iter().copied().filter(|it| !unheard.contains(it)))
+        });
+        let mut asked = Vec::from_iter(heads).into_iter().sample(&mut cx.rng, tuning::DETOURS - 1);
+        for _ in 0..fit.len().min(tuning::DETOURS - asked.len()) {
             self.turn += 1;
+            asked.push(fit[self.turn % fit.len()]);
+        }
+        for member in asked {
             let people = unheard.iter().copied().sample(&mut cx.rng, tuning::FEW);
-            cx.transport.talk(
-                fit[self.turn % fit.len()],
-                Class::Live,
-                group,
-                Talk::Mesh(MeshTalk::WhoHears(people)),
-            );
+            cx.transport.talk(member, Class::Live, group, Talk::Mesh(MeshTalk::WhoHears(people)));
         }
     }
 
@@ -204,6 +214,11 @@ impl Detours {
         for (asker, (people, _)) in self.questions.extract_if(.., |_, it| it.0.contains(&person)) {
             cx.transport.talk(asker, Class::Live, group, Talk::Neighbours(people));
         }
+    }
+
+    /// Whether this node has asked who hears someone, and has not heard them since.
+    pub fn has_asked(&self, person: PersonId) -> bool {
+        self.asked.contains(&person)
     }
 
     /// This node hears someone itself.

@@ -26,6 +26,14 @@ struct Job {
     doubt: Option<Doubt>,
 }
 
+/// A duty whose relay is silent, though a standby answers.
+pub struct Failure {
+    pub parcel: Arc<Parcel>,
+    pub copy: Copy,
+    pub standby: PersonId,
+    pub begun_at: Instant,
+}
+
 struct Doubt {
     since: Instant,
     due_at: Instant,
@@ -110,13 +118,13 @@ impl Duties {
         }
     }
 
-    /// Looks into the doubts that are due. Returns each silent relay, the copy to send instead, and when that was first.
+    /// Looks into the doubts that are due.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         group: GroupId,
         (places, ring): (&Places, &Ring),
-    ) -> Vec<(Arc<Parcel>, PersonId, Copy, Instant)> {
+    ) -> Vec<Failure> {
         let (now, mut moved, mut knocked) = (cx.now, Vec::new(), Vec::new());
         self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot }| {
             let is_alive = now - *begun_at < tuning::PUSH_LIFE;
@@ -134,20 +142,20 @@ impl Duties {
             // The relay's own juniors come first, so that all senders find the same.
             let juniors = places.around(copy.to).iter().filter(|it| copy.readers.contains(it));
             let standby = juniors.clone().chain(&copy.readers).find(|&&it| has_answered(it));
-            if let Some(&to) = standby.filter(|_| doubt.rounds > 0) {
-                let readers = copy.readers.iter().map(|&it| if it == to { copy.to } else { it });
-                moved.push((
-                    parcel.clone(),
-                    copy.to,
-                    Copy { to, readers: readers.collect() },
-                    *begun_at,
-                ));
+            if let Some(&standby) = standby.filter(|_| doubt.rounds > 0) {
+                moved.push(Failure {
+                    parcel: parcel.clone(),
+                    copy: copy.clone(),
+                    standby,
+                    begun_at: *begun_at,
+                });
                 link::withdraw(cx, is_its);
                 return false;
             }
             // In a burst, one round of knocks serves all of a relay's duties.
             if !knocked.contains(&copy.to) {
-                let next = juniors.filter(|&&it| !ring.is_absent(cx, it)).take(2).copied();
+                let next =
+                    juniors.filter(|&&it| !ring.is_absent(cx, it)).take(tuning::STANDBYS).copied();
                 let count = tuning::STANDBYS << doubt.rounds.min(2);
                 let mut people = vec![copy.to; usize::from(link::tries(cx) / 2).clamp(2, 6)];
                 people.extend(next);

@@ -68,7 +68,8 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
 
 /// How long a new copy would wait in this node's own queue.
 pub fn backlog(cx: &Context) -> Duration {
-    cx.transport.net.wait_in(crate::net::Class::Live)
+    let (net, class) = (&cx.transport.net, crate::net::Class::Live);
+    net.wait_in(class).max(2 * net.waited_in(cx.now, class))
 }
 
 /// How long so many bytes take to leave for someone at home, and the least round trip there.

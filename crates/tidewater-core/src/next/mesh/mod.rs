@@ -352,7 +352,12 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
         }
         Talk::WhoElse => receipts::name_neighbours(cx, common, peer),
         Talk::Neighbours(people) if common.seats(peer) => {
-            let Mesh { detours, places, .. } = &mut common.mesh;
+            let Mesh { census, detours, places, ring, .. } = &mut common.mesh;
+            let unheard = people.iter().copied().take(tuning::FEW).filter(|&it| {
+                detours.has_asked(it)
+                    && ring.sign_at(cx, it).is_none_or(|at| cx.now - at > tuning::RESTLESS_ROUND)
+            });
+            census.on_helped(cx, places, &Vec::from_iter(unheard));
             detours.on_answer(
                 cx.now,
                 peer,

@@ -214,7 +214,12 @@ impl Places {
             for (&surveyor, from) in &self.members {
                 for (person, trip) in self.chart(surveyor).into_iter().flatten() {
                     let to = self.members.get(person).filter(|it| it.check() == trip.check);
-                    let Some(to) = to.filter(|_| *person != surveyor) else { continue };
+                    // Its place may have been divided since.
+                    let is_newer =
+                        |it: &Member| matches!(it.name, Name::Band(label, _) if label > from.label);
+                    let Some(to) = to.filter(|it| *person != surveyor && !is_newer(it)) else {
+                        continue;
+                    };
                     let new =
                         Distance { time: TRIP_UNIT * trip.time.into(), routers: trip.routers };
                     let pair = (from.place.min(to.place), from.place.max(to.place));

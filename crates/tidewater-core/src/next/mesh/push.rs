@@ -32,7 +32,7 @@ impl Copy {
     }
 
     /// One for all of these.
-    fn among(to: PersonId, readers: impl IntoIterator<Item = PersonId>) -> Copy {
+    pub fn among(to: PersonId, readers: impl IntoIterator<Item = PersonId>) -> Copy {
         Copy { to, readers: readers.into_iter().filter(|&it| it != to).collect() }
     }
 
@@ -53,13 +53,15 @@ pub fn plan(
     mesh: &Mesh,
     parcel: &Parcel,
     readers: Vec<PersonId>,
-    is_origin: bool,
+    from: PersonId,
 ) -> (Vec<Copy>, Vec<PersonId>) {
     let Mesh { places, ring, .. } = mesh;
-    let hands_over = is_origin && readers.len() > tuning::FEW;
+    let is_first_here = from == cx.me || !places.are_together(cx.me, from);
+    let hands_over = is_first_here && readers.len() > tuning::FEW;
     let (home, abroad): (Vec<_>, Vec<_>) = (readers.into_iter())
         .partition(|&it| places.are_together(cx.me, it) || places.of(it).is_none());
-    let head = ring.head.filter(|it| hands_over && abroad.len() > 1 && home.contains(it));
+    let head =
+        ring.head.filter(|it| from == cx.me && hands_over && abroad.len() > 1 && home.contains(it));
     let (mut copies, mut left) = match head {
         Some(to) => (vec![Copy::among(to, abroad)], Vec::new()),
         None => crossings(cx, mesh, abroad),
@@ -84,8 +86,8 @@ pub fn plan(
     (copies, left)
 }
 
-/// One copy for each other range, and then one for each reader in this node's own. An author that
-/// `hands_over` leaves even that to its relay. Each `stripe` has its own relays.
+/// One copy for each other range, and then one for each reader in this node's own. The first to
+/// have an item here `hands_over`, and leaves even that to its relay. Each `stripe` has its own relays.
 fn at_home(
     cx: &Context,
     Mesh { places, ring, .. }: &Mesh,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::{
+    duties::Failure,
     link,
     parking::Pushed,
     push::{self, Copy},
@@ -45,14 +46,15 @@ pub fn publish(cx: &mut Context, common: &mut Common, parcel: Parcel, mut left_o
     left_out.extend(witnesses.iter().chain([&cx.me]));
     let mut readers = mesh.duties.take_on(&parcel, 0..parcel.roster.len() as u16);
     readers.retain(|it| !left_out.contains(it));
-    let (mut copies, absent) = push::plan(cx, mesh, &parcel, readers, true);
+    let (mut copies, absent) = push::plan(cx, mesh, &parcel, readers, cx.me);
     // The first relays have the most still to do, so they go first.
     let direct = Vec::from_iter(witnesses.iter().map(|&to| Copy::direct(to)));
     witnesses.extend(copies.iter().rev().map(|copy| copy.to));
     witnesses.truncate(if is_message { tuning::RECEIPTS_ASKED } else { 0 });
+    let duty = |to| Duty { wants_receipt: witnesses.contains(&to), ..Duty::default() };
     let at = copies.len().div_ceil(3);
     copies.splice(at..at, direct);
-    send_all(cx, common, &parcel, (copies, absent), &witnesses);
+    send_all(cx, common, &parcel, (copies, absent), (duty, cx.now));
     if is_message {
         common.mesh.receipts.hurry(cx);
     }
@@ -128,20 +130,34 @@ fn relay(
     let mut readers = mesh.duties.take_on(&parcel, positions.into_iter());
     readers.retain(|it| ![cx.me, *from, parcel.author].contains(it));
     if !readers.is_empty() {
-        let plan = push::plan(cx, mesh, &parcel, readers, false);
-        send_all(cx, common, &parcel, plan, &[]);
+        let plan = push::plan(cx, mesh, &parcel, readers, *from);
+        send_all(cx, common, &parcel, plan, (|_| Duty::default(), cx.now));
     }
 }
 
 /// Gives the duties of silent relays to others, and sees to the detours.
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let Common { id, mesh, .. } = common;
-    let detours = mesh.detours.poll(cx, *id, &mesh.ring);
-    for (parcel, relay, copy, begun_at) in mesh.duties.poll(cx, *id, (&mesh.places, &mesh.ring)) {
-        tracing::debug!(to = ?copy.to, readers = copy.readers.len(), "moves a duty");
-        common.mesh.detours.on_moved(&parcel, copy.to);
-        common.mesh.ring.on_silent(relay);
-        send(cx, common, &parcel, (copy, Duty { is_repeat: true, ..Duty::default() }), begun_at);
+    let detours = mesh.detours.poll(cx, *id, (&mesh.places, &mesh.ring));
+    for Failure { parcel, mut copy, standby, begun_at } in
+        mesh.duties.poll(cx, *id, (&mesh.places, &mesh.ring))
+    {
+        tracing::debug!(from = ?copy.to, ?standby, readers = copy.readers.len(), "moves a duty");
+        let (mesh, relay) = (&mut common.mesh, copy.to);
+        mesh.ring.on_silent(relay);
+        mesh.census.on_silent(cx, &mesh.places, &mesh.ring, relay);
+        mesh.detours.on_moved(&parcel, relay);
+        copy.readers.push(relay);
+        let plan = if mesh.places.are_together(relay, standby) {
+            (vec![Copy::among(standby, copy.readers)], Vec::new())
+        } else {
+            // Its juniors are silent too, so its whole place may be gone. Those behind it don't wait for that.
+            let juniors = mesh.places.around(relay).iter().filter(|it| copy.readers.contains(it));
+            juniors.take(1 + tuning::STANDBYS).for_each(|&it| mesh.ring.on_silent(it));
+            push::plan(cx, mesh, &parcel, copy.readers, relay)
+        };
+        let duty = |_| Duty { is_repeat: true, ..Duty::default() };
+        send_all(cx, common, &parcel, plan, (duty, begun_at));
     }
     for (parcel, copy) in detours {
         send(cx, common, &parcel, (copy, Duty::default()), cx.now);
@@ -212,7 +228,7 @@ fn send_all(
     common: &mut Common,
     parcel: &Arc<Parcel>,
     (mut copies, absent): (Vec<Copy>, Vec<PersonId>),
-    witnesses: &[PersonId],
+    (duty, begun_at): (impl Fn(PersonId) -> Duty, Instant),
 ) {
     let mesh = &mut common.mesh;
     mesh.calls.scout(cx, &absent);
@@ -223,8 +239,8 @@ fn send_all(
         .for_each(|&it| mesh.gossip.forget(it));
     mesh.detours.add_to(cx, &mesh.ring, parcel, &mut copies, absent);
     for copy in copies {
-        let duty = Duty { wants_receipt: witnesses.contains(&copy.to), ..Duty::default() };
-        send(cx, common, parcel, (copy, duty), cx.now);
+        let duty = duty(copy.to);
+        send(cx, common, parcel, (copy, duty), begun_at);
     }
 }
 

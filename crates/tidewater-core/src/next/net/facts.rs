@@ -137,6 +137,17 @@ impl<T: Clone> Net<T> {
         places.into_iter().map(|place| self.time_to_send(place, class, 0)).sum()
     }
 
+    /// How long those of this class that are in line at home have waited, whatever holds them up.
+    pub fn waited_in(&self, now: Instant, class: Class) -> Duration {
+        let since = |it| self.table.get(it)?.outbox.waits_since(class);
+        self.table
+            .lines
+            .middles(class)
+            .filter_map(since)
+            .min()
+            .map_or(Duration::ZERO, |at| now - at)
+    }
+
     /// The bytes of all frames that have been neither acknowledged nor given up.
     pub fn queued_bytes(&self) -> usize {
         self.table.totals.held

@@ -65,6 +65,15 @@ impl Lines {
         self.lines.range((place, CLASSES[0])..=(place, class)).map(|(_, line)| line.bytes).sum()
     }
 
+    /// Whoever is in the middle of each line of this class that is not for abroad.
+    pub fn middles(&self, class: Class) -> impl Iterator<Item = PersonId> {
+        let is_meant = move |it: &(Place, Class)| {
+            it.1 == class && matches!(it.0, Place::Home | Place::Astray(_))
+        };
+        let lines = self.lines.iter().filter(move |it| is_meant(it.0) && it.1.peers.len() > 2);
+        lines.filter_map(|(_, line)| Some(line.peers.iter().nth(line.peers.len() / 2)?.1))
+    }
+
     /// The next turn that the ways allow, or else when there may be one.
     pub fn next(&mut self, now: Instant, ways: &Ways) -> Result<Turn, Option<Instant>> {
         let (mut best, mut opens_at) = (None, None::<Instant>);

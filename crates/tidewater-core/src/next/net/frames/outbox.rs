@@ -91,6 +91,12 @@ impl<T: Clone> Outbox<T> {
         self.frames.first().map(|frame| (frame.outgoing.class, frame.ticket))
     }
 
+    /// When the first frame of this class was queued that has something to send.
+    pub fn waits_since(&self, class: Class) -> Option<Instant> {
+        let waits = |it: &&Frame<T>| it.outgoing.class == class && !it.unsent.is_empty();
+        self.frames.iter().find(waits).map(|it| it.queued_at)
+    }
+
     pub fn waiting(&self) -> [Waiting; CLASSES.len()] {
         let mut all = [None; CLASSES.len()];
         for frame in &self.frames {
