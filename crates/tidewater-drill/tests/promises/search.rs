@@ -69,6 +69,8 @@ fn a_search_is_exact_through_crashes_and_expiry_and_a_mark_goes_with_its_message
         mesh.command(0, |node, _| {
             assert_searches_are_exact(node, expiring);
             assert_eq!(marks(node), expected);
+            let slices = marked.map(|(_, id)| search(node, None, Pick::Entries([id].into())).1);
+            assert!(slices == expected || wait_s != GONE_S, "an outline has outlasted its message");
             Ok(())
         });
     }

@@ -174,3 +174,40 @@ pub async fn answers(
     }
     Ok(all)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_core::{PersonId, api::Content};
+
+    use super::*;
+
+    fn event(cursor: u64, at_unix_s: u64, kind: fn(Message) -> Happening) -> Event {
+        let message = Message {
+            id: MessageId([1; _]),
+            sender: PersonId::default(),
+            epoch: None,
+            content: Content::default(),
+            clock: 1,
+            sent_at_unix_s: 10,
+            steady_unix_s: 10,
+            after_removal: false,
+            left_out: 0,
+            extensions: Vec::new(),
+        };
+        Event { cursor, group: GroupId::default(), what: kind(message), at_unix_s: Some(at_unix_s) }
+    }
+
+    #[test]
+    fn a_message_that_was_offered_ahead_arrived_then_whichever_of_its_events_is_found_first() {
+        let [ahead, shown] = [event(5, 20, Happening::Ahead), event(9, 500, Happening::Shown)];
+        for (period, found, is_in) in [(15..25, &ahead, true), (400..600, &shown, false)] {
+            let mut entries = Entries::default();
+            entries.take(found.clone());
+            assert_eq!(entries.loose_ends(&period), [MessageId([1; _])].into());
+            [&ahead, &shown].into_iter().for_each(|it| entries.take(it.clone()));
+            let entry = entries.all.values().next().unwrap();
+            assert_eq!(entry.event, event(5, 20, Happening::Shown));
+            assert_eq!(entry.is_in(&period), is_in);
+        }
+    }
+}
