@@ -10,7 +10,7 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Badge } from "../widgets/badge.js";
-import { IconButton } from "../widgets/icon.js";
+import { Icon, IconButton } from "../widgets/icon.js";
 import { gist, preview } from "../words/entries.js";
 import { hasSeat } from "../words/network.js";
 import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
