@@ -608,3 +608,17 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 
 `read` now begins each message with its time and ID. Six tests compared its whole output or the start of its lines: two in `technician.rs`, two in `strangers.rs`, and one each in `orders.rs` and `app.rs`.
 They make the same demands of the rest of the line, through `harness::undated`, which also demands the time and the ID. The two unit tests in `app/export.rs` call a new function, and expect the same text.
+
+## When a removal came to need an answer
+
+[A removal now keeps its person out](membership.md) until an invitation has seen it. Tests that demanded a question there demand that the person is out. None lets them read anything that it did not before.
+
+| what | the change |
+|---|---|
+| `missed_removals::a_remover_writes_nothing_…`, `nor_does_one_who_has_been_out_meanwhile`, `nor_does_a_member_who_had_applied_…`, `nobody_writes_to_someone_…` | Stricter. The message must reach the members with no question and no second removal. |
+| `missed_removals::a_removal_that_is_withdrawn_…`, `one_repeat_answers_for_everyone_…` | Gone with their question. `answers::one_more_invitation_answers_the_removal_…` is the way back in. |
+| `missed_removals::a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_…` | Now `nor_does_a_member_who_is_no_admin_and_has_lost_its_disk`: it writes unasked, and the person does not read it. |
+| `missed_removals::a_fallen_removal_is_asked_about_though_its_person_is_out_…` | Renamed. The question comes one invitation later, since the person is out until then. |
+| The two `witnesses::` tests of a node that had left | **One more invitation is needed** since the first had not seen the leave, and the message has to be written again. What the thief may read is the same. |
+| The verdict's `a_removal_of_an_old_seat_leaves_the_new_one_standing` | Three tests of the new rule took its place. |
+| The ledger's reference rules, and the forgers in `attacks::` | They follow the new format. A liar's summary clears the unanswered removals, or it would not be believed. |

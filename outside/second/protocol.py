@@ -1,4 +1,4 @@
-"""Leaves, headers, the door and messages, as sections 5 and 6 of docs/protocol.md give them.
+"""Leaves, headers, the door, messages and some updates, as sections 4 to 6 of docs/protocol.md give them.
 
 It shares no code with the node, nor any library: signatures are libsodium's, and HPKE and the
 cipher are on OpenSSL. What a node must refuse raises `Refused`.
@@ -41,6 +41,26 @@ CONTENT = record(
 )
 BODY = record(content=CONTENT, clock=U64, sent_at_unix_s=U64, set_back_s=U64, retry_tag=optional(array(12)))
 EXTENSIONS = listof(sequence(U16, BYTES))
+ADDRESS = choice(V4=sequence(array(4), U16), V6=sequence(array(16), U16))
+# What belongs to organisations is not implemented, and must be absent.
+ABSENT = optional(choice())
+PROFILE = record(
+    person=PERSON, name=STRING, addresses=listof(ADDRESS), relays=listof(sequence(PERSON, ADDRESS)),
+    version=U64, card=array(8), certificate=ABSENT,
+)
+INVITES = listof(record(profile=sequence(PROFILE, BYTES), generation=U32))
+TERMS = choice(
+    Unstated=UNIT, UnstatedRepeat=UNIT, Ordinary=UNIT, OrdinaryRepeat=UNIT, Distrust=UNIT, DistrustRepeat=UNIT
+)
+REMOVE = record(
+    person=PERSON, generation=U32, seen=listof(NUMBER), requests=listof(UPDATE_ID), loss=ABSENT, terms=TERMS
+)
+OTHER = choice()
+ACTION = choice(
+    Found=OTHER, Join=INVITES, Remove=REMOVE, Rename=STRING, Introduce=OTHER, Merge=UNIT, Recall=OTHER,
+    Replace=OTHER, Reinstate=OTHER, Set=OTHER, Summary=HASH, Tap=INVITES, Hold=listof(sequence(PERSON, U32)),
+)
+UPDATE = record(author=PERSON, under=optional(UPDATE_ID), after=listof(UPDATE_ID), action=ACTION, is_in_doubt=BOOL)
 
 HPKE = pyhpke.CipherSuite.new(pyhpke.KEMId(0x0020), pyhpke.KDFId(0x0001), pyhpke.AEADId(0x0003))
 
@@ -72,6 +92,15 @@ def read_signed(kind, purpose, signer, data):
     value, signature = decode(sequence(kind, BYTES), data)
     verify(value[signer], purpose, kind.encode(value), signature)
     return value
+
+
+def update_id(update):
+    return hashed(20, "update id", UPDATE.encode(update))
+
+
+def former(person, ended, named, unanswered):
+    first = ended | [None, "Ordinary", "Distrust"].index(unanswered) << 30
+    return person + first.to_bytes(4, "little") + named.to_bytes(4, "little")
 
 
 def is_later(this, that):

@@ -56,6 +56,33 @@ def messages(epoch):
     )
 
 
+def update(*action):
+    return dict(author=ALICE, under=b"\x11" * 20, after=[b"\x22" * 20], action=action, is_in_doubt=False)
+
+
+def removal(terms):
+    seen = [dict(run=b"\x05" * 5, count=2)]
+    return update("Remove", dict(person=BOB, generation=1, seen=seen, requests=[], loss=None, terms=(terms, None)))
+
+
+def ledger_vectors():
+    profile = dict(
+        person=BOB, name="Bob", addresses=[("V4", (bytes([192, 0, 2, 1]), 7400))], relays=[], version=1,
+        card=b"\x0d" * 8, certificate=None,
+    )
+    signature = protocol.sign(SEEDS[1], "profile", protocol.PROFILE.encode(profile))
+    tap = update("Tap", [dict(profile=(profile, signature), generation=2)])
+    terms = [cause + repeat for cause in ("Unstated", "Ordinary", "Distrust") for repeat in ("", "Repeat")]
+    formers = zip([ALICE, BOB, CAROL], [None, "Ordinary", "Distrust"])
+    return {
+        "removal": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], removal("Distrust")),
+        "removal_ids": b"".join(protocol.update_id(removal(it)) for it in terms),
+        "tap": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], tap),
+        "hold_id": protocol.update_id(update("Hold", [(BOB, 2)])),
+        "formers": b"".join(sorted(protocol.former(person, 2, 3, cause) for person, cause in formers)),
+    }
+
+
 def damaged(data):
     """With one bit changed, in each byte in turn."""
     return (data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] for at in range(len(data)))
@@ -83,7 +110,7 @@ class Vectors(unittest.TestCase):
             "full_message_id": epoch.open_message(KEY, full_message)[1],
             "extended_message": extended,
             "extended_message_id": epoch.open_message(KEY, extended)[1],
-        }
+        } | ledger_vectors()
         self.assertEqual(made.keys(), VECTORS.keys())
         for name, data in made.items():
             with self.subTest(name):

@@ -29,6 +29,8 @@ pub const OLDEST_VERSION: u32 = 8;
 const STEPS: &[Step] = &[
     // To 9: new rows and variants.
     |_| {},
+    // To 10: a report ends with the cause of its removal. Those so far are for cause, which is 2.
+    |records| records.append_to_all(Table::Report, &[2]),
 ];
 
 /// The version of the disk format that this program writes.

@@ -15,7 +15,12 @@ use tidewater_core::{
         leaf::{Leaf, LeafSecret},
         roster::Roster,
     },
-    identity::Signed,
+    identity::{Profile, Signed, Whereabouts},
+    ledger::{
+        formers::{Former, Formers},
+        summary::Summary,
+        update::{Action, Cause, Invite, Terms, Update},
+    },
     messages::sealed::{After, Body, Envelope, Sealed},
 };
 
@@ -141,6 +146,40 @@ fn root() -> Epoch {
     epoch(None, (0..499).map(other).chain([(people()[0].id(), 0)]).collect())
 }
 
+fn update(action: Action) -> Signed<Update> {
+    let (alice, under) = (&people()[0], Some(UpdateId([0x11; _])));
+    let after = vec![UpdateId([0x22; _])];
+    Signed::new(alice, Update { author: alice.id(), under, after, action, is_in_doubt: false })
+}
+
+fn removal(terms: Terms) -> Signed<Update> {
+    let (person, seen) = (people()[1].id(), vec![Number { run: [5; _], count: 2 }]);
+    update(Action::Remove { person, generation: 1, seen, requests: Vec::new(), loss: None, terms })
+}
+
+fn tap() -> Signed<Update> {
+    let [_, bob, _] = people();
+    let whereabouts = Whereabouts::from(std::net::SocketAddr::from(([192, 0, 2, 1], 7400)));
+    let (person, name, card) = (bob.id(), "Bob".to_owned(), [0x0d; _]);
+    let profile = Profile { person, name, whereabouts, version: 1, card, certificate: None };
+    update(Action::Tap(vec![Invite { profile: Signed::new(&bob, profile), generation: 2 }]))
+}
+
+/// The last bytes of a summary that has these three.
+fn formers() -> Vec<u8> {
+    let causes = [None, Some(Cause::Ordinary), Some(Cause::Distrust)];
+    let former = |(it, unanswered): (Identity, _)| Former {
+        person: it.id(),
+        ended: 2,
+        named: 3,
+        unanswered,
+    };
+    let formers: Formers = people().into_iter().zip(causes).map(former).collect();
+    let empty = tidewater_core::ledger::Ledger::of(GROUP, []).summary();
+    let rest = empty.encode().len();
+    Summary { formers, ..empty }.encode().split_off(rest)
+}
+
 #[test]
 fn the_node_makes_the_documents_vectors() {
     let ([_, bob, _], (leaf, _), child) = (people(), leaf(), child());
@@ -163,6 +202,11 @@ fn the_node_makes_the_documents_vectors() {
         ("message_id", id.0.into()),
         ("full_message", codec::encode(&full)),
         ("full_message_id", full_id.0.into()),
+        ("removal", codec::encode(&removal(Cause::Distrust.into()))),
+        ("removal_ids", (0..6).flat_map(|it| removal(it.try_into().unwrap()).id().0).collect()),
+        ("tap", codec::encode(&tap())),
+        ("hold_id", update(Action::Hold(vec![(bob.id(), 2)])).id().0.into()),
+        ("formers", formers()),
         ("extended_message", codec::encode(&extended)),
         ("extended_message_id", extended_id.0.into()),
     ];

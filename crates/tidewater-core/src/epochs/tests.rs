@@ -225,7 +225,7 @@ fn the_door_gives_a_removed_member_its_own_epochs_key_and_no_later_one() {
         seen: Vec::new(),
         requests: Vec::new(),
         loss: None,
-        is_repeat: false,
+        terms: crate::ledger::update::Cause::Ordinary.into(),
     });
     let has_key =
         [before, author.head()].map(|epoch| author.proof_for(&mut removed, epoch).key.is_some());

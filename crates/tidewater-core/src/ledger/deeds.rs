@@ -56,7 +56,7 @@ impl Deed {
         let deed = |update: &SignedUpdate| {
             let by = update.author;
             Some(match &update.action {
-                Action::Join(_) | Action::Replace { .. } => {
+                Action::Join(_) | Action::Tap(_) | Action::Replace { .. } => {
                     Deed::Invited { by, guests: update.concerns().map(subject).collect() }
                 }
                 Action::Remove { person, loss, .. }

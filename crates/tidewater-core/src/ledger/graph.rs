@@ -52,6 +52,11 @@ impl Past {
         at < self.floor || self.marks[at]
     }
 
+    /// A position before which it has every entry.
+    pub fn floor(&self) -> usize {
+        self.floor
+    }
+
     /// The positions of the entries that are not in it.
     pub fn rest(self) -> impl Iterator<Item = usize> {
         (self.floor..self.marks.len()).filter(move |&at| !self.marks[at])

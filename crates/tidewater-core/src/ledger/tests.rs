@@ -16,6 +16,8 @@ use crate::{
     time::Instant,
 };
 
+const CAUSES: [Cause; 3] = [Cause::Unstated, Cause::Ordinary, Cause::Distrust];
+
 /// People who sign whatever they are told to, in a group that person 0 has founded.
 struct Cast {
     people: Vec<Identity>,
@@ -81,13 +83,17 @@ impl Cast {
     }
 
     fn remove(&self, person: usize, generation: u32) -> Action {
+        self.remove_for(person, generation, Cause::Ordinary)
+    }
+
+    fn remove_for(&self, person: usize, generation: u32, cause: Cause) -> Action {
         Action::Remove {
             person: self.id(person),
             generation,
             seen: vec![],
             requests: vec![],
             loss: None,
-            is_repeat: false,
+            terms: cause.into(),
         }
     }
 
@@ -165,12 +171,32 @@ mod reference {
         if let Some(under) = join.under {
             let seat = (join.author, holds(all, join.author, under)?);
             removals(all, seat).all(|it| past(all, it).contains(join)).then_some(())?;
+            let mut earlier = to_be_seen(all, seat.0).filter(|it| it.ends() < Some(seat));
+            earlier
+                .all(|it| past(all, it).contains(join) || past(all, join).contains(it))
+                .then_some(())?;
         }
         follows_forerunners(&past(all, join), (person, generation)).then_some(generation)
     }
 
+    fn to_be_seen(all: &[SignedUpdate], person: PersonId) -> impl Iterator<Item = &SignedUpdate> {
+        all.iter().filter(move |it| it.removes(person) && it.cause() != Some(Cause::Unstated))
+    }
+
+    fn answers(
+        all: &[SignedUpdate],
+        join: &Update,
+        person: PersonId,
+        removal: &SignedUpdate,
+    ) -> bool {
+        let past = past(all, join);
+        let is_open = |generation| removals(&past, (person, generation)).next().is_none();
+        past.contains(removal) && holds(all, person, join.id()).is_some_and(is_open)
+    }
+
     fn is_live(all: &[SignedUpdate], person: PersonId, join: UpdateId) -> bool {
         holds(all, person, join).is_some_and(|it| removals(all, (person, it)).next().is_none())
+            && to_be_seen(all, person).all(|it| all.iter().any(|by| answers(all, by, person, it)))
     }
 
     pub fn counts(all: &[SignedUpdate], update: &Update) -> bool {
@@ -195,8 +221,19 @@ mod reference {
 
 #[test]
 fn any_updates_in_any_order_give_the_seats_that_the_written_rules_do() {
-    let cast = Cast::new(6);
-    let (mut refused, mut overturned) = (0, 0);
+    check_written_rules(&[Cause::Unstated]);
+}
+
+#[test]
+fn removals_that_have_to_be_seen_give_the_seats_that_the_written_rules_do() {
+    let kept_out = check_written_rules(&[CAUSES[0], CAUSES[1], CAUSES[1], CAUSES[2]]);
+    assert!(kept_out > 10, "{kept_out} were kept out");
+}
+
+/// Removals have these causes in turn. Returns how many people were kept out in the end.
+fn check_written_rules(causes: &[Cause]) -> usize {
+    let (cast, mut causes) = (Cast::new(6), causes.iter().cycle());
+    let (mut refused, mut overturned, mut kept_out) = (0, 0, 0);
     for seed in 0..250 {
         let rng = &mut crate::Entropy::new([seed; 32]);
         let (mut held, mut ledger) = (vec![cast.founding.clone()], cast.ledger([]));
@@ -208,7 +245,7 @@ fn any_updates_in_any_order_give_the_seats_that_the_written_rules_do() {
             let (by, whom) = (by.unwrap_or(rng.random_range(0..6)), rng.random_range(0..6));
             let generation = [0, 0, 0, 1, 1, 2][rng.random_range(0..6)];
             let action = if rng.random_bool(0.35) {
-                cast.remove(whom, generation)
+                cast.remove_for(whom, generation, *causes.next().unwrap())
             } else {
                 let guests = [(whom, generation), ((whom + 1) % 6, 0)];
                 Action::Join(guests.map(|(guest, it)| invite(&cast.people[guest], it)).into())
@@ -224,6 +261,7 @@ fn any_updates_in_any_order_give_the_seats_that_the_written_rules_do() {
             held.extend(counts.then_some(update));
         }
         overturned += ledger.seats.overturned.len();
+        kept_out += (0..6).filter(|&it| ledger.seats.is_kept_out(cast.id(it))).count();
         assert_eq!(ledger.seats().standing(), reference::standing(&held), "seed {seed}");
         for update in &held {
             let heads: Vec<_> = update.predecessors().collect();
@@ -238,6 +276,7 @@ fn any_updates_in_any_order_give_the_seats_that_the_written_rules_do() {
         assert_eq!(other.digest(), ledger.digest());
     }
     assert!(refused > 500 && overturned > 500, "{refused} refused, {overturned} overturned");
+    kept_out
 }
 
 #[test]

@@ -60,9 +60,8 @@ pub enum Action {
         requests: Vec<UpdateId>,
         /// Why, if it is because a device is lost: theirs, or that of the thief whose puppet they are.
         loss: Option<Box<Loss>>,
-        /// Whether it repeats a removal for a ledger that is [apart](super::history) from its
-        /// author's. They can't check that ledger, so this vouches for none of it.
-        is_repeat: bool,
+        /// Whether it is for cause, and whether it is a repeat.
+        terms: Terms,
     },
     /// Gives the group a new name.
     Rename(String),
@@ -94,6 +93,56 @@ pub enum Action {
     Set(Setting),
     /// Changes nothing, and names the [summary](super::summary) of its own past.
     Summary(SummaryHash),
+    /// A join by which a user lets in people who were waiting. To everyone else it is like any other.
+    Tap(Vec<Invite>),
+    /// Has the people in these seats wait for a tap, and ends no seat. It counts in no ledger, since
+    /// nobody stands who is not [cleared](super::seats).
+    Hold(Vec<(PersonId, u32)>),
+}
+
+/// Why someone is removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    /// The removal is from a release that did not say. It counts as one for cause, but any later seat
+    /// answers it, whether its join has seen it or not.
+    Unstated,
+    /// They are no longer meant to be in the group.
+    Ordinary,
+    /// Their device is lost, or they can't be trusted.
+    Distrust,
+}
+
+/// The last byte of a removal. It was once only `is_repeat`, and so those removals keep their IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub struct Terms {
+    /// Why.
+    pub cause: Cause,
+    /// Whether it repeats a removal for a ledger that is [apart](super::history) from its
+    /// author's. They can't check that ledger, so this vouches for none of it.
+    pub is_repeat: bool,
+}
+
+impl From<Cause> for Terms {
+    fn from(cause: Cause) -> Terms {
+        Terms { cause, is_repeat: false }
+    }
+}
+
+impl From<Terms> for u8 {
+    fn from(Terms { cause, is_repeat }: Terms) -> u8 {
+        2 * cause as u8 + u8::from(is_repeat)
+    }
+}
+
+impl TryFrom<u8> for Terms {
+    type Error = &'static str;
+
+    fn try_from(byte: u8) -> Result<Terms, &'static str> {
+        let causes = [Cause::Unstated, Cause::Ordinary, Cause::Distrust];
+        let cause = *causes.get(usize::from(byte / 2)).ok_or("no such cause")?;
+        Ok(Terms { cause, is_repeat: byte % 2 == 1 })
+    }
 }
 
 /// A group's record of a revocation.
@@ -183,9 +232,18 @@ impl Update {
 
     /// Whether it is this person's, and follows every removal that they had applied by then.
     pub fn shows_all_of(&self, person: PersonId) -> bool {
-        self.author == person
-            && !self.is_in_doubt
-            && !matches!(self.action, Action::Remove { is_repeat: true, .. })
+        self.author == person && !self.is_in_doubt && !self.is_repeat()
+    }
+
+    /// Its cause, if it is a removal.
+    pub fn cause(&self) -> Option<Cause> {
+        let Action::Remove { terms, .. } = self.action else { return None };
+        Some(terms.cause)
+    }
+
+    /// Whether it is a removal that is [repeated](Terms::is_repeat).
+    pub fn is_repeat(&self) -> bool {
+        matches!(self.action, Action::Remove { terms, .. } if terms.is_repeat)
     }
 
     /// Whether it is a removal of this person.
@@ -210,7 +268,7 @@ impl Update {
     pub fn invites(&self) -> &[Invite] {
         match &self.action {
             Action::Found { founder, .. } => std::slice::from_ref(founder),
-            Action::Join(invites) => invites,
+            Action::Join(invites) | Action::Tap(invites) => invites,
             Action::Replace { invite, .. } => std::slice::from_ref(invite),
             Action::Reinstate(it) => std::slice::from_ref(&it.invite),
             _ => &[],
@@ -241,10 +299,12 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         Action::Found { name, founder, .. } => {
             is_name(name) && founder.profile.person == update.author
         }
-        Action::Join(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
-        Action::Remove { seen, requests, loss, .. } => {
+        Action::Join(invites) | Action::Tap(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
+        Action::Hold(seats) => (1..=MAX_MEMBERS).contains(&seats.len()),
+        Action::Remove { seen, requests, loss, terms, .. } => {
             seen.len() <= tuning::MOST_RUNS_SEEN
                 && requests.len() <= tuning::MOST_REQUESTS
+                && (loss.is_none() || terms.cause != Cause::Ordinary)
                 && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(loss.revocation.lost))
         }
         // It takes two people: the officer, and a member who is neither the officer nor the heir.

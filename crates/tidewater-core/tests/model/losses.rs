@@ -197,9 +197,7 @@ impl Theft {
         let is_unattested = !self.reckoning(rules, state, me).unattested.is_empty();
         let (ledger, person) = (rules.ledger(state.group.nodes[me].ledger), rules.ids[self.owner]);
         if is_unattested || !ledger.is_revoked(person) {
-            let seats = ledger.seats();
-            let generation =
-                seats.next_generation(person).saturating_sub((!seats.stands(person)).into());
+            let generation = ledger.seats().generation_to_end(person);
             let (revocation, witness) = (self.revocation.clone(), self.witness(me));
             let loss = Some(Box::new(Loss { revocation, witness }));
             let record = Action::Remove {
@@ -208,7 +206,7 @@ impl Theft {
                 seen: vec![],
                 requests: vec![],
                 loss,
-                is_repeat: false,
+                terms: tidewater_core::ledger::update::Cause::Distrust.into(),
             };
             let (key, ledger) = ((state.group.nodes[me].ledger, Step::Act(me)), ledger.clone());
             let signed = *self

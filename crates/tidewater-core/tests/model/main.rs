@@ -6,6 +6,7 @@
 //! [`gate`](tidewater_core::epochs::gate). There are no keys, no disk and no time here, and anyone
 //! may commit a difference at any moment, as if every wait had run out at once.
 
+mod amended;
 mod group;
 mod losses;
 mod properties;

@@ -128,7 +128,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
-                is_repeat: false,
+                terms: tidewater_core::ledger::update::Cause::Ordinary.into(),
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);

@@ -138,7 +138,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
-                is_repeat: false,
+                terms: tidewater_core::ledger::update::Cause::Ordinary.into(),
             },
         ]
         .map(|action| {

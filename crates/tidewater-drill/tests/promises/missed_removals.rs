@@ -38,6 +38,15 @@ fn check_asked(mesh: &mut Script, node: NodeIndex, group: GroupId) {
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
 
+/// The removal keeps node 4 out, so this node is asked nothing and what it writes goes at once.
+fn check_kept_out(mesh: &mut Script, node: NodeIndex, group: GroupId) {
+    mesh.send(node, group, "not for node 4");
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.group(node, group).unwrap().questions, []);
+    assert_eq!(mesh.inbox(2, group), ["not for node 4"]);
+    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+}
+
 #[test]
 fn a_remover_writes_nothing_to_someone_whom_an_earlier_invitation_has_brought_back() {
     let (mut mesh, group) = missed();
@@ -45,7 +54,7 @@ fn a_remover_writes_nothing_to_someone_whom_an_earlier_invitation_has_brought_ba
     mesh.run_for(secs(10));
     mesh.restart(0, NodeFault::PowerLoss);
     mesh.run_for(secs(1));
-    check_asked(&mut mesh, 0, group);
+    check_kept_out(&mut mesh, 0, group);
 }
 
 #[test]
@@ -57,7 +66,7 @@ fn nor_does_one_who_has_been_out_meanwhile() {
     mesh.run_for(secs(10));
     mesh.add(2, group, 0);
     mesh.wait_for(secs(10), |mesh| mesh.standing(0, group) == Some(Standing::Member));
-    check_asked(&mut mesh, 0, group);
+    check_kept_out(&mut mesh, 0, group);
 }
 
 #[test]
@@ -66,25 +75,7 @@ fn nor_does_a_member_who_had_applied_the_removal_when_its_starter_is_gone() {
     mesh.inflict(0, NodeFault::Destroy);
     mesh.heal();
     mesh.run_for(secs(10));
-    check_asked(&mut mesh, 1, group);
-}
-
-#[test]
-fn a_removal_that_is_withdrawn_leaves_the_later_seat_and_is_not_asked_about_again() {
-    let (mut mesh, group) = missed();
-    mesh.heal();
-    mesh.converge(group, 0..5);
-    let person = mesh.person(4);
-    for node in 0..4 {
-        assert_eq!(mesh.group(node, group).unwrap().questions, [person]);
-        mesh.command(node, |node, now| node.withdraw(now, group, person));
-    }
-    mesh.remove(2, group, 3);
-    mesh.add(2, group, 3);
-    mesh.converge(group, 0..5);
-    (0..3).for_each(|node| assert_eq!(mesh.group(node, group).unwrap().questions, []));
-    mesh.send(0, group, "welcome back");
-    mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == ["welcome back"]);
+    check_kept_out(&mut mesh, 1, group);
 }
 
 /// Node 0 starts, and hears of node 3's removal from node 1 long before node 2 can say that node 3
@@ -166,10 +157,21 @@ fn nor_does_one_who_begins_again_at_a_summary() {
 fn nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
     let (mut mesh, group) = missed();
     mesh.heal();
-    mesh.converge(group, 0..5);
-    mesh.send(3, group, "not for node 4");
-    mesh.run_for(secs(10));
-    assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
+    mesh.converge(group, 0..4);
+    check_kept_out(&mut mesh, 3, group);
+}
+
+#[test]
+fn nor_does_a_member_who_is_no_admin_and_has_lost_its_disk() {
+    let (mut mesh, group) = missed();
+    mesh.heal();
+    mesh.converge(group, 0..4);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.run_for(secs(5));
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.converge(group, 0..4);
+    check_kept_out(&mut mesh, 3, group);
 }
 
 /// Node 0's removal of node 4 falls, and node 0 is asked about it when it is back. Only then does it
@@ -198,17 +200,6 @@ fn the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() 
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
 
-#[test]
-fn one_repeat_answers_for_everyone_and_the_next_invitation_is_not_asked_about() {
-    let (mut mesh, group) = missed();
-    mesh.heal();
-    mesh.converge(group, 0..5);
-    check_asked(&mut mesh, 3, group);
-    mesh.add(2, group, 4);
-    mesh.converge(group, 0..5);
-    (0..5).for_each(|node| assert_eq!(mesh.group(node, group).unwrap().questions, []));
-}
-
 /// Node 0's removal of node 3 falls, since node 1 has removed node 0. Node 2 is apart from both.
 fn fallen(before: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 4);
@@ -225,9 +216,9 @@ fn fallen(before: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
     (mesh, group)
 }
 
-/// Node 1 had removed node 3 too, so there was nothing to ask about until node 2 is heard.
+/// Node 1 had removed node 3 too, and node 2's invitation had seen neither removal.
 #[test]
-fn a_fallen_removal_is_asked_about_though_its_person_is_out_until_word_of_an_earlier_invitation() {
+fn a_fallen_removal_is_asked_about_once_an_invitation_has_answered_only_the_one_that_stands() {
     let (mut mesh, group) = fallen(|mesh, group| {
         (1..3).for_each(|by| _ = mesh.remove(by, group, 3));
         mesh.run_for(secs(5));
@@ -238,6 +229,9 @@ fn a_fallen_removal_is_asked_about_though_its_person_is_out_until_word_of_an_ear
         mesh.run_for(secs(1) / 10);
     }
     mesh.heal();
+    mesh.converge(group, 0..3);
+    assert_eq!(mesh.group(0, group).unwrap().questions, []);
+    mesh.add(2, group, 3);
     mesh.converge(group, 0..4);
     assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(3)]);
 }
@@ -307,25 +301,6 @@ fn nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too() {
         assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
         assert_eq!(mesh.inbox(3, group), ["not for node 4"]);
         assert_eq!(mesh.update(3, group, join), UpdateState::Refused(Refusal::StarterLostSeat));
-    }
-}
-
-#[test]
-fn a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_and_then_write() {
-    let (mut mesh, group) = missed();
-    mesh.heal();
-    mesh.converge(group, 0..5);
-    let (admin, person) = (mesh.person(0), mesh.person(4));
-    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
-    mesh.run_for(secs(5));
-    mesh.restart(3, NodeFault::Wipe);
-    mesh.converge(group, 0..5);
-    for (node, texts) in [(2, &["from 2"][..]), (3, &["from 2", "from 3"])] {
-        mesh.send(node, group, &format!("from {node}"));
-        mesh.run_for(secs(10));
-        assert_eq!(mesh.inbox(4, group).len(), texts.len() - 1);
-        mesh.command(node, |node, now| node.withdraw(now, group, person));
-        mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == texts);
     }
 }
 

@@ -248,6 +248,17 @@ fn a_further_restart_does_not_end_the_wait() {
     come_back_without_the_witness(5, 0, &[NodeFault::Wipe, NodeFault::PowerLoss]);
 }
 
+/// The invitation that brought node 0 back had not seen it leave, so it takes one that has. What
+/// it had written is unsent by then, and it writes that again.
+fn invite_again_and_judge(mesh: &mut Script, group: GroupId) {
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(0));
+    mesh.run_for(secs(10));
+    mesh.add(3, group, 0);
+    write(mesh, group);
+    judge(mesh, group, WITNESS);
+}
+
 #[test]
 fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_thief() {
     let (mut mesh, group) = settled(4, 4);
@@ -262,7 +273,7 @@ fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_t
     mesh.add(3, group, 0);
     write(&mut mesh, group);
     mesh.run_for(secs(30));
-    judge(&mut mesh, group, WITNESS);
+    invite_again_and_judge(&mut mesh, group);
 }
 
 #[test]
@@ -276,7 +287,7 @@ fn one_that_did_not_delete_the_group_seals_nothing_for_the_thief_either() {
     mesh.add(3, group, 0);
     write(&mut mesh, group);
     mesh.run_for(secs(30));
-    judge(&mut mesh, group, WITNESS);
+    invite_again_and_judge(&mut mesh, group);
 }
 
 #[test]

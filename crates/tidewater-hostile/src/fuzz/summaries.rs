@@ -16,12 +16,12 @@ use tidewater_core::{
         seats::Held,
         settings::Setting,
         summary::Summary,
-        update::{Action, Invite, SignedUpdate},
+        update::{Action, Cause, Invite, SignedUpdate},
     },
     organisation::notice::Order,
 };
 
-use super::nonsense::{Input, few, keep_s, maybe, rarely};
+use super::nonsense::{Input, cause, few, keep_s, maybe, rarely};
 use crate::{
     Alone,
     bare::at,
@@ -113,7 +113,8 @@ impl Bout {
         if u.arbitrary()? {
             let former = |u: Input| {
                 let person = self.person(u)?;
-                Ok((person, Former { person, ended: number(u)?, named: number(u)? }))
+                let unanswered = Some(cause(u)).filter(|&it| it != Cause::Unstated);
+                Ok((person, Former { person, ended: number(u)?, named: number(u)?, unanswered }))
             };
             summary.formers = BTreeMap::from_iter(few(u, former)?).into_values().collect();
             summary.recalled = few(u, |u| self.seat(u))?;
@@ -151,8 +152,8 @@ impl Bout {
             kind @ 0..=2 => Action::Set(self.setting(u, kind)?),
             3 => Action::Join(vec![Invite { profile: self.profile(u)?, generation }]),
             4 => {
-                let (seen, requests, loss, is_repeat) = Default::default();
-                Action::Remove { person, generation, seen, requests, loss, is_repeat }
+                let (seen, requests, loss) = Default::default();
+                Action::Remove { person, generation, seen, requests, loss, terms: cause(u).into() }
             }
             5 => Action::Recall { person, generation, by: self.person(u)? },
             6 => self.replacement(u)?,

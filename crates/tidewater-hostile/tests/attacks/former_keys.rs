@@ -23,6 +23,12 @@ use crate::{
 /// Runs a story for each way in which node 0 can remove a member. It is given that removal.
 fn for_each_removal(story: impl Fn(&dyn Fn(&mut Siege, NodeIndex) -> Enemy)) {
     story(&Siege::expel);
+    story(&|siege, node| {
+        let (mut enemy, id, person) = (siege.turn(node), siege.id, siege.person(node));
+        siege.command(0, |node, now| node.remove_for_cause(now, id, person));
+        siege.pass(4 * MOMENT, &mut [&mut enemy]);
+        enemy
+    });
 }
 
 /// These nodes each write, and whatever they seal is under an epoch that does not list this person.
@@ -99,7 +105,8 @@ fn inviting_a_lost_device_again_does_not_let_in_its_finders_guest() {
     let mut siege = Siege::start(4, 5);
     let (id, guest) = (siege.id, siege.person(4));
     siege.partition([0..3, 3..5]);
-    siege.remove(0, id, 3);
+    let lost = siege.person(3);
+    siege.command(0, |node, now| node.remove_for_cause(now, id, lost));
     siege.add(3, id, 4);
     siege.run_for(SETTLE);
     siege.add(0, id, 3);

@@ -11,7 +11,7 @@ use tidewater_core::{
     },
     forensics,
     identity::Signed,
-    ledger::update::{Action, Update},
+    ledger::update::{Action, Cause, Update},
     wire::{Answer, Hello, Item, Request, Talk, Tone, Wanted},
 };
 use tidewater_drill::scenario::NodeFault;
@@ -419,7 +419,7 @@ fn messages_that_wait_for_updates_that_never_come_are_bounded() {
         seen,
         requests: Vec::new(),
         loss: None,
-        is_repeat: false,
+        terms: Cause::Ordinary.into(),
     });
     accomplice.push_update(victim, removal);
     siege.pass(4 * MOMENT, &mut [&mut thief, &mut accomplice]);

@@ -36,7 +36,7 @@ fn remove(person: PersonId) -> Action {
         seen: Vec::new(),
         requests: Vec::new(),
         loss: None,
-        is_repeat: false,
+        terms: tidewater_core::ledger::update::Cause::Unstated.into(),
     }
 }
 
@@ -417,7 +417,12 @@ fn a_removed_thiefs_false_summary_puts_out_no_member_through_a_joiner_who_believ
     summary.seats.retain(|(_, profile)| profile.person == joiner);
     summary.seats.extend(stolen.seats.into_iter().filter(|it| it.1.person == thief.forger.id()));
     let people = siege.people(0..4);
-    let gone = |person| tidewater_core::ledger::formers::Former { person, ended: 1, named: 1 };
+    let gone = |person| tidewater_core::ledger::formers::Former {
+        person,
+        ended: 1,
+        named: 1,
+        unanswered: None,
+    };
     (summary.formers, summary.depth) = (people.into_iter().map(gone).collect(), 5000);
     tell_summary(&mut siege, &mut thief, 5, &summary, vec![UpdateId([7; 20])]);
     assert!(siege.is_seated(5, thief.forger.id()));

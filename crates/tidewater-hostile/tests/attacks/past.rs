@@ -92,7 +92,7 @@ fn a_wiped_node_names_the_formers_of_a_past_that_is_withheld_and_one_round_of_ta
     let (victim, maker) = (siege.person(0), Stranger::new(&siege.card(0)));
     siege.restart(0, NodeFault::Wipe);
     let mut giver = siege.stranger(1, 1);
-    let former = |at| Former { person: PersonId([at; 32]), ended: 1, named: 1 };
+    let former = |at| Former { person: PersonId([at; 32]), ended: 1, named: 1, unanswered: None };
     let mut summary = Summary { formers: (0..200).map(former).collect(), ..maker.summary(0) };
     summary.seats.push(seat(profile(&giver.forger.identity), maker.identity.id()));
     let group = summary.official.updates[0].founds().unwrap();

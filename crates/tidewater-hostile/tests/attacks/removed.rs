@@ -9,7 +9,7 @@ use tidewater_core::{
     ledger::{
         Offer,
         pages::Bookmark,
-        update::{Action, Invite},
+        update::{Action, Cause, Invite},
     },
     wire::{Answer, Frame, Item, Request, Talk, Wanted, Which},
 };
@@ -211,7 +211,7 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
         seen,
         requests: Vec::new(),
         loss: None,
-        is_repeat: false,
+        terms: Cause::Ordinary.into(),
     };
     let leave = thief.forger.update(leave);
     thief.push_update(victim, leave);

@@ -108,8 +108,9 @@ fn replacements(stranger: &mut Stranger, count: u32, is_chained: bool) -> GroupI
 /// A group whose summary lists this many people who have left, or whose removal has fallen.
 fn crowd(stranger: &mut Stranger, number: u8, (formers, recalled): (u32, u32)) -> GroupId {
     let person = |at: u32| PersonId(std::array::from_fn(|byte| at.to_be_bytes()[byte % 4]));
-    let formers =
-        (0..formers).map(|at| Former { person: person(at), ended: 1, named: 1 }).collect();
+    let formers = (0..formers)
+        .map(|at| Former { person: person(at), ended: 1, named: 1, unanswered: None })
+        .collect();
     let recalled = (0..recalled).map(|at| (person(at), 1)).collect();
     stranger.offer_summary(&Summary { formers, recalled, ..stranger.summary(number) })
 }

@@ -7,6 +7,7 @@ use tidewater_core::{
     identity::Card,
     ledger::{
         Offer,
+        formers::{Former, Formers},
         pages::Bookmark,
         summary::Summary,
         update::{Action, Invite, SignedUpdate},
@@ -35,7 +36,14 @@ fn tell_summary(siege: &mut Siege, enemy: &mut Enemy, to: NodeIndex, summary: &S
 
 /// The summary of node 0's ledger, made to look far later.
 fn later_summary(siege: &Siege) -> Summary {
-    Summary { depth: 5000, ..forensics::ledger(siege.disk(0), siege.id).summary() }
+    let summary = forensics::ledger(siege.disk(0), siege.id).summary();
+    Summary { depth: 5000, formers: formers_as_a_liar_has_them(siege), ..summary }
+}
+
+/// The former members in node 0's ledger, with nothing to keep any of them out.
+fn formers_as_a_liar_has_them(siege: &Siege) -> Formers {
+    let formers = forensics::ledger(siege.disk(0), siege.id).summary().formers;
+    formers.iter().map(|it| Former { unanswered: None, ..it }).collect()
 }
 
 /// An update by a key that never had a seat, which makes the enemy node 0's heir.
@@ -138,7 +146,7 @@ fn nor_through_a_member_who_once_believed_a_false_summary() {
     summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
     let dupe = &mut summary.seats[4].0;
     (dupe.generation, dupe.join) = (1, UpdateId([2; 20]));
-    summary.formers = forensics::ledger(siege.disk(0), id).summary().formers;
+    summary.formers = formers_as_a_liar_has_them(&siege);
     siege.partition([0..2, 2..5]);
     tell_summary(&mut siege, &mut heir, 2, &summary);
     assert!(siege.is_seated(2, heir.forger.id()));

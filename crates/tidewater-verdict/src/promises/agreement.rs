@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Clause, Findings, Promise};
+use super::{Clause, Findings, Promise, answers};
 use crate::{
     case::{Camp, Case},
     facts::{Moment, Roster, SeatReport, UpdateFacts},
@@ -183,8 +183,8 @@ fn check_roster(case: &Case, camp: &Camp, seats: &ImpliedSeats, findings: &mut F
         let may_be_in = own().any(|seat| seat.joined > Effect::No && seat.removed < Effect::Yes);
         let must_be_in = own().any(|seat| seat.joined == Effect::Yes && seat.removed == Effect::No);
         let fault = match camp.roster.lists(person) {
-            true if !may_be_in => "lists",
-            false if must_be_in => "lacks",
+            true if !may_be_in || answers::must_keep_out(case, camp, person) => "lists",
+            false if must_be_in && !answers::may_keep_out(case, person) => "lacks",
             _ => continue,
         };
         let about = [UpdateKind::Join(person), UpdateKind::Remove(person)];

@@ -2,6 +2,7 @@
 
 mod admission;
 mod agreement;
+mod answers;
 mod convergence;
 mod findings;
 mod order;

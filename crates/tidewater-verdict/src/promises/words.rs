@@ -71,8 +71,12 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
     let mut reports = case.group.reports_on(person).iter().filter(|report| report.said.at <= by);
     match update.kind {
         UpdateKind::Join(_) => {
-            let removed =
-                reports.any(|r| r.state == SeatState::Removed && r.generation >= generation);
+            // A removal of an earlier seat that comes after the join was not seen by it.
+            let is_unseen =
+                |r: &SeatReport| r.reporter == update.starter && r.said > update.started;
+            let removed = reports.any(|r| {
+                r.state == SeatState::Removed && (r.generation >= generation || is_unseen(r))
+            });
             require(listed || removed, "that epoch lacks the joiner, whom nobody had removed")
         }
         // A member who leaves never enters the epoch that carries it out.

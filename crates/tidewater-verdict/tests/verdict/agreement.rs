@@ -64,15 +64,44 @@ fn nobody_comes_or_goes_without_an_update() {
     assert_eq!(report.diagnostics.broken[&Clause::WrongRoster], 2);
 }
 
-#[test]
-fn a_removal_of_an_old_seat_leaves_the_new_one_standing() {
+/// Node 2 removes node 3, who has been removed and invited again where it has not heard.
+fn missed_removal() -> Story {
     let mut story = Story::new();
     story.remove(0, 3, &[1]);
     story.wait(1);
     story.join(0, (3, 1), &[1, 3]);
+    story.wait(1);
     story.remove(2, 3, &[]);
+    story
+}
+
+#[test]
+fn a_seat_that_stands_although_its_join_had_not_seen_a_removal_is_caught() {
+    let mut story = missed_removal();
     story.enter(&[2], story.epoch(0));
+    story.breaks(&[Clause::WrongRoster]);
+}
+
+#[test]
+fn a_removal_that_a_later_join_had_not_seen_keeps_its_person_out() {
+    let mut story = missed_removal();
+    story.seat(&[0, 1, 3], (3, 0), SeatState::Removed, 2);
+    story.seat(&MEMBERS, (3, 1), SeatState::Overturned, 0);
+    story.tell(3, Happening::Standing(Standing::Out));
+    end_with(&mut story, &[0, 1, 2]);
     story.holds();
+}
+
+#[test]
+fn a_removal_that_the_inviter_had_taken_excuses_no_missing_guest() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.wait(1);
+    story.join(1, (3, 1), &[0, 2, 3]);
+    story.seat(&MEMBERS, (3, 1), SeatState::Overturned, 1);
+    story.tell(3, Happening::Standing(Standing::Out));
+    end_with(&mut story, &[0, 1, 2]);
+    story.breaks(&[Clause::WrongRoster]);
 }
 
 #[test]

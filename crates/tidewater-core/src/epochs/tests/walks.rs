@@ -90,7 +90,7 @@ impl Walk {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
-                is_repeat: false,
+                terms: crate::ledger::update::Cause::Ordinary.into(),
             };
             let removal = first.keys.book.draft(first.id(), removal).expect("it stands");
             first

@@ -10,7 +10,7 @@ use crate::{
         pages::{Bookmark, Gathered, Gathering, Start},
         seats::Outcome,
         summary::Summary,
-        update::{Action, SignedUpdate, Update},
+        update::{Action, SignedUpdate, Terms, Update},
     },
     records::{Key, Records, Table},
     time::Instant,
@@ -113,10 +113,11 @@ impl Book {
             let mut removals = self.all_removals(records, person, generation);
             let removal = removals.find(|it| theirs.seats.stands_under(it.author, it.under))?;
             (!theirs.holds(removal.id())).then_some(())?;
-            let Action::Remove { seen, loss, .. } = removal.action.clone() else { return None };
-            let requests = Vec::new();
-            let action =
-                Action::Remove { person, generation, seen, requests, loss, is_repeat: true };
+            let Action::Remove { seen, loss, terms, .. } = removal.action.clone() else {
+                return None;
+            };
+            let (requests, terms) = (Vec::new(), Terms { is_repeat: true, ..terms });
+            let action = Action::Remove { person, generation, seen, requests, loss, terms };
             // Like the removal itself, it has seen none of the joins that they have made there.
             let after = vec![if theirs.holds(join) { join } else { theirs.graph.entries[0].id }];
             let update = Update { after, ..theirs.draft(me, action)? };

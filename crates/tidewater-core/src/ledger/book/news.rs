@@ -144,6 +144,8 @@ impl Book {
                 && (!had_ended(person, generation) && ended.insert((person, generation))
                     || !self.seats().stands(person))
             {
+                let is_kept_out = self.seats().is_kept_out(person);
+                tracing::debug!(?person, generation, cause = ?update.cause(), is_kept_out, "removed");
                 tell(person, generation, SeatState::Removed, update.author);
             }
         }
@@ -153,7 +155,20 @@ impl Book {
                 && self.seats().names(person)
                 && self.people.told.get(&person).map(gist) != Some(gist(&seat))
             {
-                tell(person, seat.generation, seat.state, seat.inviter);
+                // Whoever was kept out stands under their earlier join, and has a later one to thank.
+                let has_let_in = |it: &&SignedUpdate| {
+                    it.concerns().any(|it| it == person)
+                        && self.seats().stands_under(person, Some(it.id()))
+                };
+                let is_same_join =
+                    self.people.told.get(&person).map(|it| it.join) == Some(seat.join);
+                let answer = new.iter().filter(|_| is_same_join).find(has_let_in);
+                tell(
+                    person,
+                    seat.generation,
+                    seat.state,
+                    answer.map_or(seat.inviter, |it| it.author),
+                );
             }
         }
     }

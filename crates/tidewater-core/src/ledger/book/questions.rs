@@ -154,6 +154,12 @@ impl Book {
         let repeats = new.iter().filter(|update| self.repeats_dropped(records, update));
         let repeated: Vec<_> = repeats.flat_map(|update| update.concerns()).collect();
         self.on_repeated(records, repeated.into_iter());
+        // The ledger itself keeps these out, until someone who has seen why invites them.
+        let Aside { questions, unrepeated, .. } = &self.aside;
+        let is_moot = |it: &PersonId| self.seats.is_kept_out(*it) && !unrepeated.contains_key(it);
+        for person in Vec::from_iter(questions.keys().copied().filter(is_moot)) {
+            self.withdraw(records, person);
+        }
         let was_held = |id| old.unwrap_or(self).graph.position(id).is_some_and(|at| at < had);
         let is_missed = |&(person, generation): &(PersonId, u32)| {
             let is_news = |removal: &Entry| !was_held(removal.id) || self.has_new_seat(person);

@@ -262,9 +262,7 @@ impl Model for World {
                 |world, state| world.any_hearing(state, |it| it.is_sent_history),
             ),
             Property::<World>::sometimes("a removal that is repeated", |world, _| {
-                let is_repeat =
-                    |it: &SignedUpdate| matches!(it.action, Action::Remove { is_repeat: true, .. });
-                world.known.lock().unwrap().updates.iter().any(is_repeat)
+                world.known.lock().unwrap().updates.iter().any(|it| it.is_repeat())
             }),
             Property::<World>::sometimes("a lie that a joiner believes", |world, state| {
                 let known = world.known.lock().unwrap();

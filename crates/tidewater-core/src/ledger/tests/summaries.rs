@@ -30,7 +30,7 @@ fn a_ledger_that_resumes_at_a_waist_takes_the_same_updates_and_comes_to_the_same
             };
             let action = match rng.random_range(0..12) {
                 0..2 => Action::Summary(whole.summary().hash()),
-                2..4 => cast.remove(whom, generation),
+                2..4 => cast.remove_for(whom, generation, CAUSES[step % 3]),
                 4 => Action::Introduce(Signed::new(&cast.people[by], profile)),
                 5 => Action::Recall { person: cast.id(whom), generation, by: cast.id(0) },
                 6 => Action::Rename(format!("{step}")),
@@ -168,7 +168,12 @@ fn a_joiner_who_believes_a_false_summary_leads_no_member_astray() {
     // It has the joiner's true join, and says that all the members have left.
     thief.hear(&member);
     let mut forged = lie(&thief, |summary| {
-        let gone = [0, 1].map(|it| formers::Former { person: cast.id(it), ended: 1, named: 1 });
+        let gone = [0, 1].map(|it| formers::Former {
+            person: cast.id(it),
+            ended: 1,
+            named: 1,
+            unanswered: None,
+        });
         (summary.formers, summary.depth) = (gone.into_iter().collect(), 1000);
         summary.seats.retain(|(_, profile)| profile.person == cast.id(3));
     });

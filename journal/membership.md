@@ -1,0 +1,68 @@
+# Membership: why do long splits end as two groups?
+
+## The problem
+
+[The ledger](ledger.md) uses one answer for two questions: who is in the group, and whose word counts. So when the two sides of a split have each removed the other's members, each refuses
+what the other did. The group ends as two, removals fall, and every sender is asked about each of them, one by one. In a model of four-hour splits with steady churn, 5 of 10 cut off, 71 runs
+of 100 ended as two groups, 16 removals fell in each, and users had to answer 23 times.
+
+## The rivals
+
+All figures down to [what is built](#what-is-built) are from that model, in which gossip is instant and all nodes meet. They are not of this code.
+
+| for 5 of 10 | end as two | end empty | the expected roster | removals that fall | a removed thief |
+|---|--:|--:|--:|--:|---|
+| the rules of 0.1.0 | 71% | | 8% | 16.1 | reads nothing |
+| the same seats, with nothing refused | 0 | 99% | 3% | 0 | puts members out |
+| strong remove, after p2panda | 0 | 97% | 3% | 0.4 | puts members out |
+| seniority | 0 | 0 | 15% | 23.1 | **reads**, if senior |
+| the longest branch wins, and the rest is proposed again | 0 | 0 | 24% | 3.9 | **reads** |
+| listing apart from trust, where a certificate clears a guest | 0 | 2% | 100% | 0 | **reads**, with a second enrolled device |
+| listing apart from trust, with everything taken | 0 | 0 | 99.5% | 0 | **reads**, by the holes below |
+| **the same, amended** | 11.6%, until a tap | | after 4.0 taps | | read nothing in 4.8 million states |
+
+In the last two, who is *listed* follows from the set of updates alone, and each node works out who is *cleared*. Nobody seals for someone who is listed and not cleared.
+
+## The holes
+
+A review of the unamended design found these. T is removed, and P is its puppet. The first eight are tests in `attacks::former_keys`, which every step has to pass.
+
+| | the story | what the amended rules do |
+|--:|---|---|
+| 1 | P confirms a made-up heir, who is listed and asks for old keys. | Listing gives only a place in epochs and gossip. |
+| 2 | T taps itself and a newcomer, who adopts that tap as a root of trust. | Nobody adopts roots. |
+| 3 | A lost device invites P. Its owner is invited again, and that clears P. | An update is sound only if the answer to its author's removal is in its past. |
+| 4 | T signs a true summary that lists P. Whoever begins there clears P. | A summary is a root only while it is a waist. |
+| 5 | After the upgrade, everyone who was ever removed waits for a tap. | Old removals are for cause, and such people are on no list. |
+| 6 | T shortens the time to keep, and every member adopts it. | An update is taken only if its author is cleared, or a cleared member vouches. |
+| 7 | Each new puppet shuts the gate and costs an entry. | The same, and rations go by clearing. |
+| 8 | An old, removed puppet still puts members out. | The same, in part. |
+| 9 | A hold cancels a tap that it had not seen. | A hold ends no seat. |
+| 10 | One device out of a drawer holds everyone else. | It asks its user if it doubts over half. |
+| 11 | A newcomer who met T first has its own removals refused for good. | Its user is asked. |
+
+One more amendment would take an offer that two former members had signed in, which gives 3.7% in place of 11.6%. It is left out, since any two former keys could then remove members.
+
+## What is built
+
+| step | | what it gained by itself |
+|--:|---|---|
+| 1 | `stands` is for the network and `clears` for every right. They are still equal. | Nothing that a user sees. |
+| 2 | A removal has a cause, and keeps its person out until an invitation has seen it. | An invitation from the other side of a split no longer brings a removed person back, nor shuts every sender's gate with a question. A joiner at a summary keeps them out too. |
+| 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. **Not built.** | So long splits still end as two groups, as often as before. |
+
+Step 2 has a price. Someone who is removed, or leaves, on both sides and is invited again on one is put out at the heal, and what they had waiting is unsent. It takes one more invitation.
+
+`tests/model/amended.rs` is the model, cut to listing and clearing. On 3,000 random ledgers everyone who stands is listed by it. On the 1,637 where no inviter has both a sound and an unsound join, those
+who stand are exactly those whom it clears. The rest differ because the ledger judges an update by the one join that it names, and the model by any.
+
+## The formats
+
+Whatever is signed or stored must open in every later release, so step 2 made all the changes at once, and no frame grew.
+
+- **The cause** shares a byte with the flag for a repeat. The two old values mean *unstated*: for cause, and in no need of being seen. So old removals keep their IDs and their meaning.
+- **Unanswered removals** take two bits of a former member's record that were always 0. So old summaries keep their hashes.
+- **A tap** is a join with a tag of its own, so that step 4 can make it a root of trust without guessing which joins were taps.
+- **A hold** has its tag and its fields, and counts in no ledger.
+
+A summary is checked against its past, so step 4 must not change what a stored update does to the seats. Its removals, which overturn nobody, should take new values of the cause's byte.
