@@ -13,6 +13,7 @@ Each side refuses all that the other has signed, since it hangs from seats that 
 ## Fix
 
 Such a member [signs its user's removals again](../../crates/tidewater-core/src/group/carried.rs), under the join that the other side has given it, once that side has been a rival for 3 s. They are then ordinary removals there.
+They follow the ledger that the rival last offered. At first its next hello had to name that very ledger, which on a side that changes twice a second was a matter of luck.
 The report remembers them, so the word stays true if its own side falls afterwards.
 
 **What is left** holds on one side only, and the starter says `schism`:
