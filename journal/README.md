@@ -35,6 +35,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
+| | [migrations](migrations.md) | How does a release open the folders of the one before? |
 | | [bytes](bytes.md) | Why did a message of 127 bytes take 815, and what does it take now? |
 | | [footprint](footprint.md) | Where do a node's processor time and memory go? |
 | | [driver](driver.md) | How many threads? |

@@ -622,3 +622,13 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 | The two `witnesses::` tests of a node that had left | **One more invitation is needed** since the first had not seen the leave, and the message has to be written again. What the thief may read is the same. |
 | The verdict's `a_removal_of_an_old_seat_leaves_the_new_one_standing` | Three tests of the new rule took its place. |
 | The ledger's reference rules, and the forgers in `attacks::` | They follow the new format. A liar's summary clears the unanswered removals, or it would not be believed. |
+
+## With the migrations and the full disk
+
+| what | change |
+|---|---|
+| `formats::every_row_of_the_kept_folder_decodes_and_its_events_mean_what_they_did` | The rows are held to the layout after the node has started, and so after the migration, and not before. `RENEW_FOLDER` is gone. `covers` now goes into lists too, where it allows new fields. |
+| `pressure::a_member_with_a_full_disk_does_not_acknowledge` | It waited for `GET /v1/me` to fail, which now answers on a full disk. It waits for `is_read_only`, and also demands that the unsynced message is not shown. The rest is the same. |
+| `organisation::no_name_or_role_that_an_officer_signs_can_begin_a_line` | The program now refuses such names, which it demands too. The test signs them with the organisation's key itself. What must not be printed is the same. |
+| `strangers::a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message` | Not edited, but its rename is now refused, which it always allowed. So it no longer tries the printing of such a name. |
+| `old_disks::known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends` | Now `a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap`. It demanded that the message goes unasked. It now demands that it waits, that the node says so, and that after one tap it goes and arrives. |

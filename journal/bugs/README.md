@@ -73,6 +73,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | kind | bug |
 |---|---|
 | wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
+| wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
+| hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
@@ -314,6 +316,5 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
 | hang | [A member that is wiped and moved at once does not get back by itself](bug-a-wiped-and-moved-member-is-not-found.md) |
-| hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md) |

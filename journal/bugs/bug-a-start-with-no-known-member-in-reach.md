@@ -1,6 +1,6 @@
 # A node that starts with no known member in reach sends nothing, though others list someone who is
 
-**No fix is possible.** Hang. Found by a developer.
+**Mended by a tap.** Hang. Found by a developer.
 
 ## How it showed
 
@@ -15,13 +15,15 @@ After a start a node sends nothing until it has heard a member, since its disk m
 A former member's answer shows nothing of the removals since, so to take it for enough could give a message to someone who has been removed.
 The messages stay on the disk, and go once the user has removed those who are gone (`lost_disks::a_node_that_starts_alone_can_write_once_it_has_removed_the_dead`).
 
+No node can decide that alone, but its user can. So a node that has found every member down says `is_alone`, shows the members, and offers to go on without them, as one in doubt does.
+
 ## Cost
 
-None.
+A tap.
 
 ## Tests
 
-`old_disks::known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends`, which fails as expected.
+`old_disks::a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap`.
 
 ## Attempts to break it
 

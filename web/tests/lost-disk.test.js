@@ -23,6 +23,22 @@ async function restored(t, ...names) {
   return all;
 }
 
+test("a device that starts with nobody in reach lists the members, and goes on at one tap", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
+  await nodes[0].found("North sector", [nodes[1]]);
+  const base = await openAt(nodes[0], "North sector");
+  await mesh.kill(nodes[1]);
+  await mesh.kill(nodes[0]);
+  await mesh.restart(nodes[0]);
+  await base.sees("No member has answered since this device started");
+  await base.sees("What you send can be read by Medic 2");
+  await base.say("Anyone there?");
+  await base.reads("Anyone there?", "Waiting");
+  await base.press("Go on without them");
+  await base.reads("Anyone there?", "Sent");
+  await base.stopsSeeing("No member has answered");
+});
+
 test("a restored device says whom it waits for and what is risked, and goes on at one tap", async (t) => {
   const { nodes, openAt } = await restored(t, "North sector");
   const [base, medic] = [

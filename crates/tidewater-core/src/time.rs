@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-/// A reading of the driver's monotonic clock, in microseconds since any moment it likes.
+/// A reading of the driver's monotonic clock, in microseconds since any moment it likes. It must go on
+/// while the machine is suspended, since receipts and epochs age meanwhile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub u64);
 

@@ -65,7 +65,11 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
             Frame::Push(_, item) | Frame::Relay(_, item, _) => {
                 _ = items.insert(codec::encode(&item)[0])
             }
-            Frame::Unknown(_) | Frame::Ping | Frame::Bulletin(_) | Frame::Profile(_) => {}
+            Frame::Unknown(_)
+            | Frame::Ping
+            | Frame::Bulletin(_)
+            | Frame::Profile(_)
+            | Frame::Clock(..) => {}
             Frame::Talk(_, talk) => {
                 talks.insert(codec::encode(&talk)[0]);
                 match talk {

@@ -7,7 +7,9 @@ use itertools::{EitherOrBoth, Itertools};
 use tidewater_core::Row;
 use zeroize::Zeroizing;
 
-use crate::changes::{Change, Changes};
+use crate::changes::Changes;
+use crate::database::Database;
+use crate::error::Error;
 
 #[derive(Default)]
 pub(crate) struct Layers {
@@ -49,13 +51,27 @@ impl Layers {
         self.folding = Arc::default();
     }
 
-    /// The latest change to `key`. If there is none, the database is right about it.
-    pub fn get(&self, key: &[u8]) -> Option<&Change> {
-        self.oldest_first().into_iter().rev().find_map(|layer| layer.get(key))
+    /// The value under `key`. If no layer has changed it, the database is right about it.
+    pub fn get_over(&self, database: &Database, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        match self.oldest_first().into_iter().rev().find_map(|layer| layer.get(key)) {
+            Some(change) => Ok(change.value().map(<[u8]>::to_vec)),
+            None => database.get(key),
+        }
+    }
+
+    /// The first `limit` rows with `from <= key < to`.
+    pub fn scan_over(
+        &self,
+        database: &Database,
+        from: &[u8],
+        to: &[u8],
+        limit: usize,
+    ) -> Result<Vec<Row>, Error> {
+        database.scan(from, to, |rows| self.over(rows, from, to).take(limit).collect())
     }
 
     /// The database's `rows` between `from` and `to`, as the layers have changed them.
-    pub fn over<'a>(
+    fn over<'a>(
         &'a self,
         rows: impl Iterator<Item = Row> + 'a,
         from: &'a [u8],

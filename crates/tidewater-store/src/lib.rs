@@ -49,10 +49,12 @@ mod store;
 mod tables;
 mod tally;
 mod tuning;
+mod view;
 
-pub use cipher::open_encrypted;
+pub use cipher::{open_encrypted, read_into_memory};
 pub use error::{Error, read_through, take_failed_read};
 pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
 pub use header::FORMAT_VERSION;
 pub use rusqlite;
 pub use store::{Flush, Store};
+pub use view::View;

@@ -69,7 +69,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let config = settings.for_core(on_card.clone());
     let config = Config { is_identity_old: !file.is_new(), surroundings, ..config };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
-    let (mut driver, opened) = Driver::open(recipe, socket, settings.reserve_bytes())?;
+    let (mut driver, started) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
@@ -79,13 +79,13 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(interfaces.clone().follow(node.clone(), phones.clone()));
     tokio::spawn(api::search::prepare(node.clone()));
-    if opened.node.is_copy() && !folder.keeps_births() {
+    let (is_copy, disk_mark) = started.origin();
+    if is_copy && !folder.keeps_births() {
         phones.unpair_all();
         claim.distrust_token(&endpoint.token);
         endpoint.token = claim.token()?;
     }
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
-    let disk_mark = opened.mark();
     let context = api::Context {
         node,
         identity,
@@ -111,7 +111,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     claim.publish(&endpoint)?;
     print_link(&endpoint);
 
-    let outcome = driver.run(opened, stop).await;
+    let outcome = driver.run(started, stop).await;
     drop(close);
     tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
@@ -168,10 +168,14 @@ fn stop_signal() -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// No core dump may hold the keys, and every file that any library creates is private.
+/// Every file that any library creates is private, and where the system allows it no key is swapped out.
 fn keep_secrets_off_the_disk() {
     use rustix::{fs::Mode, process};
-    let none = process::Rlimit { current: Some(0), maximum: Some(0) };
-    process::setrlimit(process::Resource::Core, none).ok();
     process::umask(Mode::RWXG | Mode::RWXO);
+    // Under a limit, an allocation past it would fail.
+    #[cfg(target_os = "linux")]
+    if process::getrlimit(process::Resource::Memlock).current.is_none() {
+        use rustix::mm::{MlockAllFlags as Pages, mlockall};
+        mlockall(Pages::CURRENT | Pages::FUTURE | Pages::ONFAULT).ok();
+    }
 }

@@ -5,7 +5,7 @@ import { openReturns } from "../dialogs/returns.js";
 import { api } from "../node/api.js";
 import { bringBack, inviteAgain } from "../node/commands.js";
 import { useCommand } from "../node/hooks.js";
-import { state } from "../state.js";
+import { go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
@@ -36,7 +36,8 @@ export function Banners({ group }) {
 
 /** What one of the user's messages waits for, with the same way on as above the conversation. */
 export function WhyWaiting({ group, reason }) {
-  if (group.unheard.length > 0) return html`<${BannerList} all=${[unheard(group)]} />`;
+  if (group.unheard.length > 0 || group.is_alone)
+    return html`<${BannerList} all=${[unheard(group)]} />`;
   return html`<p class="hint">${group.is_in_doubt ? t.inDoubt : t.waiting[reason].long}</p>`;
 }
 
@@ -117,7 +118,7 @@ function* decisions(group) {
     const text = t.flooding(nameOf(group, id));
     yield { icon: "warning", text };
   }
-  if (group.unheard.length > 0) yield unheard(group);
+  if (group.unheard.length > 0 || group.is_alone) yield unheard(group);
   for (const person of group.two_faced) {
     yield {
       icon: "warning",
@@ -175,15 +176,23 @@ function* decisions(group) {
 
 function unheard(group) {
   const names = listOf(group, group.unheard);
-  if (!group.is_in_doubt) return { icon: "warning", text: t.unheard(names) };
+  if (!group.is_in_doubt && !group.is_alone) return { icon: "warning", text: t.unheard(names) };
   const choices = [[t.passOver, () => api.delete(`/groups/${group.id}/unheard`)]];
+  const others = group.members.map(({ id }) => id).filter((id) => !isMe(id));
+  if (others.length > MOST_READERS_NAMED) {
+    choices.unshift([t.membersAndSettings, () => go({ group: group.id, panel: "members" })]);
+  }
   if (state.groups.filter(isHeldUp).length > 1) {
     choices.push([t.passOverEverywhere, () => api.delete("/unheard")]);
   }
-  return { icon: "warning", text: t.unheardInDoubt(names), choices };
+  const why = group.is_in_doubt && names ? t.unheardInDoubt(names) : t.startedAlone;
+  const readers = t.readers(listOf(group, others, MOST_READERS_NAMED));
+  return { icon: "warning", text: `${why} ${readers}`, choices };
 }
 
-const isHeldUp = (group) => group.is_in_doubt && group.unheard.length > 0;
+const MOST_READERS_NAMED = 12;
+
+const isHeldUp = (group) => group.is_alone || (group.is_in_doubt && group.unheard.length > 0);
 
 const leftOut = (group, person) => `left-out/${group.id}/${person}`;
 

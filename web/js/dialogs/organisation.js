@@ -219,7 +219,7 @@ function Enrol({ replaced }) {
           name="role"
           defaultValue=${replaced?.role}
           dir="auto"
-          maxlength="80"
+          maxlength="160"
           autocomplete="off"
       /></label>
       <p class="hint">${t.enrolHint}</p>

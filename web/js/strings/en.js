@@ -228,6 +228,22 @@ export default {
   twinsUnquoted: (name) => `${name} told members different things in one message.`,
   fullIn: (time) => `This device's storage will be full in about ${time}.`,
   fullToday: "This device's storage will be full within a day.",
+  faults: {
+    readOnly:
+      "This device's storage is full. You can read what has arrived, but nothing is sent or received until you free some space.",
+    twoDevices:
+      "Your identity is running on another device too, so each misses messages. Switch one off. If you have no other, report this device lost.",
+    theirTwoDevices: (names) =>
+      `Running on two devices at once: ${names}. Ask them to switch one off.`,
+    older: (names) =>
+      `On an older version of Tidewater: ${names}. Messages to and from them wait until they upgrade.`,
+    newer: (names) =>
+      `On a newer version of Tidewater: ${names}. Messages to and from them wait until this device is upgraded.`,
+    clockAhead: (time) =>
+      `This device's clock is about ${time} ahead of other members'. Have it checked, since messages show their sender's time.`,
+    clockBehind: (time) =>
+      `This device's clock is about ${time} behind other members'. Have it checked, since messages show their sender's time.`,
+  },
   whatToDo: "What to do",
   whenFull: "It then sends and receives no messages until there is room again. Nothing is erased.",
   diskAdvice: {
@@ -296,6 +312,9 @@ export default {
     "This device has lost data, or was put back from a backup. It asks every member what it has missed before it sends.",
   unheardInDoubt: (names) =>
     `This device has lost data, so your messages wait for an answer from ${names}. They may know of a removal that it has forgotten. If you go on without them, someone who was removed could read what you send. Look over the members first.`,
+  startedAlone:
+    "No member has answered since this device started, so your messages wait. If it was put back from a backup, it may have forgotten a removal. Look over the members first.",
+  readers: (names) => `What you send can be read by ${names}.`,
   passOver: "Go on without them",
   passOverEverywhere: "Go on in all groups",
   twoFaced: (name) =>
@@ -671,6 +690,7 @@ export default {
     nothing_to_confirm: "Someone else has dealt with this already.",
     reserved_name: "That name is kept for private conversations. Choose another.",
     deserted: "The other person is no longer in this conversation.",
+    empty_message: "That message is empty.",
     bad_name: "That name is empty or too long. Choose another.",
     bad_mentions: "A message can mention at most 100 people.",
     busy: "Too much of what you sent is still on its way. Wait a moment.",

@@ -229,6 +229,21 @@ export default {
   twinsUnquoted: (name) => `${name} dijo cosas distintas a los miembros en un mismo mensaje.`,
   fullIn: (time) => `El almacenamiento de este dispositivo se llenará en aproximadamente ${time}.`,
   fullToday: "El almacenamiento de este dispositivo se llenará en menos de un día.",
+  faults: {
+    readOnly:
+      "Este equipo no tiene espacio. Puedes leer lo que ya llegó, pero no se envía ni se recibe nada hasta que liberes espacio.",
+    twoDevices:
+      "Tu identidad está en uso también en otro equipo, así que a cada uno le faltan mensajes. Apaga uno. Si no tienes otro, da este equipo por perdido.",
+    theirTwoDevices: (names) => `En dos equipos a la vez: ${names}. Pide que apaguen uno.`,
+    older: (names) =>
+      `Con una versión anterior de Tidewater: ${names}. Los mensajes entre ustedes esperan hasta que actualicen.`,
+    newer: (names) =>
+      `Con una versión más nueva de Tidewater: ${names}. Los mensajes entre ustedes esperan hasta que se actualice este equipo.`,
+    clockAhead: (time) =>
+      `El reloj de este equipo va cerca de ${time} por delante del de otros miembros. Pide que lo revisen: los mensajes muestran la hora de quien los envía.`,
+    clockBehind: (time) =>
+      `El reloj de este equipo va cerca de ${time} por detrás del de otros miembros. Pide que lo revisen: los mensajes muestran la hora de quien los envía.`,
+  },
   whatToDo: "Qué hacer",
   whenFull:
     "Entonces no enviará ni recibirá mensajes hasta que vuelva a haber espacio. No se borra nada.",
@@ -299,6 +314,9 @@ export default {
     "Este equipo ha perdido datos, o se ha restaurado de una copia. Antes de enviar, pregunta a cada miembro qué se ha perdido.",
   unheardInDoubt: (names) =>
     `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien y este equipo lo haya olvidado. Si sigues sin esperar, esa persona podría leer lo que envíes. Revisa antes los miembros.`,
+  startedAlone:
+    "Ningún miembro ha respondido desde que arrancó este equipo, así que tus mensajes esperan. Si se restauró de una copia, quizá haya olvidado que se quitó a alguien. Revisa antes los miembros.",
+  readers: (names) => `Lo que envíes lo puede leer: ${names}.`,
   passOver: "Seguir sin esperar",
   passOverEverywhere: "Seguir en todos los grupos",
   twoFaced: (name) =>
@@ -681,6 +699,7 @@ export default {
     nothing_to_confirm: "Otra persona ya se ha ocupado de esto.",
     reserved_name: "Ese nombre está reservado para las conversaciones privadas. Elige otro.",
     deserted: "La otra persona ya no está en esta conversación.",
+    empty_message: "Ese mensaje está vacío.",
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
     bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",

@@ -75,7 +75,7 @@ export const NameField = ({ label, value, placeholder }) => html`
       dir="auto"
       defaultValue=${value}
       placeholder=${placeholder}
-      maxlength="80"
+      maxlength="160"
       autocomplete="off"
       required
       autofocus

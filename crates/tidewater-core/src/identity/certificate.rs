@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Signed, Statement, is_name};
-use crate::{api::MAX_NAME_BYTES, ids::PersonId};
+use crate::{api::MAX_NAME_CHARACTERS, ids::PersonId};
 
 /// A statement that is made in an organisation's name.
 pub trait Official: Statement {
@@ -90,7 +90,7 @@ impl Official for Title {
     fn is_proper(&self) -> bool {
         is_name(&self.organisation_name)
             && is_name(&self.name)
-            && self.role.len() <= MAX_NAME_BYTES
+            && self.role.chars().count() <= MAX_NAME_CHARACTERS
             && (!self.is_officer || self.is_by_organisation())
     }
 }

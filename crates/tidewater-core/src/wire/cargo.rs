@@ -25,6 +25,7 @@ impl Cargo {
             Frame::Unknown(group) => (("unknown", ""), Some(*group)),
             Frame::Talk(group, talk) => (kind_of(talk), Some(group.short())),
             Frame::Ping => (("ping", ""), None),
+            Frame::Clock(..) => (("clock", ""), None),
             Frame::Bulletin(_) => (("bulletin", ""), None),
             Frame::Profile(_) => (("profile", ""), None),
         };

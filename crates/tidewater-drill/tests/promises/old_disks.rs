@@ -62,8 +62,7 @@ fn known_issue_a_member_that_is_wiped_and_moved_gets_back_by_itself() {
 
 /// Node 1 never hears of the removal, so by its ledger node 0 has a member in reach.
 #[test]
-#[should_panic(expected = "the message still waits")]
-fn known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends() {
+fn a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap() {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
     mesh.remove(0, group, 2);
@@ -71,8 +70,14 @@ fn known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_s
     mesh.restart(0, NodeFault::Kill);
     let message = mesh.send(0, group, "for node 1");
     mesh.run_for(secs(120));
-    let state = mesh.delivery(0, group, message).state;
-    assert!(!matches!(state, DeliveryState::Waiting(_)), "the message still waits");
+    let waits =
+        |mesh: &Script| matches!(mesh.delivery(0, group, message).state, DeliveryState::Waiting(_));
+    assert!(waits(&mesh) && mesh.group(0, group).unwrap().is_alone);
+    assert_eq!(mesh.command(0, |node, now| node.pass_over_all(now, group)), [mesh.person(1)]);
+    mesh.run_for(secs(1));
+    assert!(!waits(&mesh), "the message still waits");
+    mesh.heal();
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(1, group) == ["for node 1"]);
 }
 
 #[test]

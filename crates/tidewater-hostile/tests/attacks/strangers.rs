@@ -220,6 +220,21 @@ fn a_hello_about_the_group_whose_id_is_all_zeros_stops_no_node() {
     assert_eq!(alone.node.groups(), [own]);
 }
 
+/// Anyone can repeat a member's opening or beacon with another version in it.
+#[test]
+fn a_member_who_answers_is_not_said_to_run_another_version() {
+    let mut alone = Alone::start();
+    let (summary, member) = (alone.stranger.summary(0), alone.stranger.identity.id());
+    let group = alone.stranger.offer_summary(&summary);
+    alone.pass(SETTLE);
+    alone.node.accept(at(alone.now), group).unwrap();
+    for _ in 0..20 {
+        alone.pass(SETTLE / 10);
+        alone.node.on_other_version(at(alone.now + SETTLE / 1000), member, 9);
+        assert_eq!(alone.node.warnings(at(alone.now)).other_versions, []);
+    }
+}
+
 #[test]
 fn a_chain_of_replacements_takes_memory_in_proportion_to_its_length() {
     for is_chained in [false, true] {

@@ -23,7 +23,7 @@ pub(super) fn routes() -> Routes {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Draft {
-    /// At most 16,384 bytes of UTF-8.
+    /// At most 16,384 bytes of UTF-8. It may be blank only beside a position or an extension.
     pub text: String,
     /// The message that this one answers.
     #[serde(default)]
@@ -61,6 +61,14 @@ pub struct Accepted {
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
     let Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key } =
         draft;
+    if position.is_none() && extensions.is_empty() && tidewater_core::api::is_blank(&text) {
+        let advice = "the message is empty; give a text or a position";
+        return Err(super::Problem::new(
+            axum::http::StatusCode::BAD_REQUEST,
+            "empty_message",
+            advice,
+        ));
+    }
     let content = Content { text, reply_to, position, urgent, mentions, acknowledge };
     let id = api.node.command(move |node, now| {
         if people::is_deserted(node, now, group)? {

@@ -26,7 +26,7 @@ async fn metrics(api: Api) -> impl IntoResponse {
     let seen = seen.await;
 
     let mut registry = Registry::with_prefix("tidewater");
-    let is_up = ConstGauge::new(i64::from(seen.is_ok()));
+    let is_up = ConstGauge::new(i64::from(seen.is_ok() && !api.node.is_read_only()));
     registry.register("up", "1 while the node runs, 0 while its disk is failing", is_up);
     register_health(&mut registry, api.node.health());
     if let Some(hours) = api.node.space().full_in_hours {

@@ -1,12 +1,12 @@
 //! Routes about this node itself.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     IpNet, Node, PersonId,
-    api::{Peer, Stats, Whereabouts},
+    api::{Peer, Stats, Warnings, Whereabouts},
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -19,6 +19,9 @@ use crate::{
     kit::{self, KitGroup},
 };
 
+/// How long the warnings wait for members who have just been asked the time. Later answers count the next time.
+const CLOCKS_ANSWER_IN: Duration = Duration::from_millis(100);
+
 pub(super) fn routes() -> Routes {
     Routes::new()
         .with(|| routes!(me, set_name))
@@ -28,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .with(|| routes!(disk))
         .with(|| routes!(awaited_groups))
         .with(|| routes!(peers))
+        .with(|| routes!(warnings))
 }
 
 /// The person whose node this is.
@@ -59,13 +63,15 @@ pub struct Disk {
     /// The stores that were damaged, each until its folder is deleted. The node started empty in
     /// their place, so whatever no other member held is gone.
     pub set_aside: Vec<SetAside>,
+    /// Whether it is quite full. The node then only shows what it has, and talks to nobody.
+    pub is_read_only: bool,
 }
 
 /// A name for a person or a group.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Name {
-    /// 1 to 80 bytes of UTF-8.
+    /// 1 to 80 characters, on one line.
     pub name: String,
 }
 
@@ -138,7 +144,17 @@ async fn stats(api: Api) -> Reply<Stats> {
 /// How much room the disk has, when it will be full, and whether data on it was damaged.
 #[utoipa::path(get, path = "/v1/disk", tag = "node", responses((status = OK, body = Disk)))]
 async fn disk(api: Api) -> Json<Disk> {
-    Json(Disk { space: api.node.space(), set_aside: api.folder.stores_set_aside() })
+    let (space, is_read_only) = (api.node.space(), api.node.is_read_only());
+    Json(Disk { space, set_aside: api.folder.stores_set_aside(), is_read_only })
+}
+
+/// Another version of the program, a wrong clock, or one identity on two devices.
+#[utoipa::path(get, path = "/v1/warnings", tag = "node", responses((status = OK, body = Warnings)))]
+async fn warnings(api: Api) -> Reply<Warnings> {
+    if api.node.inquire(|node, now| Ok(node.compare_clocks(now))).await? {
+        tokio::time::sleep(CLOCKS_ANSWER_IN).await;
+    }
+    Ok(Json(api.node.read(|node, now| Ok(node.warnings(now))).await?))
 }
 
 /// The groups that this node was provisioned for, and has not been invited to yet.

@@ -11,7 +11,7 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
-use tidewater_core::api::Error;
+use tidewater_core::api::check_name;
 use time::OffsetDateTime;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -21,9 +21,6 @@ use super::{
     node::{Address, Name},
 };
 use crate::phones::{Listener, OverTheAir, Phone, Refusal};
-
-/// As for the name of a person.
-const MAX_NAME_BYTES: usize = 80;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -68,9 +65,7 @@ async fn listen_for_phones(api: Api, Json(Address { address }): Json<Address>) -
 #[utoipa::path(post, path = "/v1/phones", tag = "phones",
     responses((status = OK, body = PairingLink)))]
 async fn offer_pairing(api: Api, Json(Name { name }): Json<Name>) -> Reply<PairingLink> {
-    if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
-        return Err(Error::BadName.into());
-    }
+    check_name(&name)?;
     Ok(Json(PairingLink { link: api.phones.offer(name)? }))
 }
 

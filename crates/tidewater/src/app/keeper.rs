@@ -8,7 +8,7 @@ use tidewater_core::{
     PersonId,
     api::{self, Event},
 };
-use tidewater_store::{open_encrypted, read_through, rusqlite, take_failed_read};
+use tidewater_store::{open_encrypted, read_into_memory, read_through, rusqlite, take_failed_read};
 use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
 use zeroize::Zeroizing;
 
@@ -36,8 +36,16 @@ impl IndexKeeper {
         let path = folder.path().join("conversations.db");
         let key = identity.derive_key("conversation index");
         let (me, disk_mark) = (identity.id(), *disk_mark);
-        let file =
-            IndexFile { path, key, me, disk_mark, index: None, is_suspect: false, hindsight: None };
+        let file = IndexFile {
+            path,
+            key,
+            me,
+            disk_mark,
+            index: None,
+            stand_in: None,
+            is_suspect: false,
+            hindsight: None,
+        };
         IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
     }
 
@@ -75,6 +83,8 @@ struct IndexFile {
     me: PersonId,
     disk_mark: [u8; 16],
     index: Option<Index>,
+    /// A copy in memory, for as long as the disk has no room for the file to catch up.
+    stand_in: Option<Index>,
     /// It has yet to be verified. Closing it removes the sign of that from the folder.
     is_suspect: bool,
     hindsight: Option<Hindsight>,
@@ -100,7 +110,7 @@ impl IndexFile {
             Err(Failure::Unusable(_)) => attempt(self),
             answer => answer,
         };
-        match answer {
+        let answer = match answer {
             Err(Failure::Unusable(reason)) => {
                 read_through(&self.path)?;
                 tracing::warn!(reason, "building the conversation index again");
@@ -108,7 +118,30 @@ impl IndexFile {
                 attempt(self)
             }
             answer => answer,
+        };
+        let stand_in = self.stand_in.take();
+        match answer {
+            Err(failure @ Failure::Disk(_)) => {
+                self.ask_in_memory(stand_in, log, lookup, work).or(Err(failure))
+            }
+            answer => answer,
         }
+    }
+
+    /// What had arrived stays readable. A draft or a read mark is refused, since it would not be kept.
+    fn ask_in_memory<T>(
+        &mut self,
+        stand_in: Option<Index>,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> Result<T, Failure> {
+        let mut index = match stand_in {
+            Some(index) => index,
+            None => self.take_up(read_into_memory(&self.path, &self.key)?, &log, lookup)?,
+        };
+        catch_up(&mut index, log)?;
+        Ok(self.stand_in.insert(index).read_only(work)?)
     }
 
     fn up_to_date(
@@ -116,42 +149,36 @@ impl IndexFile {
         log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
         lookup: impl Fn() -> Lookup,
     ) -> Result<&mut Index, Failure> {
-        let index = match &mut self.index {
-            Some(index) => index,
-            closed => {
-                // One that was left open may be a copy of a running node's, with pages of two states.
-                self.is_suspect |= self.path.with_extension("db-wal").exists();
-                let index = Index::open(open_encrypted(&self.path, &self.key)?, self.me, lookup())?;
-                let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
-                index.hindsight.clone_from(&self.hindsight);
-                let is_copy = !index.is_of(self.disk_mark)?;
-                if self.is_suspect || is_copy {
-                    index.verify()?;
-                    self.is_suspect = false;
-                }
-                if is_copy {
-                    // Its log is this one's past, or else the user's marks are of no use either.
-                    log(index.cursor()?)?;
-                    index.start_over(self.disk_mark)?;
-                }
-                closed.insert(index)
-            }
-        };
-        let mut cursor = index.cursor()?;
-        let mut batch = Vec::new();
-        loop {
-            let events = log(cursor)?;
-            let is_last = events.is_empty();
-            cursor = events.last().map_or(cursor, |event| event.cursor);
-            batch.extend(events);
-            if is_last || batch.len() >= EVENTS_PER_COMMIT {
-                index.record(&std::mem::take(&mut batch))?;
-            }
-            if is_last {
-                index.catch_up()?;
-                return Ok(index);
-            }
+        if self.index.is_none() {
+            // One that was left open may be a copy of a running node's, with pages of two states.
+            self.is_suspect |= self.path.with_extension("db-wal").exists();
+            self.index =
+                Some(self.take_up(open_encrypted(&self.path, &self.key)?, &log, lookup)?);
+            self.is_suspect = false;
         }
+        let index = self.index.as_mut().expect("it has just been opened");
+        catch_up(index, log).map(|()| index)
+    }
+
+    fn take_up(
+        &self,
+        db: rusqlite::Connection,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+    ) -> Result<Index, Failure> {
+        let index = Index::open(db, self.me, lookup())?;
+        let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
+        index.hindsight.clone_from(&self.hindsight);
+        let is_copy = !index.is_of(self.disk_mark)?;
+        if self.is_suspect || is_copy {
+            index.verify()?;
+        }
+        if is_copy {
+            // Its log is this one's past, or else the user's marks are of no use either.
+            log(index.cursor()?)?;
+            index.start_over(self.disk_mark)?;
+        }
+        Ok(index)
     }
 
     fn delete(&mut self) -> Result<(), Failure> {
@@ -165,6 +192,26 @@ impl IndexFile {
             }
         }
         Ok(())
+    }
+}
+
+fn catch_up(
+    index: &mut Index,
+    log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+) -> Result<(), Failure> {
+    let mut cursor = index.cursor()?;
+    let mut batch = Vec::new();
+    loop {
+        let events = log(cursor)?;
+        let is_last = events.is_empty();
+        cursor = events.last().map_or(cursor, |event| event.cursor);
+        batch.extend(events);
+        if is_last || batch.len() >= EVENTS_PER_COMMIT {
+            index.record(&std::mem::take(&mut batch))?;
+        }
+        if is_last {
+            return Ok(index.catch_up()?);
+        }
     }
 }
 
@@ -269,6 +316,7 @@ mod tests {
             me: ME,
             disk_mark,
             index: None,
+            stand_in: None,
             is_suspect: false,
             hindsight: None,
         }

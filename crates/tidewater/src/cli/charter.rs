@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_core::{
     PersonId,
-    api::MAX_NAME_BYTES,
+    api::{check_name, check_title},
     identity::Card,
     organisation::notice::{Enrolment, Notice, Order, Signatory, kit_colleagues},
 };
@@ -106,6 +106,7 @@ pub fn run(
     match command {
         CharterCommand::Create { name } => create(&folder, name.trim(), passphrase, out),
         CharterCommand::Certify { card, name, role, officer: is_officer } => {
+            check_title(&name, &role)?;
             let mut charter = Charter::open(&folder, passphrase)?;
             let card: String = card.split_whitespace().collect();
             let profile = Card::from_text(&card)?.profile;
@@ -185,7 +186,7 @@ fn unix_s() -> Result<u64> {
 }
 
 fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Result<()> {
-    ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name needs 1 to {MAX_NAME_BYTES} bytes");
+    check_name(name)?;
     let is_new = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_new, "{} is not empty, and is left as it is; name a new folder", folder.display());
     let (secret, passphrase) = (Secret::generate(), passphrase.choose()?);

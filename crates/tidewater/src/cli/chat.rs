@@ -5,12 +5,12 @@ use std::io::{self, Write};
 use anyhow::Result;
 use tidewater_core::{
     MessageId,
-    api::{Delivery, DeliveryState, RollCall},
+    api::{Delivery, DeliveryState, Group, RollCall},
 };
 
 use super::{
     args::SendArgs,
-    groups::{describe_unheard, name, why_waiting},
+    groups::{describe_unheard, describe_wait, name, why_waiting},
     lookup,
     organisation::revocation_warning,
     output::Output,
@@ -27,7 +27,7 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     let SendArgs { group, text, urgent, mention, acknowledge, reply_to, position, retry_key } =
         args;
     let mentions = mention.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
-    let path = format!("/v1/groups/{}/messages", lookup::group_to_write_in(client, &group)?);
+    let group = format!("/v1/groups/{}", lookup::group_to_write_in(client, &group)?);
     let text = match text {
         Some(text) => text,
         None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
@@ -39,7 +39,14 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     if let Some(warning) = revocation_warning(client)? {
         writeln!(io::stderr(), "WARNING  {warning}").ok();
     }
-    out.show(client.post(&path, draft)?, |Accepted { id }| id.to_string())
+    let accepted = client.post(&format!("{group}/messages"), draft)?;
+    // It has been taken, so a failure here must not have it sent again.
+    let waiting = client.get::<Group>(&group).ok().filter(|it| it.waiting.is_some());
+    let labelled = waiting.and_then(|it| Some(lookup::lookalikes(client).ok()?.label(it)));
+    if let Some(note) = labelled.as_ref().and_then(describe_wait) {
+        writeln!(io::stderr(), "WAITING  {note}").ok();
+    }
+    out.show(accepted, |Accepted { id }| id.to_string())
 }
 
 pub fn delivery(group: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {

@@ -38,6 +38,10 @@ impl fmt::Display for KeepTime {
     }
 }
 
+/// What to tell the user of a node that can only be read.
+pub const READ_ONLY: &str = "the disk is full, so nothing is sent or received, and what had arrived \
+                             can only be read; free some space, and the node goes on by itself";
+
 /// What to tell the user of a disk that is filling, if it is.
 pub fn warning(space: &Space) -> Option<String> {
     let when = match space.full_in_hours.filter(|_| space.is_filling)? {

@@ -144,13 +144,40 @@ fn pass_over(path: &str, people: &[String], client: &Client, out: Output) -> Res
 /// Whom a group's messages wait for, and what the user can do about it, if that is anyone.
 pub fn describe_unheard(group: &Group) -> Option<String> {
     let names = Vec::from_iter(group.unheard.iter().map(|&it| name(group, it))).join(", ");
-    let advice = if group.is_in_doubt {
-        "This device has lost data, and they may know of a removal that it has forgotten. \
-         `tidewater group pass-over` sends without them, and whoever was removed may then read along."
-    } else {
-        "The network may be busy."
+    let members = Vec::from_iter(group.members.iter().map(|it| &*it.name)).join(", ");
+    let way_on = format!(
+        "`tidewater group pass-over {}` sends without them, and whoever was removed may then read \
+         along. Look over the members first: {members}.",
+        short(group.id)
+    );
+    match group {
+        Group { is_in_doubt: true, unheard, .. } if !unheard.is_empty() => Some(format!(
+            "Messages wait for an answer from {names}. This device has lost data, and they may know \
+             of a removal that it has forgotten. {way_on}"
+        )),
+        Group { is_alone: true, .. } => Some(format!(
+            "Messages wait until any member answers, since a device that was put back from an image \
+             could have forgotten a removal. {way_on}"
+        )),
+        _ if names.is_empty() => None,
+        _ => Some(format!("Messages wait for an answer from {names}. The network may be busy.")),
+    }
+}
+
+/// What to tell someone who has just written, if that may wait for long.
+pub fn describe_wait(group: &Group) -> Option<String> {
+    // Keys change in a moment, and by themselves.
+    let reason = group.waiting.filter(|&it| it != WaitReason::Rekeying)?;
+    let (id, why) = (short(group.id), why_waiting(reason));
+    let way_on = match reason {
+        WaitReason::Listening => format!(
+            "If some are switched off, `tidewater group show {id}` names them in a few seconds, and \
+             `tidewater group pass-over {id}` then sends without them."
+        ),
+        _ => format!("See `tidewater group show {id}`."),
     };
-    (!names.is_empty()).then(|| format!("Messages wait for an answer from {names}. {advice}"))
+    let way_on = describe_unheard(group).unwrap_or(way_on);
+    Some(format!("The message is only on this device, and waits {why}. {way_on}"))
 }
 
 /// A group in one line.

@@ -20,6 +20,7 @@ mod read;
 mod register;
 mod remote;
 mod share;
+mod warnings;
 
 use std::{io, process::ExitCode};
 
@@ -32,12 +33,23 @@ use crate::{api, client::Client, daemon, folder::Folder};
 
 /// Runs the program with this process's arguments.
 pub fn main() -> ExitCode {
+    forbid_core_dumps();
     let mut cli = Cli::parse();
     if cli.command.is_none() {
         cli = Cli::parse_from(std::env::args_os().chain(["node".into()]));
     }
     let out = Output { json: cli.json };
     run(cli, out).unwrap_or_else(|error| out.fail(&error))
+}
+
+/// Every command has a key or a token in its memory.
+fn forbid_core_dumps() {
+    use rustix::process;
+    let none = process::Rlimit { current: Some(0), maximum: Some(0) };
+    process::setrlimit(process::Resource::Core, none).ok();
+    // A dump that is piped to a program, as systemd's are, ignores the limit.
+    #[cfg(target_os = "linux")]
+    process::set_dumpable_behavior(process::DumpableBehavior::NotDumpable).ok();
 }
 
 fn run(cli: Cli, out: Output) -> Result<ExitCode> {

@@ -4,7 +4,7 @@ use std::{
     io::{self, IsTerminal},
     net::SocketAddr,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
@@ -22,6 +22,7 @@ use crate::{
         phones::{Paired, PairingLink},
     },
     client::Client,
+    driver::unsleeping_now,
     phones::{CODE_LIFETIME, Listener, Phone},
 };
 
@@ -47,8 +48,8 @@ pub fn pair(name: String, address: Option<SocketAddr>, client: &Client, out: Out
     );
     out.line(&if out.json { json!({ "link": link }).to_string() } else { words })?;
 
-    let until = Instant::now() + CODE_LIFETIME;
-    while Instant::now() < until {
+    let until = unsleeping_now() + CODE_LIFETIME;
+    while unsleeping_now() < until {
         let Paired { phones, .. } = client.get("/v1/phones")?;
         let is_new = |phone: &Phone| before.phones.iter().all(|old| old.id != phone.id);
         if let Some(phone) = phones.into_iter().find(is_new) {

@@ -1,31 +1,71 @@
-//! The two real clocks, in the core's terms.
+//! The real clocks, in the core's terms.
+//!
+//! The standard library's and the runtime's stand still while the machine is suspended. So whatever
+//! ages, such as a receipt or a pairing code, goes by the time since boot, which does not.
 
-use std::time::SystemTime;
+use std::{
+    sync::LazyLock,
+    time::{Duration, SystemTime},
+};
 
+use nix::time::{ClockId, clock_gettime};
 use tidewater_core::{Instant, Now};
+
+/// Elsewhere the monotonic clock counts a suspend itself.
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const SINCE_BOOT: ClockId = ClockId::CLOCK_MONOTONIC;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const SINCE_BOOT: ClockId = ClockId::CLOCK_BOOTTIME;
+
+fn since_boot() -> Duration {
+    clock_gettime(SINCE_BOOT).expect("every system has this clock").into()
+}
+
+/// Like [`std::time::Instant::now`], but it counts a suspend. The two must never be compared.
+pub fn unsleeping_now() -> std::time::Instant {
+    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+    *ORIGIN + since_boot()
+}
 
 /// Counts from when it was made.
 #[derive(Clone, Copy)]
 pub struct Clock {
-    origin: tokio::time::Instant,
+    origin: Duration,
+    /// The same moment on a clock that leaves out a suspend,
+    awake_origin: std::time::Instant,
+    /// and how far that had fallen behind when it was last looked at.
+    slept: Duration,
 }
 
 impl Clock {
     /// A clock that reads zero now.
     pub fn start() -> Clock {
-        Clock { origin: tokio::time::Instant::now() }
+        Clock {
+            origin: since_boot(),
+            awake_origin: std::time::Instant::now(),
+            slept: Duration::ZERO,
+        }
     }
 
     /// Reads both clocks.
     pub fn now(self) -> Now {
         Now {
-            instant: Instant::default() + self.origin.elapsed(),
+            instant: Instant::default() + since_boot().saturating_sub(self.origin),
             unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()),
         }
     }
 
-    /// The same moment on the runtime's clock.
+    /// For how long the machine has been suspended since this was last called.
+    pub(super) fn take_sleep(&mut self) -> Duration {
+        let behind = since_boot().saturating_sub(self.origin + self.awake_origin.elapsed());
+        let news = behind.saturating_sub(self.slept);
+        self.slept += news;
+        news
+    }
+
+    /// The same moment on the runtime's clock, if the machine stays awake.
     pub(super) fn real(self, at: Instant) -> tokio::time::Instant {
-        self.origin + (at - Instant::default())
+        let wait = at - self.now().instant;
+        tokio::time::Instant::now() + wait
     }
 }

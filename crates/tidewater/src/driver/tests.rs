@@ -32,7 +32,7 @@ async fn a_copy_of_a_nodes_memory_does_not_foretell_what_it_draws_for_the_very_n
     let (driver, _) = Driver::open(recipe, socket, 0).unwrap();
     let handle = driver.handle();
     tokio::select! {
-        ended = driver.run(original, std::future::pending()) => panic!("{ended:?}"),
+        ended = driver.run(Started::Open(original), std::future::pending()) => panic!("{ended:?}"),
         drawn = handle.command(|node, now| Ok(draw(node, now))) => {
             assert_ne!(drawn.unwrap(), foretold);
         }

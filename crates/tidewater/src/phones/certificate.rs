@@ -70,6 +70,12 @@ impl Certificates {
         })
     }
 
+    /// Whether a phone with this time would take them.
+    pub fn is_valid_at(&self, now: OffsetDateTime) -> bool {
+        let valid = self.expires_unix_s - LIFETIME.whole_seconds()..self.expires_unix_s;
+        valid.contains(&now.unix_timestamp())
+    }
+
     /// TLS 1.3 only: every browser that can run the app has it.
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
         let leaf = BASE64.decode(self.leaf.as_bytes())?;

@@ -13,7 +13,6 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::PathBuf,
     sync::{Mutex, MutexGuard},
-    time::Instant,
 };
 
 use anyhow::Context;
@@ -29,6 +28,7 @@ use tokio::sync::watch;
 
 use crate::{
     addresses,
+    driver::unsleeping_now,
     folder::{Folder, Origin, write_knowing_origin},
 };
 
@@ -42,7 +42,9 @@ pub enum Refusal {
     #[error("can't serve phones at {0} ({1}); give this machine's address on the phone's Wi-Fi")]
     Address(SocketAddr, io::Error),
     /// A new certificate would lock out the phones that trust the old one.
-    #[error("another address, or an expired certificate, means pairing anew; unpair every phone")]
+    #[error(
+        "another address, or a certificate that is not valid by this machine's clock, means pairing anew; check the clock, and then unpair every phone"
+    )]
     PhonesPaired,
     /// A certificate made now would have expired by the phone's clock.
     #[error("this machine's clock has not been set; set it with `date -s`, and try again")]
@@ -156,8 +158,10 @@ impl Phones {
     /// Listens at `address`, with the certificate that phones already trust if that will do.
     pub fn listen(&self, address: SocketAddr, now: OffsetDateTime) -> Result<Listener, Refusal> {
         let mut saved = self.saved();
+        // A clock that has not been set says nothing against a certificate.
         let will_do = |it: &&Saved| {
-            it.address == address && now.unix_timestamp() < it.certificates.expires_unix_s
+            it.address == address
+                && (now.year() < EARLIEST_YEAR || it.certificates.is_valid_at(now))
         };
         let serving = self.site.borrow().as_ref().map(|site| site.address);
         let kept = saved.as_ref().filter(will_do);
@@ -187,13 +191,13 @@ impl Phones {
         let mut saved = self.saved();
         let is_listening = self.site.borrow().is_some();
         let saved = saved.as_mut().filter(|_| is_listening).ok_or(Refusal::NotListening)?;
-        let code = saved.pairings.offer(name, Instant::now());
+        let code = saved.pairings.offer(name, unsleeping_now());
         Ok(format!("https://{}/#pair={code}", saved.address))
     }
 
     /// Trades a code for a token.
     pub fn redeem(&self, code: &str) -> Result<String, Refusal> {
-        let redeemed = self.change(|pairings| pairings.redeem(code, Instant::now()))?;
+        let redeemed = self.change(|pairings| pairings.redeem(code, unsleeping_now()))?;
         redeemed.map(|(token, _)| token).ok_or(Refusal::Code)
     }
 
@@ -276,6 +280,22 @@ mod tests {
         assert!(matches!(phones.listen(first.address, expired), Err(Refusal::PhonesPaired)));
         phones.unpair(&phones.list().1[0].id).unwrap();
         assert_ne!(phones.listen(first.address, expired).unwrap().certificate, first.certificate);
+    }
+
+    #[test]
+    fn a_certificate_from_a_fast_clock_is_not_offered_once_that_is_set() {
+        let dir = tempfile::tempdir().unwrap();
+        let (phones, now) = (Phones::load(dir.path().join("p")), OffsetDateTime::now_utc());
+        let fast = now + time::Duration::days(60);
+        let first = phones.listen(any_port(), fast).unwrap();
+        let second = phones.listen(first.address, now).unwrap();
+        assert_ne!(second.certificate, first.certificate);
+        let unset = phones.listen(first.address, OffsetDateTime::UNIX_EPOCH).unwrap();
+        assert_eq!(unset.certificate, second.certificate);
+
+        pair(&phones).unwrap();
+        let slow = phones.listen(first.address, now - time::Duration::days(31));
+        assert!(matches!(slow, Err(Refusal::PhonesPaired)));
     }
 
     #[test]

@@ -210,3 +210,44 @@ fn every_number_in_the_document_has_a_format_that_holds_it() {
     }
     assert!(numbers > 50);
 }
+
+#[test]
+fn a_name_has_up_to_eighty_characters_of_any_script_and_one_line() {
+    let (a, b) = (Node::start(), Node::start());
+    let group = a.found(&[&b]);
+    let rename = |name: &str| {
+        let body = json!({ "name": name });
+        ["/v1/me", &format!("/v1/groups/{group}/name")].map(|path| a.api.put::<Value>(path, &body))
+    };
+    for name in ["ศูนย์บัญชาการเหตุการณ์จังหวัดเชียงราย", &"\u{1e900}".repeat(80)]
+    {
+        assert!(rename(name).iter().all(Result::is_ok), "{name}");
+        eventually("the other has both", || {
+            b.group(group)
+                .is_some_and(|it| it.name == name && it.members.iter().any(|it| it.name == name))
+        });
+    }
+    for name in [&*"ก".repeat(81), "Boat\n1", "Boat\r", "Boat\u{2028}1", "\u{200b}", " "] {
+        let others =
+            ["/v1/groups", "/v1/phones"].map(|path| a.api.post(path, json!({ "name": name })));
+        for answer in rename(name).into_iter().chain(others) {
+            assert_eq!(refusal(answer), "400 bad_name", "{name:?}");
+        }
+    }
+}
+
+#[test]
+fn a_message_that_says_nothing_is_refused_unless_it_has_a_position() {
+    let node = Node::start();
+    let group = node.found(&[]);
+    for text in ["", " \n\t", "\u{feff}\u{200b}"] {
+        let draft = json!({ "text": text, "urgent": true, "acknowledge": "everyone" });
+        assert_eq!(refusal(node.try_send(group, draft)), "400 empty_message");
+    }
+    fails_saying(
+        tidewater(&node.data).args(["send", "ops", "", "--urgent"]),
+        "the message is empty",
+    );
+    fails_saying(tidewater(&node.data).args(["send", "ops"]), "the message is empty");
+    node.try_send(group, json!({ "text": "", "position": { "lat_e7": 1, "lon_e7": 2 } })).unwrap();
+}

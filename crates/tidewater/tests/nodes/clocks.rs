@@ -1,10 +1,15 @@
-//! Devices whose wall clocks are behind, or are set.
+//! Devices whose wall clocks are behind, or are set, and devices that are suspended.
 
-use std::{thread::sleep, time::Duration};
+use std::{process::Command, thread::sleep, time::Duration};
 
 use serde_json::{Value, json};
 
-use crate::{harness::Node, shim::Shimmed};
+use tidewater_core::api::DeliveryState;
+
+use crate::{
+    harness::{Node, eventually, succeeds},
+    shim::Shimmed,
+};
 
 /// Devices with no clock battery start behind, and are set later.
 #[test]
@@ -104,4 +109,62 @@ fn a_sender_who_is_restored_again_has_the_order_that_its_readers_have() {
         assert_eq!(node.in_app(group), order, "{name}");
     }
     assert_eq!(a.node.in_app(group), order, "the restored sender's own screen");
+}
+
+#[test]
+fn a_receipt_from_before_a_suspend_does_not_count_towards_saved() {
+    let (a, mut b, mut c) = (Shimmed::start(), Node::start(), Node::start());
+    let (group, ids) = (a.node.found(&[&b, &c]), [b.me().id, c.me().id]);
+    c.kill();
+    let id = a.node.send(group, "hello");
+    eventually("one has it", || a.node.delivery(group, id).holders == ids[..1]);
+
+    // That one may lose its disk while the sender sleeps.
+    b.kill();
+    a.control("slept", 3600);
+    c.start_again();
+    eventually("the other has it", || a.node.delivery(group, id).holders.contains(&ids[1]));
+    assert_eq!(a.node.delivery(group, id).state, DeliveryState::Sent);
+    b.start_again();
+    a.node.await_saved(group, id);
+}
+
+#[test]
+fn a_pairing_code_ages_during_a_suspend() {
+    const REDEEM: &str = "
+import http.client, json, ssl, sys
+at, code = sys.argv[1].removeprefix('https://').split('/#pair=')
+link = http.client.HTTPSConnection(at, context=ssl.create_default_context(cadata=bytes.fromhex(sys.argv[2])))
+link.request('POST', '/pair', json.dumps({'code': code}), {'Content-Type': 'application/json'})
+print(link.getresponse().status)";
+    let it = Shimmed::start();
+    let listener: Value =
+        it.node.api.put("/v1/phone-listener", json!({ "address": "127.0.0.1:0" })).unwrap();
+    let authority =
+        data_encoding::BASE64.decode(listener["certificate"].as_str().unwrap().as_bytes());
+    let authority = hex::encode(authority.unwrap());
+    for (slept_s, status) in [(60, "200"), (3600, "403")] {
+        let offer: Value = it.node.api.post("/v1/phones", json!({ "name": "Ana" })).unwrap();
+        it.control("slept", slept_s);
+        let args = ["-c", REDEEM, offer["link"].as_str().unwrap(), &authority];
+        assert_eq!(succeeds(Command::new("python3").args(args)), status);
+    }
+}
+
+/// The others have erased that epoch by then, and would never take the message.
+#[test]
+fn messages_expire_during_a_suspend_and_nothing_is_sealed_under_their_epoch_afterwards() {
+    let nodes = [(); 3].map(|()| Shimmed::start());
+    let [a, b, c] = nodes.each_ref().map(|it| &it.node);
+    let group = a.found(&[b, c]);
+    a.cli(&["group", "keep", "ops", "1h"]);
+    a.await_saved(group, a.send(group, "for an hour"));
+    nodes.iter().for_each(|node| node.control("slept", 1800));
+    a.await_saved(group, a.send(group, "half an hour later"));
+    assert_eq!(b.inbox(), ["for an hour", "half an hour later"]);
+
+    nodes.iter().for_each(|node| node.control("slept", 4 * 3600));
+    eventually("they are erased", || b.inbox().is_empty());
+    a.await_saved(group, a.send(group, "awake again"));
+    b.await_inbox(&["awake again"]);
 }

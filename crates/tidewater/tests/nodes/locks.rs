@@ -179,3 +179,23 @@ fn a_stream_is_not_resumed_from_a_place_that_is_no_cursor() {
         ask(&node, "HEAD /v1/events/stream", &["Host: localhost", &token, "Last-Event-ID: 7x"]);
     assert!(response.starts_with("HTTP/1.1 400"), "{response}");
 }
+
+/// The system gives root the entries in /proc of a process that it would not dump, even to a pipe.
+#[test]
+fn no_core_dump_is_made_of_a_node_wherever_it_would_go() {
+    use std::os::unix::{fs::MetadataExt, process::CommandExt};
+    let home = tempfile::TempDir::new().unwrap();
+    let (data, program) = (home.path().join("data"), home.path().join("tidewater"));
+    let mut command = tidewater(&data);
+    if rustix::process::getuid().is_root() {
+        const NOBODY: u32 = 65534;
+        std::os::unix::fs::chown(home.path(), Some(NOBODY), None).unwrap();
+        crate::harness::succeeds(
+            std::process::Command::new("cp").arg(command.get_program()).arg(&program),
+        );
+        command = std::process::Command::new(&program);
+        command.arg("--data").arg(&data).uid(NOBODY);
+    }
+    let node = Node::start_as(command, &data, &crate::harness::PRIVATE);
+    assert_eq!(fs::metadata(format!("/proc/{}/mem", node.process.0.id())).unwrap().uid(), 0);
+}

@@ -89,3 +89,29 @@ fn a_device_whose_first_start_failed_is_still_a_new_one() {
     new.send(group, "from a new device");
     base.await_inbox(&["from a new device"]);
 }
+
+/// Sends at the command line, and gives what that says beside the ID.
+fn note_of_send(node: &Node, text: &str) -> String {
+    let output = tidewater(&node.data).args(["send", "ops", text, "--urgent"]).output().unwrap();
+    assert!(output.status.success() && output.stdout.len() == 33, "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn send_says_that_a_message_waits_after_a_restore_and_its_advice_releases_it() {
+    let [mut base, medic, mut boat] = [(); 3].map(|()| Node::start());
+    medic.cli(&["name", "Medic"]);
+    let group = base.found(&[&medic, &boat]);
+    assert_eq!(note_of_send(&base, "all is well"), "");
+    boat.kill();
+    restore(&mut base);
+    assert!(note_of_send(&base, "MAYDAY").contains("tidewater group pass-over"));
+
+    eventually("it names the boat", || base.group(group).is_some_and(|it| it.unheard.len() == 1));
+    let note = note_of_send(&base, "MAYDAY again");
+    let (advice, members) = note.split_once("Look over the members first").unwrap();
+    assert!(members.contains("Medic"), "{note}");
+    let command = advice.split('`').nth(1).unwrap();
+    base.cli(&Vec::from_iter(command.split(' ').skip(1)));
+    medic.await_inbox(&["all is well", "MAYDAY", "MAYDAY again"]);
+}

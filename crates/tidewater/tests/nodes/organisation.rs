@@ -4,10 +4,15 @@ use std::{fs, net::UdpSocket, process::Command};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater::names::is_direct;
+use tidewater::{
+    identity::{Passphrase, Secret},
+    names::is_direct,
+};
 use tidewater_core::{
     GroupId,
     api::{Group, SeatState},
+    identity::Card,
+    organisation::notice::{Enrolment, Signatory},
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, succeeds, tidewater};
@@ -180,18 +185,26 @@ fn another_organisations_kit_a_wrong_passphrase_and_a_second_key_are_refused() {
 fn no_name_or_role_that_an_officer_signs_can_begin_a_line() {
     let (office, [officer, boat, spare]) = (Office::open(), [(); 3].map(|()| Node::start()));
     let (_, [medic]) = office.kit("kit", ["Medic,,,"]);
-    let forged = ["--name", "Base\nFORGED", "--role", "Chief\nFORGED"];
-    let enrol = |node: &Node, more: &[&str]| {
-        let certify = ["org", "certify", &node.me().card];
-        node.cli(&["org", "enrol", &officer.cli(&[&certify, &forged[..], more].concat())]);
-    };
-    let mut certify = office.run(&["charter", "relief", "certify", &officer.me().card]);
-    officer.cli(&["org", "enrol", &succeeds(certify.args(forged).arg("--officer"))]);
-    enrol(&boat, &[]);
+    // The program refuses to sign these. Release 0.1.0 did not, and a tampered one would not.
+    let (words, key) = (office.0.path().join("words"), office.0.path().join("relief/key"));
+    let key = Secret::load(&key, Passphrase(Some(&words))).unwrap().identity();
+    let signatory = Signatory::organisation(key, "Tidewater Relief");
+    for (node, is_officer) in [(&officer, true), (&boat, false), (&spare, false)] {
+        let certificate =
+            signatory.certify(node.me().id, ("Base\nFORGED", "Chief\nFORGED"), is_officer);
+        let colleagues = vec![Card::from_text(&medic.me().card).unwrap()];
+        let enrolment = Enrolment { certificate: certificate.unwrap(), colleagues };
+        node.cli(&["org", "enrol", &enrolment.to_text()]);
+    }
+    for forged in [["Base\nFORGED", "Chief"], ["Base", "Chief\nFORGED"]] {
+        let certify = ["certify", &spare.me().card, "--name", forged[0], "--role", forged[1]];
+        fails_saying(tidewater(&officer.data).arg("org").args(certify), "on one line");
+        fails_saying(office.run(&["charter", "relief"]).args(certify), "on one line");
+    }
     medic.found(&[&officer, &boat]);
     let lost = boat.me().id.to_string();
     officer.cli(&["lost", &lost]);
-    enrol(&spare, &["--replaces", &lost]);
+    officer.cli(&["org", "certify", &spare.me().card, "--name", "Base", "--replaces", &lost]);
     says(&medic, &["group", "show", "ops"], "has the new device");
     for node in [&medic, &officer] {
         for printed in [node.cli(&["org", "show"]), node.cli(&["group", "show", "ops"])] {

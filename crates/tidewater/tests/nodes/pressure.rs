@@ -2,13 +2,17 @@
 
 use std::{
     fs,
+    io::{Read, Write},
     net::{SocketAddr, UdpSocket},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tidewater::{api::node::Disk, driver::Space, random::random_bytes};
 use tidewater_core::{
     Entropy, Identity, MAX_DATAGRAM_BYTES, PersonId,
@@ -16,7 +20,9 @@ use tidewater_core::{
     net::{Class, Net, Outgoing},
 };
 
-use crate::harness::{Node, PRIVATE, eventually, fails_saying, refusal, shown_text, tidewater};
+use crate::harness::{
+    Node, PRIVATE, Process, eventually, fails_saying, refusal, shown_text, tidewater,
+};
 
 const JUNK_PER_SECOND: u32 = 50_000;
 const JUNK_IN_ALL: u32 = 5 * JUNK_PER_SECOND;
@@ -63,7 +69,8 @@ fn a_member_with_a_full_disk_does_not_acknowledge() {
 
     set_disk_full(&c, true);
     let id = a.send(group, "second");
-    eventually("its disk fails", || c.api.get::<Value>("/v1/me").is_err());
+    eventually("its disk fails", || c.api.get::<Disk>("/v1/disk").unwrap().is_read_only);
+    assert_eq!(c.inbox(), ["first"]);
     eventually("the other acknowledges", || !a.delivery(group, id).holders.is_empty());
     let delivery = a.delivery(group, id);
     assert_eq!((delivery.state, delivery.holders), (DeliveryState::Sent, vec![b.me().id]));
@@ -71,6 +78,87 @@ fn a_member_with_a_full_disk_does_not_acknowledge() {
     set_disk_full(&c, false);
     a.await_saved(group, id);
     c.await_inbox(&["first", "second"]);
+}
+
+/// A small disk that only this test sees, for as long as the process lives.
+fn small_disk(at: &Path) -> (Process, PathBuf) {
+    let script = r#"mount -t tmpfs -o size=8m tmpfs "$0" && echo && exec sleep infinity"#;
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(at).stdout(Stdio::piped());
+    let mut holder = Process(command.spawn().unwrap());
+    holder
+        .0
+        .stdout
+        .as_mut()
+        .unwrap()
+        .read_exact(&mut [0])
+        .expect("this test needs user namespaces");
+    let seen = PathBuf::from(format!("/proc/{}/root{}", holder.0.id(), at.display()));
+    (holder, seen)
+}
+
+#[test]
+fn a_disk_that_another_program_fills_stays_readable_also_after_a_restart() {
+    let home = TempDir::new().unwrap();
+    let (holder, disk) = small_disk(home.path());
+    let start = |listen: &str| {
+        let mut command = Command::new("nsenter");
+        command.args([
+            "--user",
+            "--mount",
+            "--preserve-credentials",
+            "--target",
+            &holder.0.id().to_string(),
+        ]);
+        command.arg(env!("CARGO_BIN_EXE_tidewater")).arg("--data").arg(home.path().join("data"));
+        let mut flags = [&PRIVATE[..], &["--reserve-mb", "1"]].concat();
+        flags[1] = listen;
+        Node::start_as(command, &disk.join("data"), &flags)
+    };
+    let fill = || {
+        let mut filler =
+            fs::File::options().create(true).append(true).open(disk.join("filler")).unwrap();
+        while filler.write_all(&[1; 4096]).is_ok() {}
+    };
+    let (base, mut boat) = (Node::start(), start("127.0.0.1:0"));
+    let (group, listen) = (base.found(&[&boat]), boat.api.endpoint().listen.to_string());
+    let draft = |boat: &Node, text| {
+        boat.api
+            .put::<Value>(&format!("/v1/app/conversations/{group}/draft"), json!({ "text": text }))
+    };
+    boat.accept(group);
+    draft(&boat, "Half a thought").unwrap();
+    // The app's index has yet to hear of it.
+    base.send(group, "Meet at the north ramp");
+    boat.await_inbox(&["Meet at the north ramp"]);
+
+    fill();
+    for _ in 0..3 {
+        eventually("it is stopped", || {
+            let renamed = boat
+                .api
+                .put::<Value>("/v1/me", json!({ "name": "x".repeat(fastrand::usize(1..80)) }));
+            fill();
+            renamed.is_err() && boat.api.get::<Disk>("/v1/disk").unwrap().is_read_only
+        });
+        assert_eq!(refusal(boat.try_send(group, json!({ "text": "lost" }))), "503 disk_failing");
+        assert!(boat.cli(&["read"]).contains("north ramp"));
+        assert_eq!(boat.in_app(group), ["Meet at the north ramp"]);
+        assert_eq!(boat.conversations()[0]["draft"]["content"]["text"], "Half a thought");
+        fails_saying(tidewater(&boat.data).arg("doctor"), "the disk is full");
+        boat.kill();
+        fill();
+        boat = start(&listen);
+    }
+    assert_eq!(refusal(draft(&boat, "Not kept")), "503 disk_failing");
+
+    base.send(group, "Bring fuel");
+    fs::remove_file(disk.join("filler")).unwrap();
+    boat.await_inbox(&["Meet at the north ramp", "Bring fuel"]);
+    draft(&boat, "Kept").unwrap();
+    boat.send(group, "On our way");
+    base.await_inbox(&["On our way"]);
+    assert!(!boat.log().contains("is a copy") && !boat.log().contains("index again"));
 }
 
 #[test]

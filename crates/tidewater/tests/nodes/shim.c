@@ -4,6 +4,7 @@
 //   flaky-NAME  The same, but it stays, and so it happens again and again.
 //   bad-NAME    "OFFSET": every read of the file NAME fails that covers this byte, as on a bad sector.
 //   clock       Seconds to add to the wall clock.
+//   slept       Seconds to add to it and to the time since boot, as a suspend does.
 //   hang        "1": no sync ends until it is "0".
 //   syncs       Gets the path of each file or folder that is synced.
 
@@ -81,6 +82,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     long seconds, unused;
     int result = REAL(clock_gettime)(clock, time), saved = errno;
     if (clock == CLOCK_REALTIME && read_control("clock", &seconds, &unused)) time->tv_sec += seconds;
+    int counts_sleep = clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME;
+    if (counts_sleep && read_control("slept", &seconds, &unused)) time->tv_sec += seconds;
     errno = saved;
     return result;
 }

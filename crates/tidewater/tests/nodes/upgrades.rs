@@ -26,6 +26,7 @@ use crate::{
     formats::{STAMP, copy_of, covers, kept, rows_after},
     harness::{Node, PRIVATE, Process, eventually, fails_saying, key_of, succeeds, tidewater},
     shim,
+    warnings::{doctor, warnings},
 };
 
 const TEAM: [&str; 3] = ["0.1.0/team/ana", "0.1.0/team/ben", "0.1.0/team/cruz"];
@@ -312,6 +313,20 @@ fn start_in_place(program: fn(&Path) -> Command, data: &Path) -> Node {
     Node::start_as(program(data), data, &flags)
 }
 
+fn assert_it_names_the_old(node: &Node, old: &[Node]) {
+    let mut names = Vec::from_iter(old.iter().map(|it| it.me().name.unwrap()));
+    names.sort();
+    eventually(&format!("it names {names:?}"), || {
+        let named = warnings(node).other_versions.into_iter().map(|it| it.who.name);
+        Vec::from_iter(std::collections::BTreeSet::from_iter(named)) == names
+    });
+    for said in [doctor(node), node.cli(&["status"]), node.cli(&["peers"])] {
+        let names_one =
+            |name| said.lines().any(|it| it.contains(name) && it.contains("an older version"));
+        assert!(names.iter().map(String::as_str).all(names_one), "{said}");
+    }
+}
+
 /// The release's own program writes the folders, and runs on each until that device's turn.
 fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
     let home = TempDir::new().unwrap();
@@ -339,6 +354,8 @@ fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
             _ => assert_begins_with(&events(&nodes[turn]), &then["events"]),
         }
 
+        assert_it_names_the_old(&nodes[turn], &nodes[turn + 1..]);
+
         for (node, name) in nodes.iter().zip(names) {
             texts.push(format!("From {name}, with {} upgraded", turn + 1));
             node.api
@@ -348,6 +365,7 @@ fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
     }
     nodes.iter().for_each(|node| await_texts(node, &texts));
     assert_they_chat_on(&nodes);
+    assert!(nodes.iter().all(|it| !doctor(it).contains("wire format")));
     assert!(nodes.iter().all(|it| is_sure(it) && !it.log().contains("old image")));
 
     let data = &nodes[0].data.clone();

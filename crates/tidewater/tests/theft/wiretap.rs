@@ -16,7 +16,7 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tidewater::driver::{Driver, Recipe, Socket};
+use tidewater::driver::{Driver, Opened, Recipe, Socket, Started};
 use tidewater_core::{
     Config, GroupId, Identity, Node, Now,
     api::{self, Content, EpochId, Happening},
@@ -150,7 +150,8 @@ async fn node() {
     let (driver, mut opened) = Driver::open(recipe, socket, 0).unwrap();
 
     let (tap, frames) = mpsc::channel::<Vec<u8>>();
-    opened.node.tap_frames(tap);
+    let Started::Open(Opened { node, .. }) = &mut opened else { panic!("the disk is full") };
+    node.tap_frames(tap);
     let mut file = File::options().create(true).append(true).open(home.join("frames")).unwrap();
     thread::spawn(move || frames.iter().for_each(|frame| file.write_all(&frame).unwrap()));
 

@@ -160,6 +160,14 @@ pub fn answer(
     Some((theirs, Session::new(state, index, remote)?, datagram))
 }
 
+/// Who made an opening. Every version's greeting begins with that.
+pub fn author(identity: &Identity, noise: &[u8], rng: &mut dyn CryptoRng) -> Option<PersonId> {
+    let (mut state, mut payload) = (Handshake::new(identity, None, rng)?, [0; HANDSHAKE_BYTES]);
+    state.read_message(noise, &mut payload).ok()?;
+    let person = PersonId(codec::prefix(&payload));
+    (state.get_remote_static()? == link_key(person)?).then_some(person)
+}
+
 fn write(state: &mut HandshakeState, greeting: Greeting) -> Option<Vec<u8>> {
     let mut noise = [0; HANDSHAKE_BYTES];
     let length = state.write_message(&codec::encode(&greeting), &mut noise).ok()?;

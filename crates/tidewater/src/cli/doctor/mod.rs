@@ -8,13 +8,19 @@ mod network;
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use network::Network;
 use serde::Serialize;
 use tidewater_core::api::{Group, Shortage, Standing, WaitReason};
 
 use super::{groups::why_waiting, output::Output};
-use crate::{api::node::Me, client::Client, config::Settings, driver::free_bytes, folder::Folder};
+use crate::{
+    api::node::{Disk, Me},
+    client::Client,
+    config::Settings,
+    driver::free_bytes,
+    folder::Folder,
+};
 
 /// Less free space than this, beyond the reserve, is worth a warning.
 const LOW_SPACE_MB: u64 = 300;
@@ -95,15 +101,22 @@ impl Findings {
     fn examine_node(&mut self, folder: &Folder) -> Result<()> {
         let client = Client::of(folder)?;
         let me: Me = client.get("/v1/me")?;
+        let disk: Disk = client.get("/v1/disk")?;
+        // It talks to nobody, so all else would be blamed on the network.
+        ensure!(!disk.is_read_only, super::disk::READ_ONLY);
         self.add(Level::Ok, "node", "the node is running, and its disk works");
-        if let Some(advice) = super::disk::warning(&client.get("/v1/disk")?) {
+        if let Some(advice) = super::disk::warning(&disk.space) {
             self.add(Level::Warning, "filling", advice);
         }
         if let Some(advice) = super::organisation::revocation_warning(&client)? {
             self.add(Level::Problem, "revoked", advice);
         }
         let groups = super::lookup::groups(&client)?;
-        self.examine_network(&Network::of(&client, me.id, &groups)?);
+        let warnings = client.get("/v1/warnings")?;
+        for (check, is_grave, advice) in super::warnings::describe(&warnings) {
+            self.add(if is_grave { Level::Problem } else { Level::Warning }, check, advice);
+        }
+        self.examine_network(&Network::of(&client, me.id, &groups, &warnings)?);
         self.examine_groups(&groups);
         self.examine_kit(&client);
         Ok(())
@@ -119,7 +132,8 @@ impl Findings {
             let Group { name, standing, waiting, shortage, flooding, two_faced, members, .. } =
                 group;
             if let Some(unheard) = super::groups::describe_unheard(group) {
-                self.add(Level::Problem, "unheard", format!("in {name}: {unheard}"));
+                let level = if group.unheard.is_empty() { Level::Warning } else { Level::Problem };
+                self.add(level, "unheard", format!("in {name}: {unheard}"));
             }
             if let Some(shortage) = shortage {
                 let message = match shortage {

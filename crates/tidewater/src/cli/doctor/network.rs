@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use tidewater_core::{
     PersonId, WIRE_VERSION,
-    api::{Group, Peer, SeatState, Standing, Stats, Whereabouts},
+    api::{Group, Peer, SeatState, Standing, Stats, Warnings, Whereabouts},
     identity::{self, Card},
 };
 
@@ -37,6 +37,8 @@ pub struct Network {
     routes: BTreeMap<SocketAddr, IpAddr>,
     peers: Vec<Peer>,
     missing: Vec<Missing>,
+    /// Those whose silence is explained by their version.
+    other_versions: Vec<PersonId>,
     is_discovering: bool,
     stats: Stats,
     radios: Vec<Radio>,
@@ -63,13 +65,20 @@ enum Cause {
 }
 
 impl Network {
-    pub fn of(client: &Client, me: PersonId, groups: &[Group]) -> Result<Network> {
+    pub fn of(
+        client: &Client,
+        me: PersonId,
+        groups: &[Group],
+        warnings: &Warnings,
+    ) -> Result<Network> {
+        let other_versions = Vec::from_iter(warnings.other_versions.iter().map(|it| it.who.id));
         let (peers, nearby): (Vec<Peer>, Vec<Nearby>) =
             (client.get("/v1/peers")?, client.get("/v1/nearby")?);
         let members =
             groups.iter().filter(|it| it.standing != Standing::Out).flat_map(|it| &it.members);
         let silent =
             members.filter(|it| it.id != me && it.seat == SeatState::Standing && !it.in_reach);
+        let silent = silent.filter(|it| !other_versions.contains(&it.id));
         let mut missing = Vec::new();
         for (id, name) in BTreeMap::from_iter(silent.map(|it| (it.id, it.name.clone()))) {
             let Person { card, .. } = client.get(&format!("/v1/people/{id}"))?;
@@ -94,6 +103,7 @@ impl Network {
             radios: wifi::radios(),
             peers,
             missing,
+            other_versions,
         })
     }
 
@@ -260,14 +270,15 @@ impl Findings {
 
     fn examine_peers(&mut self, network: &Network) {
         let Network { listen, peers, stats, .. } = network;
-        if stats.version_mismatches > 0 {
+        let (in_reach, all) = (network.answering().count(), peers.len());
+        // The count is of the whole run, so it says nothing once anyone answers.
+        if stats.version_mismatches > 0 && in_reach == 0 && network.other_versions.is_empty() {
             let message = format!(
                 "a peer does not speak wire format {WIRE_VERSION}; compare `tidewater --version` \
                  on both, and upgrade the older"
             );
             self.add(Level::Warning, "version", message);
         }
-        let (in_reach, all) = (network.answering().count(), peers.len());
         let relayed = network.answering().filter(|peer| peer.is_relayed).count();
         if relayed > 0 {
             let message =
@@ -283,6 +294,7 @@ impl Findings {
             && network.missing.iter().all(|it| network.cause(it) != Cause::Unknown);
         let cause = match routed.map(|address| address.ip()).filter(|_| !is_explained) {
             _ if all == 0 => return,
+            _ if !network.other_versions.is_empty() => "see above".to_owned(),
             None => "see above".to_owned(),
             Some(example) if stats.datagrams_received > 0 => {
                 format!("some did earlier, so a link is down or they are off; try `ping {example}`")
@@ -327,6 +339,7 @@ mod tests {
             routes: [(there, here.ip())].into(),
             peers: vec![peer],
             missing: Vec::new(),
+            other_versions: Vec::new(),
             is_discovering: true,
             stats: Stats::default(),
             radios: Vec::new(),

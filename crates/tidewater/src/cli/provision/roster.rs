@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use tidewater_core::api::{MAX_MEMBERS, MAX_NAME_BYTES};
+use tidewater_core::api::{self, MAX_MEMBERS, MAX_NAME_CHARACTERS};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
@@ -308,9 +308,10 @@ fn check_name(name: &str) -> Result<(), String> {
     if FAILED_FORMULAS.contains(&name) {
         return Err(format!("{name} is a formula that has failed, and no name"));
     }
-    let fits = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
-    let mistake =
-        || format!("{name:?} is no name; one needs 1 to {MAX_NAME_BYTES} bytes, on one line");
+    let fits = api::check_name(name).is_ok();
+    let mistake = || {
+        format!("{name:?} is no name; one needs 1 to {MAX_NAME_CHARACTERS} characters, on one line")
+    };
     fits.then_some(()).ok_or_else(mistake)
 }
 
