@@ -632,3 +632,10 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 | `organisation::no_name_or_role_that_an_officer_signs_can_begin_a_line` | The program now refuses such names, which it demands too. The test signs them with the organisation's key itself. What must not be printed is the same. |
 | `strangers::a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message` | Not edited, but its rename is now refused, which it always allowed. So it no longer tries the printing of such a name. |
 | `old_disks::known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends` | Now `a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap`. It demanded that the message goes unasked. It now demands that it waits, that the node says so, and that after one tap it goes and arrives. |
+
+## When the drill's user began to tap
+
+| what | the change |
+|---|---|
+| The verdict's `convergence` | A tap is an update that the drill starts, so it has ten seconds of its own, also after the load. Agreement is demanded at their end. A run without taps is judged as before. |
+| `split.test.js` | The guest is let in from the waiting list's banner, which must name them. It was "Invite again". |

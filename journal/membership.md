@@ -49,6 +49,7 @@ One more amendment would take an offer that two former members had signed in, wh
 |--:|---|---|
 | 1 | `stands` is for the network and `clears` for every right. They are still equal. | Nothing that a user sees. |
 | 2 | A removal has a cause, and keeps its person out until an invitation has seen it. | An invitation from the other side of a split no longer brings a removed person back, nor shuts every sender's gate with a question. A joiner at a summary keeps them out too. |
+| 3 | A waiting list, one tap for it, and the user's choice of cause. | Overturned guests come back by one member's one answer, where each took a card and a command. |
 | 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. **Not built.** | So long splits still end as two groups, as often as before. |
 
 Step 2 has a price. Someone who is removed, or leaves, on both sides and is invited again on one is put out at the heal, and what they had waiting is unsent. It takes one more invitation.

@@ -158,6 +158,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [What waited on the page was given up when its node came back without its store](bug-what-waited-on-the-page-was-lost-with-the-store.md) |
 | loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
+| wrong answer | [Four wrong answers after a device was lost](bug-four-wrong-answers-after-a-loss.md) |
 | wrong answer | [An old ledger accused a later joiner](bug-an-old-ledger-accused-a-later-joiner.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |

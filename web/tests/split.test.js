@@ -115,7 +115,8 @@ test("someone whose invitation is overturned can be invited again in one step", 
   await (
     await openAt(nodes[2], "North sector")
   ).sees("Your invitation of Drone 1 was refused, because");
-  await base.press("Invite again");
+  await base.sees("Waiting to be let in: Drone 1.");
+  await base.press("Let in");
   await base.sees("You added Drone 1.");
   await base.say("Welcome back");
   const drone = await open(nodes[3]);

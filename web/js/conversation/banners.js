@@ -2,8 +2,9 @@
 
 import { openInvite } from "../dialogs/invite.js";
 import { openReturns } from "../dialogs/returns.js";
+import { openQuestions, openWaiting } from "../dialogs/waiting.js";
 import { api } from "../node/api.js";
-import { bringBack, inviteAgain } from "../node/commands.js";
+import { bringBack, letIn, letStay, remove } from "../node/commands.js";
 import { useCommand } from "../node/hooks.js";
 import { go, state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -23,6 +24,8 @@ import {
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
+/** A banner names so many people. Nobody is let in by a tap that has not named them. */
+const MOST_NAMES = 6;
 
 export function Banners({ group }) {
   const all = [
@@ -68,6 +71,10 @@ const justDeclined = new Set();
 
 function* losses(group) {
   const { wronged, may_bring_back, replacements } = group;
+  const inviter = personIn(group, group.former.find(({ id }) => isMe(id))?.added_by);
+  if (inviter?.is_lost && !isMe(inviter.id) && !wronged.some(isMe)) {
+    yield { icon: "warning", text: t.myInviterIsLost(nameOf(group, inviter.id)) };
+  }
   if (wronged.length > 0) {
     const choices = [
       [t.choose, () => openReturns(group)],
@@ -80,9 +87,11 @@ function* losses(group) {
   }
   for (const { old, new: heir, officer } of replacements) {
     const path = `/groups/${group.id}/replacements/${heir}`;
+    const text = t.replacement(nameOf(group, old), officerName(officer));
+    const isMyOwnWord = group.members.length === 1 && group.members[0].name === officer;
     yield {
       icon: "warning",
-      text: t.replacement(nameOf(group, old), officerName(officer)),
+      text: isMyOwnWord ? t.ownReplacement(nameOf(group, old)) : text,
       choices: [
         [t.notThem, () => api.delete(path).then(() => justDeclined.add(path))],
         [t.confirm, () => api.put(path)],
@@ -104,8 +113,7 @@ function* decisions(group) {
   const trouble = { schism: t.schism, refused: t.joinRefused, stranded: t.stranded };
   if (trouble[group.standing]) yield { icon: "warning", text: trouble[group.standing] };
   for (const person of group.parted) {
-    const remove = [t.remove, () => api.delete(`/groups/${group.id}/members/${person}`)];
-    const choices = mayManage(group) ? [remove] : [];
+    const choices = mayManage(group) ? [[t.remove, () => remove(group, person)]] : [];
     yield { icon: "warning", text: t.parted(nameOf(group, person)), choices };
   }
   const { claimant } = group.authority;
@@ -123,53 +131,47 @@ function* decisions(group) {
     yield {
       icon: "warning",
       text: t.twoFaced(nameOf(group, person)),
-      choices: [[t.remove, () => api.delete(`/groups/${group.id}/members/${person}`)]],
+      choices: [[t.remove, () => remove(group, person, true)]],
     };
   }
-  for (const person of group.questions) {
-    const isSuspect = group.suspects.includes(person);
-    const remove = isSuspect ? t.remove : t.removeAgain;
-    yield {
-      icon: "warning",
-      text: (isSuspect ? t.suspect : t.question)(nameOf(group, person)),
-      choices: [
-        [remove, () => api.delete(`/groups/${group.id}/members/${person}`)],
-        [t.letStay, () => api.delete(`/groups/${group.id}/questions/${person}`)],
-      ],
-    };
-  }
-  // Nobody should be one tap away from inviting a thief's guest again.
-  const isGuestOfLost = (id) => personIn(group, personIn(group, id).added_by)?.is_lost;
-  const overturned = group.former.filter(
-    ({ id, seat, is_lost }) =>
-      seat === "overturned" &&
-      !is_lost &&
-      !group.wronged.includes(id) &&
-      !isGuestOfLost(id) &&
-      !localStorage.getItem(leftOut(group, id)),
-  );
-  if (overturned.length > 0 && mayManage(group)) {
-    const names = listOf(
-      group,
-      overturned.map(({ id }) => id),
-    );
-    yield {
-      icon: "warning",
-      text: t.cancelledNote(names),
-      choices: [
-        [t.inviteAgain, () => inviteAgain(group, overturned)],
-        [
-          t.leaveOut,
-          () => overturned.forEach(({ id }) => localStorage.setItem(leftOut(group, id), "yes")),
-        ],
-      ],
-    };
+  yield* questions(group);
+  const waiting = group.waiting_list;
+  if (waiting.length > 0) {
+    const choices =
+      waiting.length > MOST_NAMES
+        ? [[t.choose, () => openWaiting(group)]]
+        : [
+            [t.letIn(waiting.length), () => letIn(group, waiting)],
+            waiting.length > 1
+              ? [t.choose, () => openWaiting(group)]
+              : [t.leaveOut, () => remove(group, waiting[0])],
+          ];
+    yield { icon: "warning", text: t.waitingNote(listOf(group, waiting, MOST_NAMES)), choices };
   }
   if (group.members.length === 1 && group.standing === "member" && !partnerIn(group)) {
     yield {
       icon: "people",
       text: t.alone,
       choices: [[t.addPeople, () => openInvite(group)]],
+    };
+  }
+}
+
+function* questions(group) {
+  const removed = group.questions.filter((id) => !group.suspects.includes(id));
+  if (removed.length > 1) {
+    const text = t.questions(listOf(group, removed, MOST_NAMES));
+    yield { icon: "warning", text, choices: [[t.choose, () => openQuestions(group, removed)]] };
+  }
+  for (const person of removed.length > 1 ? group.suspects : group.questions) {
+    const isSuspect = group.suspects.includes(person);
+    yield {
+      icon: "warning",
+      text: (isSuspect ? t.suspect : t.question)(nameOf(group, person)),
+      choices: [
+        [isSuspect ? t.remove : t.removeAgain, () => remove(group, person)],
+        [t.letStay, () => letStay(group, person)],
+      ],
     };
   }
 }
@@ -193,8 +195,6 @@ function unheard(group) {
 const MOST_READERS_NAMED = 12;
 
 const isHeldUp = (group) => group.is_alone || (group.is_in_doubt && group.unheard.length > 0);
-
-const leftOut = (group, person) => `left-out/${group.id}/${person}`;
 
 function* progress(group) {
   if (group.is_in_doubt) {

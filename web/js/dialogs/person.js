@@ -1,7 +1,7 @@
 // One person: the way to write to them, the safety number to compare, and the ways to remove them.
 
 import { api } from "../node/api.js";
-import { inviteAgain, writeTo } from "../node/commands.js";
+import { inviteAgain, remove, writeTo } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { acceptedGroups, closeDialog, go, isOfficer, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -95,8 +95,18 @@ const openRemove = (group, id) =>
         title=${t.removeTitle(nameOf(group, id))}
         verb=${t.remove}
         danger
-        command=${() => api.delete(`/groups/${group.id}/members/${id}`)}
+        command=${({ why }) => remove(group, id, why === "distrust")}
       >
+        <div role="radiogroup" aria-label=${t.removeWhy}>
+          ${Object.entries(t.causes).map(
+            ([cause, label], index) => html`
+              <label class="row">
+                <input type="radio" name="why" value=${cause} defaultChecked=${index === 0} />
+                ${label}
+              </label>
+            `,
+          )}
+        </div>
         <p>${t.removeNote}</p>
       <//>
     `,

@@ -11,8 +11,21 @@ import { isMe, labelOf, personIn } from "../words/people.js";
 
 export const openReturns = (group) => openDialog(() => html`<${Returns} group=${latest(group)} />`);
 
-function Returns({ group }) {
-  const [chosen, setChosen] = useState(group.wronged);
+const Returns = ({ group }) =>
+  html`<${Choice}
+    group=${group}
+    people=${group.wronged}
+    first=${group.wronged}
+    title=${t.chooseReturns}
+    note=${t.returnsNote}
+    heading=${t.putOut}
+    verb=${t.bringBack}
+    command=${(chosen) => bringBack(group, chosen)}
+  />`;
+
+/** A dialog with a tick for each of some people, of whom the `first` are ticked to begin with. */
+export function Choice({ group, people: ids, first, title, note, heading, verb, command }) {
+  const [chosen, setChosen] = useState(first);
   const toggle = (id) =>
     setChosen(chosen.includes(id) ? chosen.filter((each) => each !== id) : [...chosen, id]);
   const row = (person) => html`
@@ -27,15 +40,11 @@ function Returns({ group }) {
       />
     </label>
   `;
-  const people = group.wronged.map((id) => personIn(group, id) ?? { id, name: id.slice(0, 8) });
+  const people = ids.map((id) => personIn(group, id) ?? { id, name: id.slice(0, 8) });
   return html`
-    <${CommandDialog}
-      title=${t.chooseReturns}
-      verb=${t.bringBack(chosen.length)}
-      command=${() => bringBack(group, chosen)}
-    >
-      <p>${t.returnsNote}</p>
-      <${PeopleList} sections=${[{ title: t.putOut, people, row }]} />
+    <${CommandDialog} title=${title} verb=${verb(chosen.length)} command=${() => command(chosen)}>
+      <p>${note}</p>
+      <${PeopleList} sections=${[{ title: heading, people, row }]} whole=${[heading]} />
     <//>
   `;
 }

@@ -29,6 +29,16 @@ export async function inviteAgain(group, people) {
   await api.post(`/groups/${group.id}/members`, { cards: known.map(({ card }) => card) });
 }
 
+/** Removes a member, or someone who waits. It is `forCause` if they can't be trusted. */
+export const remove = (group, person, forCause = false) =>
+  api.delete(`/groups/${group.id}/members/${person}?for_cause=${forCause}`);
+
+/** Withdraws the removal of someone who is still a member. */
+export const letStay = (group, person) => api.delete(`/groups/${group.id}/questions/${person}`);
+
+/** Lets in people from the waiting list. */
+export const letIn = (group, people) => api.post(`/groups/${group.id}/waiting-list`, { people });
+
 /** Brings back these of the people whom a lost device put out, and gives up on the others. */
 export async function bringBack(group, people) {
   const { refused } = await api.post(`/groups/${group.id}/returns`, { people });

@@ -325,8 +325,24 @@ export default {
     `${name} came in by a device that is lost, perhaps after it was. Your messages wait until you choose.`,
   removeAgain: "Remove again",
   letStay: "Let them stay",
-  cancelledNote: (names) =>
-    `The invitation of ${names} was cancelled: whoever made it had been removed, or the group was full.`,
+  questions: (names) =>
+    `${names} were removed, by you or other members, and are still in this group. Your messages wait until you choose.`,
+  chooseStaying: "Who stays?",
+  chooseStayingNote: "Tick those who may stay. The others are removed again.",
+  chooseStayingNoAdmin: "Tick those who may stay. Ask an admin to remove the others.",
+  stillIn: "Removed, and still here",
+  keepChosen: (stay, go) => `Let ${number(stay)} stay${go > 0 ? `, remove ${number(go)}` : ""}`,
+  waitingNote: (names) =>
+    `Waiting to be let in: ${names}. Whoever invited them was removed meanwhile. Your answer counts for everyone.`,
+  letIn: (n) => (n === 0 ? "Leave all out" : n === 1 ? "Let in" : `Let in ${number(n)} people`),
+  chooseWaiting: "Who comes in?",
+  chooseWaitingNote:
+    "Untick anyone whom you don't know. They are left out, and can be added later.",
+  waitingList: "Waiting",
+  myInviterIsLost: (name) =>
+    `The device of ${name}, which let you in, has been reported lost. Ask another member to confirm you or add you again.`,
+  ownReplacement: (name) =>
+    `You have named a new device for ${name}. No other member is here to confirm it, so it comes in without the earlier messages.`,
   inviteAgain: "Invite again",
   leaveOut: "Leave out",
   alone: "No one else is here yet.",
@@ -421,7 +437,11 @@ export default {
   founder: "Started the group",
   cameBack: "Came back with an officer's leave",
   addedBy: (name) => `Added by ${name}`,
-  seat: { removed: "Removed or left", overturned: "Invitation cancelled" },
+  seat: {
+    removed: "Removed or left",
+    overturned: "Invitation cancelled",
+    waiting: "Waits to be let in",
+  },
   writeTo: (name) => `Write to ${name}`,
   writePrivately: "Write privately",
   direct: "Private",
@@ -432,6 +452,11 @@ export default {
     `Anyone can pick any name. If ${name} sees this same number for you, in person or over the radio, it really is them.`,
   removeFromGroup: "Remove from this group",
   removeTitle: (name) => `Remove ${name}?`,
+  removeWhy: "Why?",
+  causes: {
+    ordinary: "They no longer need this group",
+    distrust: "I don't trust them, or someone else may have their device",
+  },
   removeNote:
     "They can't read anything that you send from now on. The same goes for each other member, from when the removal reaches them.",
   inviteAgainTitle: (name) => `Invite ${name} again?`,

@@ -327,8 +327,29 @@ export default {
     `${name} entró por un dispositivo perdido, quizá después de perderse. Tus mensajes esperan hasta que decidas.`,
   removeAgain: "Quitar de nuevo",
   letStay: "Que se quede",
-  cancelledNote: (names) =>
-    `Se anuló la invitación de ${names}: quien la hizo ya no era miembro, o el grupo estaba lleno.`,
+  questions: (names) =>
+    `Tú u otros miembros quitaron a ${names}, que siguen en este grupo. Tus mensajes esperan hasta que decidas.`,
+  chooseStaying: "¿Quién se queda?",
+  chooseStayingNote: "Marca a quienes pueden quedarse. A los demás se les quita de nuevo.",
+  chooseStayingNoAdmin:
+    "Marca a quienes pueden quedarse. Pide a un administrador que quite a los demás.",
+  stillIn: "Quitados, y siguen aquí",
+  keepChosen: (stay, go) => `Dejar a ${number(stay)}${go > 0 ? ` y quitar a ${number(go)}` : ""}`,
+  waitingNote: (names) =>
+    `En espera para entrar: ${names}. Mientras tanto se quitó a quien hizo la invitación. Tu respuesta vale para todos.`,
+  letIn: (n) =>
+    n === 0
+      ? "Dejar fuera a todos"
+      : n === 1
+        ? "Dejar entrar"
+        : `Dejar entrar a ${number(n)} personas`,
+  chooseWaiting: "¿Quién entra?",
+  chooseWaitingNote: "Desmarca a quien no conozcas. Queda fuera, y se le puede añadir más tarde.",
+  waitingList: "En espera",
+  myInviterIsLost: (name) =>
+    `El equipo de ${name}, que te dejó entrar, se dio por perdido. Pide a otro miembro que te confirme o te añada de nuevo.`,
+  ownReplacement: (name) =>
+    `Asignaste un equipo nuevo a ${name}. No hay otro miembro que lo confirme, así que entra sin los mensajes anteriores.`,
   inviteAgain: "Invitar de nuevo",
   leaveOut: "Dejar fuera",
   alone: "Aún no hay nadie más.",
@@ -424,7 +445,11 @@ export default {
   founder: "Creó el grupo",
   cameBack: "Volvió con permiso de un responsable",
   addedBy: (name) => `Invitación de ${name}`,
-  seat: { removed: "Dado de baja o salió", overturned: "Invitación anulada" },
+  seat: {
+    removed: "Dado de baja o salió",
+    overturned: "Invitación anulada",
+    waiting: "Espera para entrar",
+  },
   writeTo: (name) => `Escribir a ${name}`,
   writePrivately: "Escribir en privado",
   direct: "Privado",
@@ -435,6 +460,11 @@ export default {
     `Cualquiera puede ponerse cualquier nombre. Si ${name} ve este mismo número para ti, en persona o por radio, es quien dice ser.`,
   removeFromGroup: "Quitar de este grupo",
   removeTitle: (name) => `¿Quitar a ${name}?`,
+  removeWhy: "¿Por qué?",
+  causes: {
+    ordinary: "Ya no necesita este grupo",
+    distrust: "No me fío, u otra persona puede tener su equipo",
+  },
   removeNote:
     "No podrá leer nada de lo que envíes desde ahora. Lo mismo vale para cada miembro, desde que le llegue la baja.",
   inviteAgainTitle: (name) => `¿Invitar de nuevo a ${name}?`,

@@ -30,6 +30,8 @@ export function MembersPanel({ group }) {
     const { id, seat, added_by, generation } = person;
     const unasked = generation === 0 ? t.founder : t.cameBack;
     const origin = added_by === id ? unasked : t.addedBy(whom(group, added_by));
+    const waits = group.waiting_list.includes(id);
+    const whyOut = waits ? t.seat.waiting : t.seat[person.is_removed ? "removed" : seat];
     const write = isOpen && seat === "standing" && !isMe(id);
     return html`
       <${PersonRow}
@@ -38,7 +40,7 @@ export function MembersPanel({ group }) {
         after=${write && html`<${WriteButton} person=${person} />`}
       >
         ${isAdmin(group, id) && html`<small>${t.admins.label}</small>`}
-        <small>${[credentials(person), t.seat[seat] ?? origin].filter(Boolean).join(" · ")}</small>
+        <small>${[credentials(person), whyOut ?? origin].filter(Boolean).join(" · ")}</small>
       <//>
     `;
   }

@@ -15,10 +15,10 @@ const MOST_ROWS = 12;
 
 const meFirst = (a, b) => isMe(b.id) - isMe(a.id) || byName(a, b);
 
-/** Each section is `{ title, people, row, tone, order }`, where `row(person)` draws one. */
-export function PeopleList({ sections }) {
+/** Each section is `{ title, people, row, tone, order }`, where `row(person)` draws one. Those whose titles are in `whole` are never cut short. */
+export function PeopleList({ sections, whole: first = [] }) {
   const [words, setWords] = useState("");
-  const [whole, setWhole] = useState([]);
+  const [whole, setWhole] = useState(first);
   const total = sections.reduce((sum, { people }) => sum + people.length, 0);
   const found = sections
     .map((section) => ({ ...section, people: section.people.filter(fitting(words)) }))

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{common::Common, reports::Reports};
+use super::{common::Common, doubt, reports::Reports};
 use crate::{
     context::Context,
     ids::PersonId,
@@ -20,6 +20,18 @@ pub fn note(records: &mut Records, person: PersonId) {
     }
 }
 
+/// Whether there is one about this person.
+pub fn has(records: &Records, person: PersonId) -> bool {
+    all(records).contains(&person)
+}
+
+/// Notes that the user has been told that only an admin can remove someone from this seat.
+pub(super) fn leave_to_admins(records: &mut Records, common: &Common, person: PersonId) {
+    if let Some(seat) = common.keys.book.seats().standing_seat(person) {
+        records.put(&asked_key(common, person), &u64::from(seat.generation));
+    }
+}
+
 /// Drops those of some people, whom the user has invited since.
 pub fn forget(records: &mut Records, is_meant: impl Fn(&PersonId) -> bool) {
     let (meant, rest): (Vec<_>, Vec<_>) = all(records).into_iter().partition(is_meant);
@@ -29,13 +41,15 @@ pub fn forget(records: &mut Records, is_meant: impl Fn(&PersonId) -> bool) {
 }
 
 /// Makes a question of each of their seats in a group that is in doubt, once, unless its removal waits.
+/// A group that the user has deleted was never lost with a disk, and comes back only as a new one does.
 pub(super) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
-    if !(common.is_in_doubt() && common.seats(cx.me)) {
+    if !(common.is_in_doubt() && common.seats(cx.me)) || doubt::was_deleted(&cx.records, common.id)
+    {
         return;
     }
     for person in all(&cx.records) {
         let Some(seat) = common.keys.book.seats().standing_seat(person) else { continue };
-        let asked = Key::of(Table::Told, common.id).and("reported").and(person.0);
+        let asked = asked_key(common, person);
         let generation = u64::from(seat.generation);
         if person != cx.me
             && cx.records.get(&asked) < Some(generation)
@@ -49,6 +63,10 @@ pub(super) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
 
 fn all(records: &Records) -> BTreeSet<PersonId> {
     records.get(&key()).unwrap_or_default()
+}
+
+fn asked_key(common: &Common, person: PersonId) -> Key {
+    Key::of(Table::Told, common.id).and("reported").and(person.0)
 }
 
 fn key() -> Key {

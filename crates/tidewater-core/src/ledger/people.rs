@@ -1,12 +1,13 @@
 //! The people of a group: their profiles, and their seats as the client last heard of them.
 //!
 //! Memory has those whom the ledger's updates in memory name, some strangers, the latest to have
-//! left, and those whom a doubt waits for. The rest are on disk, and come back if they speak.
+//! left, those whom a doubt waits for, and the waiting list. The rest are on disk, and come back if they speak.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Ledger, seats::Seat};
 use crate::{
+    api::{MAX_MEMBERS, SeatState},
     identity::{Profile, Signed},
     ids::{GroupId, PersonId},
     records::{Key, Records, Table},
@@ -24,6 +25,8 @@ pub struct People {
     formers: BTreeMap<PersonId, u32>,
     /// Those who are kept however long ago they left.
     awaited: BTreeSet<PersonId>,
+    /// The seats of those who were [waiting](super::waiting) when their joins were folded away.
+    waiting: BTreeMap<PersonId, u32>,
     /// Everyone's seat as the client last heard of it.
     pub told: BTreeMap<PersonId, Seat>,
     /// Those who have come into memory, or gone from it, since this was last taken.
@@ -33,7 +36,10 @@ pub struct People {
 impl People {
     pub fn load(group: GroupId, records: &Records, ledger: &Ledger) -> People {
         let (profiles, strangers, formers, awaited, told, moved) = Default::default();
-        let mut people = People { group, profiles, strangers, formers, awaited, told, moved };
+        let waiting = BTreeMap::new();
+        let mut people =
+            People { group, profiles, strangers, formers, awaited, waiting, told, moved };
+        people.waiting = records.get(&people.key("waiting")).unwrap_or_default();
         for profile in records.scan::<Signed<Profile>>(&people.key("stranger"), usize::MAX) {
             people.learn(&profile);
             people.strangers.insert(profile.person);
@@ -106,8 +112,29 @@ impl People {
         }
     }
 
+    /// Those who wait, and whom only folded updates name.
+    pub fn long_waiting<'a>(
+        &'a self,
+        ledger: &'a Ledger,
+    ) -> impl Iterator<Item = (PersonId, u32)> + 'a {
+        let still_waits = |&(person, generation): &(PersonId, u32)| {
+            let is_open =
+                |it: Seat| (it.generation, it.state) == (generation, SeatState::Overturned);
+            !ledger.seats.names(person)
+                && ledger.seats.get(person).is_some_and(is_open)
+                && self.told.get(&person).is_some_and(|it| !ledger.is_distrusted(it.inviter))
+        };
+        self.waiting.iter().map(|(&person, &generation)| (person, generation)).filter(still_waits)
+    }
+
     /// The ledger that was `old` has been folded. This node itself is never forgotten.
     pub fn on_folded(&mut self, records: &mut Records, me: PersonId, old: &Ledger, new: &Ledger) {
+        let waiting = self.long_waiting(old).chain(old.waiting(me));
+        let waiting = waiting.filter(|it| !new.seats.names(it.0)).take(MAX_MEMBERS).collect();
+        if self.waiting != waiting {
+            self.waiting = waiting;
+            records.put(&self.key("waiting"), &self.waiting);
+        }
         let mut depths = BTreeMap::new();
         for entry in &old.graph.entries {
             depths.extend(entry.update.concerns().map(|person| (person, entry.depth)));
@@ -174,7 +201,9 @@ impl People {
     }
 
     fn trim(&mut self, records: &mut Records, me: PersonId) {
-        let others = self.formers.iter().filter(|(it, _)| **it != me && !self.awaited.contains(it));
+        let is_kept =
+            |it: &PersonId| *it == me || self.awaited.contains(it) || self.waiting.contains_key(it);
+        let others = self.formers.iter().filter(|(it, _)| !is_kept(it));
         let mut oldest: Vec<_> = others.map(|(&person, &depth)| (depth, person)).collect();
         oldest.sort_unstable();
         oldest.truncate(oldest.len().saturating_sub(tuning::FORMERS_REMEMBERED));

@@ -206,6 +206,7 @@ impl Clients {
             Seen::Up { .. }
             | Seen::Founded(..)
             | Seen::Questions(..)
+            | Seen::Waiting(..)
             | Seen::Unheard(..)
             | Seen::Audited => {
                 return Ok(());

@@ -42,6 +42,7 @@ pub(super) enum Intent {
     RemoveParted(NodeIndex),
     Withdraw(NodeIndex),
     PassOver(NodeIndex),
+    Tap(Vec<PersonId>),
 }
 
 /// A call in the API's terms.
@@ -59,6 +60,8 @@ pub enum Request {
     Withdraw(PersonId),
     /// Stop waiting to hear this person.
     PassOver(PersonId),
+    /// Let in these people from the waiting list.
+    LetIn(Vec<PersonId>),
 }
 
 impl Task {
@@ -98,6 +101,7 @@ impl Task {
             Intent::PassOver(other) => {
                 (Command::PassOver(*other), Request::PassOver(self.directory.person(*other)))
             }
+            Intent::Tap(people) => (Command::Tap, Request::LetIn(people.clone())),
             Intent::Update { kind, target } => {
                 let members =
                     members.iter().filter_map(|member| self.directory.node(member.id).ok());

@@ -47,6 +47,8 @@ pub enum Command {
     Withdraw(Node),
     /// Stop waiting to hear this person, after a lost disk.
     PassOver(Node),
+    /// Let in all whom the node has offered to. Its log tells of a join for each.
+    Tap,
 }
 
 /// The end of a [`Call`].

@@ -46,6 +46,8 @@ pub struct Report {
     pub passed_over: usize,
     /// Removals that the drill made since a node said that someone was with the other side of a schism.
     pub parted: usize,
+    /// The drill's answers to questions about members: its taps for a waiting list, its withdrawals, and those removals.
+    pub taps: usize,
     /// Pairs of a group's members that were kept apart, for a time, only for want of an address.
     pub waived: usize,
     /// Sends that were turned away at least once.

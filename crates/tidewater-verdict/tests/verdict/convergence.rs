@@ -30,6 +30,20 @@ fn a_disagreement_after_the_ten_seconds_counts_too() {
 }
 
 #[test]
+fn a_tap_has_ten_seconds_of_its_own_and_no_more() {
+    for (ms, clauses) in [(9_000, &[][..]), (10_500, &[Clause::DifferentEpochs])] {
+        let mut story = straggles(0);
+        story.wait(20_000);
+        story.call(0, Command::Tap);
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1, 2], epoch);
+        story.wait(ms);
+        story.enter(&[3], epoch);
+        assert_eq!(story.breaks(clauses).taps, 1);
+    }
+}
+
+#[test]
 fn members_may_differ_only_if_they_are_out_of_reach() {
     for far_side in [&[2, 3][..], &[3]] {
         let mut story = Story::new();

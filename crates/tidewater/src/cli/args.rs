@@ -215,14 +215,30 @@ pub enum GroupCommand {
         /// The kit's joins.csv
         file: PathBuf,
     },
-    /// Remove a member
-    Remove { group: String, person: String },
+    /// Remove a member, or someone who waits to be let in
+    Remove {
+        group: String,
+        person: String,
+        /// They can't be trusted, or their device is lost. Their guests are not put on the waiting list
+        #[arg(long)]
+        for_cause: bool,
+    },
+    /// Let in those who wait because their inviter was removed meanwhile
+    LetIn {
+        group: String,
+        /// Only these [default: all that `group show` lists]
+        people: Vec<String>,
+    },
     /// Leave a group
     Leave { group: String },
     /// Replace your key in a group
     Refresh { group: String },
-    /// Withdraw an earlier removal that the group lacks
-    Withdraw { group: String, person: String },
+    /// Withdraw earlier removals that the group lacks
+    Withdraw {
+        group: String,
+        #[arg(required = true, value_name = "PERSON")]
+        people: Vec<String>,
+    },
     /// After a lost disk, send without waiting for those who have not answered. If one of them is the
     /// only one who knows of a removal, the removed person can read what you send
     PassOver {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     api::{
-        groups::{Admins, Cards, Created, Done, Joins, Keep, PassedOver, Started},
+        groups::{Admins, Cards, Created, Done, Guests, Joins, Keep, PassedOver, Started},
         node::{Me, Name},
         organisation::{Returned, Returns},
     },
@@ -34,6 +34,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
     let Me { id: me, .. } = client.get("/v1/me")?;
     let summary = |group: &Group| summary(&lookalikes.label_in_line(group.clone()), me);
     let details = |group: &Group| details(&lookalikes.label_in_line(group.clone()), me);
+    let view = |group: &str| client.get(&path(group, "")?).map(|it| lookalikes.label_in_line(it));
     let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
     match command {
         GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
@@ -55,8 +56,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.show(client.put(&update(&group, "/keep")?, Keep { keep_s })?, summary)
         }
         GroupCommand::Admins { group, people, anyone: _ } => {
-            let admins = people.iter().map(|person| lookup::person(client, person));
-            let admins = Admins { admins: admins.collect::<Result<_>>()? };
+            let admins = Admins { admins: everyone(&people, client)? };
             out.show(client.put(&update(&group, "/admins")?, admins)?, details)
         }
         GroupCommand::Claim { group } => {
@@ -64,38 +64,51 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
         GroupCommand::Admit { file } => super::provision::admit::run(&file, client, out),
-        GroupCommand::Remove { group, person } => {
-            let member = format!("/members/{}", lookup::person(client, &person)?);
-            started(client.delete(&update(&group, &member)?)?)
+        GroupCommand::Remove { group, person, for_cause } => {
+            started(remove(&path(&group, "")?, (&person, for_cause), retry, client)?)
+        }
+        GroupCommand::LetIn { group, people } => {
+            let_in(&view(&group)?, &update(&group, "/waiting-list")?, &people, client, out)
         }
         GroupCommand::Leave { group } => started(leave(&path(&group, "")?, me, retry, client)?),
         GroupCommand::Refresh { group } => started(client.post(&update(&group, "/refresh")?, ())?),
-        GroupCommand::Withdraw { group, person } => {
-            let question = format!("/questions/{}", lookup::person(client, &person)?);
-            out.show(client.delete(&path(&group, &question)?)?, summary)
+        GroupCommand::Withdraw { group, people } => {
+            out.show(withdraw(&group, &people, client)?, summary)
         }
-        GroupCommand::PassOver { group, people, all: _ } => {
-            let path = group.map_or(Ok("/v1/unheard".to_owned()), |it| path(&it, "/unheard"))?;
-            pass_over(&path, &people, client, out)
-        }
+        GroupCommand::PassOver { group, people, all: _ } => pass_over(group, &people, client, out),
         GroupCommand::BringBack { group, people } => {
             let people = organisation::returning(client, &path(&group, "")?, &people)?;
-            let done: Returned = client.post(&update(&group, "/returns")?, Returns { people })?;
-            out.show(done, describe_return)
+            out.show(
+                client.post(&update(&group, "/returns")?, Returns { people })?,
+                describe_return,
+            )
         }
         GroupCommand::Confirm { group, lost } => {
             let new = organisation::replacement(client, &path(&group, "")?, &lost)?;
             started(client.put(&update(&group, &format!("/replacements/{new}"))?, ())?)
         }
         GroupCommand::Updates { group } => {
-            let updates = client.get(&path(&group, "/updates")?)?;
-            let group = lookalikes.label_in_line(client.get(&path(&group, "")?)?);
+            let (updates, group) = (client.get(&path(&group, "/updates")?)?, view(&group)?);
             out.list(updates, "None yet.", |update| describe_update(&group, update))
         }
         GroupCommand::Epochs { group } => {
             out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
         }
     }
+}
+
+fn everyone(people: &[String], client: &Client) -> Result<Vec<PersonId>> {
+    people.iter().map(|person| lookup::person(client, person)).collect()
+}
+
+fn remove(
+    path: &str,
+    (person, for_cause): (&str, bool),
+    retry: &Retry,
+    client: &Client,
+) -> Result<Started> {
+    let (person, retry) = (lookup::person(client, person)?, retry.query().replace('?', "&"));
+    client.delete(&format!("{path}/members/{person}?for_cause={for_cause}{retry}"))
 }
 
 fn leave(path: &str, me: PersonId, retry: &Retry, client: &Client) -> Result<Started> {
@@ -128,8 +141,33 @@ fn add(path: &str, people: Vec<String>, client: &Client, out: Output) -> Result<
     })
 }
 
+/// With no people, it lets in all who wait.
+fn let_in(
+    group: &Group,
+    path: &str,
+    people: &[String],
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let people =
+        if people.is_empty() { group.waiting_list.clone() } else { everyone(people, client)? };
+    anyhow::ensure!(!people.is_empty(), "nobody waits to be let in");
+    let told = format!("Let in {}.", names(group, &people));
+    out.show(client.post(path, Guests { people })?, |_: &Joins| told.clone())
+}
+
+fn withdraw(group: &str, people: &[String], client: &Client) -> Result<Group> {
+    let group = &format!("/v1/groups/{}", lookup::group(client, group)?);
+    for person in everyone(people, client)? {
+        client.delete::<Group>(&format!("{group}/questions/{person}"))?;
+    }
+    client.get(group)
+}
+
 /// With no people, it passes over all who are unheard.
-fn pass_over(path: &str, people: &[String], client: &Client, out: Output) -> Result<()> {
+fn pass_over(group: Option<String>, people: &[String], client: &Client, out: Output) -> Result<()> {
+    let group = group.map(|it| lookup::group(client, &it)).transpose()?;
+    let path = &group.map_or("/v1/unheard".to_owned(), |id| format!("/v1/groups/{id}/unheard"));
     let people = people.iter().map(|person| lookup::person(client, person));
     let mut passed = PassedOver { people: people.collect::<Result<_>>()? };
     for person in &passed.people {
@@ -143,7 +181,7 @@ fn pass_over(path: &str, people: &[String], client: &Client, out: Output) -> Res
 
 /// Whom a group's messages wait for, and what the user can do about it, if that is anyone.
 pub fn describe_unheard(group: &Group) -> Option<String> {
-    let names = Vec::from_iter(group.unheard.iter().map(|&it| name(group, it))).join(", ");
+    let names = names(group, &group.unheard);
     let members = Vec::from_iter(group.members.iter().map(|it| &*it.name)).join(", ");
     let way_on = format!(
         "`tidewater group pass-over {}` sends without them, and whoever was removed may then read \
@@ -197,7 +235,8 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     notes.extend(
         claimant.map(|it| format!("{it} becomes an admin unless one answers within an hour")),
     );
-    let is_asked = group.may_bring_back || !group.replacements.is_empty();
+    let is_asked =
+        group.may_bring_back || !group.replacements.is_empty() || !group.waiting_list.is_empty();
     notes.extend(is_asked.then(|| "SOMEONE WAITS TO BE LET IN: see `group show`".to_owned()));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
@@ -230,18 +269,29 @@ fn details(group: &Group, me: PersonId) -> String {
         group.members.iter().chain(&group.former).map(|member| describe_member(group, member, me)),
     );
     text.extend(describe_unheard(group));
-    text.extend(group.questions.iter().map(|&person| {
-        let doubt = match group.suspects.contains(&person) {
-            true => "may have been let in by the thief of a lost device",
-            false => "was removed, and is still in",
-        };
-        format!("{} {doubt}. `group remove` or `group withdraw`?", name(group, person))
-    }));
+    let (suspects, removed): (Vec<_>, Vec<_>) =
+        group.questions.iter().partition(|it| group.suspects.contains(it));
+    let questions = [
+        (&removed, "Removed, and still in", "`group remove` or `group withdraw`"),
+        (
+            &suspects,
+            "Perhaps let in by the thief of a lost device",
+            "`group remove` or `group withdraw`",
+        ),
+        (
+            &group.waiting_list,
+            "Invited by someone who was removed meanwhile",
+            "`group let-in` or `group remove`",
+        ),
+    ];
+    for (people, what, answers) in questions.into_iter().filter(|it| !it.0.is_empty()) {
+        text.push(format!("{what}: {}. {answers}?", names(group, people)));
+    }
     text.extend(group.parted.iter().map(|&person| {
         format!("{} is with the other side of the split. `group remove`?", name(group, person))
     }));
     if !group.wronged.is_empty() {
-        let names = Vec::from_iter(group.wronged.iter().map(|&it| name(group, it))).join(", ");
+        let names = names(group, &group.wronged);
         let cure = if group.may_bring_back {
             "`group bring-back`?"
         } else {
@@ -263,12 +313,17 @@ pub fn name(group: &Group, person: PersonId) -> String {
     }
 }
 
+fn names(group: &Group, people: &[PersonId]) -> String {
+    Vec::from_iter(people.iter().map(|&it| name(group, it))).join(", ")
+}
+
 fn describe_member(group: &Group, member: &Member, me: PersonId) -> String {
     let state = match member.seat {
         SeatState::Standing if member.id == me => "you".to_owned(),
         SeatState::Standing => reach::describe(member),
-        SeatState::Removed => "removed or left".to_owned(),
-        SeatState::Overturned => "their invitation was cancelled; add them again".to_owned(),
+        _ if member.is_removed => "removed or left".to_owned(),
+        _ if group.waiting_list.contains(&member.id) => "waits to be let in".to_owned(),
+        _ => "their invitation was cancelled; add them again".to_owned(),
     };
     let origin = match member.added_by {
         own if own == member.id && member.generation == 0 => "started the group".to_owned(),

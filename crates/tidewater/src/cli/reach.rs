@@ -69,6 +69,7 @@ mod tests {
             is_lost,
             replaces,
             seat,
+            is_removed: false,
             generation: 0,
             added_by: id,
             last_heard_ms_ago,

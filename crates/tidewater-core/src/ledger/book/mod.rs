@@ -499,6 +499,14 @@ impl Book {
         self.people.profiles()
     }
 
+    /// The [waiting list](super::waiting), in order of ID.
+    pub fn waiting_list(&self, me: PersonId) -> Vec<PersonId> {
+        let seats = self.waiting(me).into_iter().chain(self.people.long_waiting(&self.ledger));
+        let people = BTreeSet::from_iter(seats.map(|(person, _)| person));
+        // A removal that this node has dropped is in no ledger, and counts all the same.
+        people.into_iter().filter(|it| !self.aside.unrepeated.contains_key(it)).collect()
+    }
+
     /// The latest seats of those people.
     pub fn people(&self) -> &BTreeMap<PersonId, Seat> {
         &self.people.told

@@ -75,12 +75,18 @@ impl Book {
         new: &[SignedUpdate],
     ) {
         let Some(now) = self.settings.admins().map(|_| self.authority()) else { return };
+        // A node unmakes admins who are lost by way of a claim, which is no word of its user's.
+        let had_admins = before.is_some_and(|it| !it.admins.is_empty());
+        if self.is_usurped && had_admins && !now.admins.is_empty() {
+            return;
+        }
         let claimant = new.iter().rev().find_map(|update| match update.action {
             Action::Set(Setting::Claim(claimant)) => claimant,
             _ => None,
         });
         let answered = before
-            .filter(|it| claimant.is_some() && !it.admins.is_empty() && now.claimant.is_none())
+            .filter(|_| claimant.is_some() && had_admins && !now.admins.is_empty())
+            .filter(|_| now.claimant.is_none())
             .map(|it| Authority { claimant, ..it.clone() });
         let is_news = answered.as_ref().or(before).map_or(!now.admins.is_empty(), |it| {
             (&it.admins, it.claimant) != (&now.admins, now.claimant)

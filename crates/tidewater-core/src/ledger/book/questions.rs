@@ -9,7 +9,7 @@ use crate::{
     ledger::{
         Ledger,
         graph::Entry,
-        update::{Action, SignedUpdate, Update},
+        update::{Action, Cause, SignedUpdate, Update},
     },
     records::{Key, Records, Table},
     tuning,
@@ -101,6 +101,11 @@ impl Book {
         self.was_removed_twice(person)
             || self.aside.questions.contains_key(&person)
                 && self.seats.next_generation(person).checked_sub(1).is_some_and(is_by_another)
+    }
+
+    /// Whether a removal of this person that this node has dropped was for cause.
+    pub fn has_dropped_distrust(&self, person: PersonId) -> bool {
+        self.aside.untold.iter().any(|it| it.removes(person) && it.cause() != Some(Cause::Ordinary))
     }
 
     /// Withdraws such a removal.

@@ -1,0 +1,161 @@
+//! Guests whose inviter was removed by someone who had not seen them wait for one tap.
+
+use tidewater_core::{
+    GroupId, PersonId,
+    api::{Error, Refusal, UpdateState},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{member, ms, refusal, secs, settled};
+
+fn people(mesh: &Script, nodes: impl Into<NodeSet>) -> Vec<PersonId> {
+    let mut people = Vec::from_iter(nodes.into().iter().map(|node| mesh.person(node)));
+    people.sort();
+    people
+}
+
+fn waiting(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<PersonId> {
+    mesh.group(node, group).unwrap().waiting_list
+}
+
+/// Node 3 invites nodes 4 and 5, and node 5 invites node 6, while node 0 removes node 3.
+fn overturned(is_for_cause: bool) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(7, 4);
+    mesh.partition([0..2, 2..7]);
+    let inviter = mesh.person(3);
+    match is_for_cause {
+        true => mesh.command(0, |node, now| node.remove_for_cause(now, group, inviter)),
+        false => mesh.remove(0, group, 3),
+    };
+    (4..6).for_each(|guest| _ = mesh.add(3, group, guest));
+    mesh.run_for(secs(5));
+    mesh.add(5, group, 6);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.converge(group, 0..3);
+    (mesh, group)
+}
+
+#[test]
+fn one_members_tap_lets_in_all_who_wait_and_ends_the_question_for_everyone() {
+    let (mut mesh, group) = overturned(false);
+    let guests = people(&mesh, 4..7);
+    (0..3).for_each(|node| assert_eq!(waiting(&mesh, node, group), guests));
+    mesh.send(0, group, "talk goes on meanwhile");
+    mesh.wait_for(secs(5), |mesh| mesh.inbox(2, group).len() == 1);
+
+    let joins = mesh.command(1, |node, now| node.let_in(now, group, &guests));
+    mesh.converge(group, [0, 1, 2, 4, 5, 6]);
+    joins.into_iter().for_each(|id| assert_eq!(mesh.update(1, group, id), UpdateState::Applied));
+    (0..3).for_each(|node| assert_eq!(waiting(&mesh, node, group), []));
+    mesh.send(0, group, "welcome");
+    mesh.wait_for(secs(5), |mesh| mesh.inbox(6, group) == ["welcome"]);
+
+    let late = mesh.command(2, |node, now| node.let_in(now, group, &guests));
+    assert_eq!(mesh.update(2, group, late[0]), UpdateState::Refused(Refusal::AlreadyDone));
+}
+
+#[test]
+fn the_guests_of_someone_who_is_removed_for_cause_are_on_no_list() {
+    let (mut mesh, group) = overturned(true);
+    (0..3).for_each(|node| assert_eq!(waiting(&mesh, node, group), []));
+    for nobody in [people(&mesh, [3]), people(&mesh, [4]), Vec::new()] {
+        let error = refusal(&mut mesh, 1, |node, now| node.let_in(now, group, &nobody));
+        assert_eq!(error, Error::NothingToConfirm);
+    }
+}
+
+#[test]
+fn a_later_removal_for_cause_takes_the_inviters_guests_off_the_list() {
+    let (mut mesh, group) = overturned(false);
+    let inviter = mesh.person(3);
+    let removal = mesh.command(1, |node, now| node.remove_for_cause(now, group, inviter));
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.update(1, group, removal), UpdateState::Applied);
+    (0..3).for_each(|node| assert_eq!(waiting(&mesh, node, group), []));
+}
+
+#[test]
+fn whoever_is_left_out_or_reported_lost_leaves_everyones_list_and_a_stale_tap_lets_nobody_in() {
+    let (mut mesh, group) = overturned(false);
+    let (shown, lost) = (waiting(&mesh, 2, group), mesh.person(6));
+    mesh.remove(0, group, 4);
+    assert!(mesh.command(1, |node, now| node.remove_if_member(now, group, lost)).is_some());
+    mesh.run_for(secs(10));
+    assert_eq!(waiting(&mesh, 2, group), [mesh.person(5)]);
+    let error = refusal(&mut mesh, 2, |node, now| node.let_in(now, group, &shown));
+    assert_eq!(error, Error::NothingToConfirm);
+    mesh.converge(group, 0..3);
+}
+
+#[test]
+fn the_list_outlasts_summaries_and_a_restart_and_only_admins_are_asked() {
+    let (mut mesh, group) = overturned(false);
+    let (guests, admin) = (people(&mesh, 4..7), mesh.person(0));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    for count in 0..700 {
+        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(ms(50));
+    }
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    assert_eq!([0, 1].map(|node| waiting(&mesh, node, group)), [guests.clone(), Vec::new()]);
+    mesh.command(0, |node, now| node.let_in(now, group, &guests));
+    mesh.converge(group, [0, 1, 2, 4, 5, 6]);
+}
+
+/// Node 3 invites node 4 again, while node 0 removes node 3. Node 4 had been removed `by` one of them.
+fn waits_after_a_removal_by(by: NodeIndex) -> bool {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.remove(by, group, 4);
+    if by == 0 {
+        mesh.run_for(secs(5));
+    }
+    mesh.partition([0..2, 2..5]);
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(5));
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.converge(group, 0..3);
+    waiting(&mesh, 1, group) == [mesh.person(4)]
+}
+
+#[test]
+fn a_tap_undoes_no_removal_but_one_whose_author_was_being_removed() {
+    assert_eq!([0, 3].map(waits_after_a_removal_by), [false, true]);
+}
+
+#[test]
+fn someone_whose_invitation_had_not_seen_their_removal_is_shown_as_removed_and_is_on_no_list() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    [0, 2].into_iter().for_each(|by| _ = mesh.remove(by, group, 3));
+    mesh.add(2, group, 3);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.converge(group, 0..3);
+    assert!(member(&mesh, 1, group, 3).is_removed);
+    assert_eq!(waiting(&mesh, 1, group), []);
+}
+
+/// Node 0 starts alone, so its removal waits to be signed, and has to keep its cause over a restart.
+#[test]
+fn a_removal_that_waits_to_be_signed_keeps_its_cause() {
+    let (mut mesh, group) = settled(5, 4);
+    mesh.partition([0..1, 1..5]);
+    mesh.restart(0, NodeFault::Kill);
+    let thief = mesh.person(3);
+    mesh.command(0, |node, now| node.remove_for_cause(now, group, thief));
+    mesh.run_for(ms(100));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.converge(group, 0..3);
+    assert_eq!(waiting(&mesh, 1, group), []);
+}

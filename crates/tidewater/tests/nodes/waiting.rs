@@ -1,0 +1,38 @@
+//! The waiting list, from the command line.
+
+use crate::harness::{Node, eventually, fails_saying, tidewater};
+
+/// Boat invites a guest while Base, which has removed it with these flags, is off.
+fn overturned(flags: &[&str]) -> ([Node; 4], tidewater_core::GroupId) {
+    let [mut base, mut boat, mut medic, guest] = [(); 4].map(|()| Node::start());
+    let group = base.found(&[&boat, &medic]);
+    let inviter = boat.me().id.to_string();
+    _ = [&mut boat, &mut medic].map(Node::stop);
+    base.cli(&[&["group", "remove", "ops", &inviter], flags].concat());
+    eventually("Boat is out", || base.group(group).unwrap().members.len() == 2);
+    base.stop();
+
+    _ = [&mut boat, &mut medic].map(Node::start_again);
+    boat.cli(&["group", "add", &group.to_string(), &guest.me().card]);
+    eventually("Medic has the guest", || medic.group(group).unwrap().members.len() == 4);
+    base.start_again();
+    eventually("Base has heard", || base.group(group).unwrap().former.len() == 2);
+    ([base, boat, medic, guest], group)
+}
+
+#[test]
+fn a_guest_whose_inviter_was_removed_meanwhile_is_named_and_let_in() {
+    let ([base, _boat, _medic, guest], group) = overturned(&[]);
+    assert_eq!(base.group(group).unwrap().waiting_list, [guest.me().id]);
+    assert!(base.cli(&["group", "show", "ops"]).contains("`group let-in`"));
+    assert!(base.cli(&["group", "let-in", "ops"]).starts_with("Let in "));
+    eventually("the guest is in", || base.group(group).unwrap().members.len() == 3);
+    guest.await_membership(group);
+}
+
+#[test]
+fn after_a_removal_for_cause_there_is_nobody_to_let_in() {
+    let ([base, ..], group) = overturned(&["--for-cause"]);
+    assert_eq!(base.group(group).unwrap().waiting_list, []);
+    fails_saying(tidewater(&base.data).args(["group", "let-in", "ops"]), "nobody waits");
+}

@@ -1,0 +1,53 @@
+// @ts-check
+// One question about several people: who comes in of those who wait, and who stays of those who were removed.
+
+import { letIn, letStay, remove } from "../node/commands.js";
+import { openDialog } from "../state.js";
+import { t } from "../strings/index.js";
+import { html } from "../ui.js";
+import { mayManage } from "../words/people.js";
+import { Choice } from "./returns.js";
+
+/** @typedef {{ id: string, waiting_list: string[], authority: { admins: string[] } }} Group */
+
+/**
+ * The list stays as it was shown, so nobody who comes later is let in unseen.
+ * @param {Group} group
+ */
+export function openWaiting(group) {
+  const people = group.waiting_list;
+  /** @param {string[]} chosen */
+  async function command(chosen) {
+    if (chosen.length > 0) await letIn(group, chosen);
+    for (const id of people.filter((each) => !chosen.includes(each))) await remove(group, id);
+  }
+  const words = { title: t.chooseWaiting, note: t.chooseWaitingNote, heading: t.waitingList };
+  openDialog(
+    () =>
+      html`<${Choice}
+        ...${{ group, people, command, ...words }}
+        verb=${t.letIn}
+        first=${people}
+      />`,
+  );
+}
+
+/**
+ * @param {Group} group
+ * @param {string[]} people
+ */
+export function openQuestions(group, people) {
+  /** @param {string[]} chosen */
+  async function command(chosen) {
+    for (const id of chosen) await letStay(group, id);
+    if (!mayManage(group)) return;
+    for (const id of people.filter((each) => !chosen.includes(each))) await remove(group, id);
+  }
+  const note = mayManage(group) ? t.chooseStayingNote : t.chooseStayingNoAdmin;
+  const words = { title: t.chooseStaying, note, heading: t.stillIn };
+  /** @param {number} count */
+  const verb = (count) => t.keepChosen(count, mayManage(group) ? people.length - count : 0);
+  openDialog(
+    () => html`<${Choice} ...${{ group, people, command, verb, ...words }} first=${[]} />`,
+  );
+}
