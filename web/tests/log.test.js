@@ -65,7 +65,7 @@ testInEachBrowser("a shift with a split and a restart is logged, marked and prin
     /Typhoon <b>Ada<\/b>[^]*Asia\/Manila \(UTC\+08:00\)[^]*River, Supply[^]*Base/,
   );
   assert.deepEqual(row("levee").slice(3, 7), ["River", "Base", "Everyone", id.slice(0, 8)]);
-  assert.match(row("levee")[7], /Acknowledged: سارة \(20.*\); Ferry \(20.*\)$/);
+  assert.match(row("levee")[7], /Acknowledged: سارة \(20.*\); Boat 1 \(now Ferry\) \(20.*\)$/);
   assert.equal(row("onerror")[4], "Boat 1 (now Ferry)");
   assert.match(row("onerror")[7], /^=1\+1 <img .*<\/script>\s+-33\.92490, 18\.42410/);
   assert.match(row("2 boats")[7], /this version can't show/);

@@ -57,7 +57,7 @@ pub struct Line {
 pub struct Acknowledged {
     /// Who.
     pub person: PersonId,
-    /// What they were called.
+    /// What they were called when the order was given, since their word may have been long on its way.
     pub name: String,
     /// When this node heard of it. None if that was not recorded.
     pub at_unix_s: Option<u64>,
@@ -112,7 +112,7 @@ impl Style<'_> {
         let Message { sender, content, .. } = message;
         let acknowledged = |&Acknowledger { person, at_unix_s }| Acknowledged {
             person,
-            name: self.name(person, at_unix_s),
+            name: self.name(person, Some(message.sent_at_unix_s)),
             at_unix_s,
         };
         let to = match &content.mentions[..] {
