@@ -67,3 +67,11 @@ Whatever is signed or stored must open in every later release, so step 2 made al
 - **A hold** has its tag and its fields, and counts in no ledger.
 
 A summary is checked against its past, so step 4 must not change what a stored update does to the seats. Its removals, which overturn nobody, should take new values of the cause's byte.
+
+## What the drill shows
+
+Steps 2 and 3 are not meant to move the drill's figures, and don't. Of 300 small swarm seeds 8 failed before them, 8 after step 2 and 7 after step 3, all by being late or stuck on bad links, and none by a wrong answer.
+The churn example broke no rule in 240 histories.
+
+A removal's ID has changed, and with it which branch wins a tie, so every seeded run takes another course. One of the three seeds of `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal`
+is now jammed. That test was always near its limit: on six other seeds, two were jammed before and one after.
