@@ -61,7 +61,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [changed tests](changed-tests.md) | Which tests became weaker in the second design, and was that right? |
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
-| | [checks of the promises](promise-checks.md) | Which of the 41 promises break on real processes, pass by pass? |
+| | [checks of the promises](promise-checks.md) | Which promises break on real processes, pass by pass? |
 | | [peers](peers.md) | How to compare fairly with other systems? |
 
 These decisions have been overturned. Each file says at its top what replaced it, and keeps its figures and its mistakes.

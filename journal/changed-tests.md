@@ -639,3 +639,14 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 |---|---|
 | The verdict's `convergence` | A tap is an update that the drill starts, so it has ten seconds of its own, also after the load. Agreement is demanded at their end. A run without taps is judged as before. |
 | `split.test.js` | The guest is let in from the waiting list's banner, which must name them. It was "Invite again". |
+
+## The check of the promises, for the new rule on removals
+
+Each change has controls and forgeries in the self-test's `EDGES`. No profile's faults, rates or limits changed.
+
+| what | the change |
+|---|---|
+| `untrue_word`, for a join that is called applied | **One new excuse,** which is counted: the guest is out by a removal of an earlier seat. The final view must call them overturned and removed, and the inviter must not have made or logged that removal, nor been in its epoch. In return `removed_and_back` and `sealed_for_overturned` demand the new rule. Before, any later seat excused a removal. |
+| `untrue_word`, for a refresh | The old key is the one before the first try, not the last. That ends [a false alarm](bugs/bug-the-check-dates-a-refresh-from-its-retry.md). |
+| A wait for cores | Stricter. It no longer sets aside `untrue_word`, `wrong_roster`, `view_differs_from_log` or `settled_removal_lost`, also where it sets aside `never_settled`. The report lists what it does set aside. |
+| The clients | Three removals in ten are for cause. Half of the joins are taps, if someone waits. A last tap comes only once nothing is owed, and has 30 s of its own. Half of the clients whose disk is lost repeat their last saved send. |

@@ -1,6 +1,6 @@
-# Checking the 41 promises: what held, and what broke?
+# Checking the promises: what held, and what broke?
 
-[outside/promises](../outside/promises/README.md) judges real processes against [a frozen list](../outside/promises/PROMISES.md). Each pass is made by someone who wrote none of the fixes,
+[outside/promises](../outside/promises/README.md) judges real processes against [a list](../outside/promises/PROMISES.md). Each pass is made by someone who wrote none of the fixes,
 on new seeds, and every run counts. *Unusable* is no pass. A seed does not fix a run's timing, so one run of a profile says little about a rare bug. Each pass has a row here, and a section below.
 
 ```sh

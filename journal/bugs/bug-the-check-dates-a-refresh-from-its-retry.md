@@ -1,6 +1,6 @@
 # The check of the promises dates a retried refresh from the retry, and calls a true word untrue
 
-**Open.** Wrong answer, of the checker. Found by the check of the promises.
+**Fixed.** Wrong answer, of the checker. Found by the check of the promises.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The judge takes the old key from just before the call that got the ID, and not b
 
 ## Fix
 
-None has been tried.
+The judge dates a refresh from the first call with its retry key.
 
 ## Cost
 
@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-None shows it.
+The self-test has a retried refresh that changed the key, and one that did not.
 
 ## Attempts to break it
 

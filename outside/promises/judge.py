@@ -11,7 +11,7 @@ import math
 import sys
 from collections import Counter, defaultdict
 
-from relay import is_linked, reached_from
+from relay import is_linked, reached_from, resolve
 from world import PASS_OVER_S, SEATED, checksum
 
 CALM_S = 10
@@ -29,12 +29,16 @@ CLAUSES = {
     "crash": 24, "hang": 24, "server_error": 24, "false_accusation": 25, "clear_text": 26,
     "no_recovery_from_full_disk": 27, "expired_early": 28, "kept_too_long": 28,
     "revocation_late": 29, "revoked_key_served": 29, "puppet_stays": 29, "heir_lacks_history": 30,
+    "false_question": 42, "false_doubt": 45, "retry_key_after_lost_disk": 46,
+    "removed_and_back": 53, "sealed_for_overturned": 53, "wrong_waiting_list": 54, "wrong_logbook": 56, "false_warning": 57,
 }
 # These say only that something took too long, so a late relay makes them worthless.
 TIMED = {"saved_too_early", "agreed_late", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
-         "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays"}
+         "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back"}
+# Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
+WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
 
 
 def load(path):
@@ -68,7 +72,7 @@ class Life:
 class Judge:
     def __init__(self, record):
         self.broken, self.excused, self.checked, self.unusable = defaultdict(list), Counter(), Counter(), []
-        self.figures = {}
+        self.figures, self.set_aside = {}, {}
         self.kinds = defaultdict(list)
         for entry in record:
             self.kinds[entry["k"]].append(entry)
@@ -79,7 +83,8 @@ class Judge:
         self._index_world()
         self._index_passes()
         for check in (self.texts, self.saved, self.owed, self.senders, self.convergence, self.rosters, self.removal, self.order,
-                      self.updates, self.answers, self.logs, self.health, self.catch_up, self.disks, self.expiry, self.revocation, self.harness):
+                      self.updates, self.answers, self.logs, self.health, self.catch_up, self.disks, self.expiry, self.revocation,
+                      self.questions, self.returns, self.overturned, self.waiting_lists, self.retries_after_loss, self.logbooks, self.harness):
             check()
 
     def breaks(self, clause, group, words):
@@ -176,10 +181,11 @@ class Judge:
 
     def _index_calls(self):
         replies = {entry["i"]: entry for entry in self.kinds["reply"]}
-        self.calls, self.sends, self.asked = [], {}, defaultdict(list)
+        self.calls, self.sends, self.asked, first = [], {}, defaultdict(list), {}
         for call in self.kinds["call"]:
             reply = replies.get(call["i"], {})
             call = {**call, "status": reply.get("status"), "ids": reply.get("ids") or [], "error": reply.get("error"), "answered": reply.get("t", math.inf)}
+            call["first"] = first.setdefault(call.get("key") or call["i"], call["t"])  # A try that got no answer may have been taken.
             self.calls.append(call)
             if call["op"] == "send":
                 self.sends.setdefault(call["tx"], call)
@@ -620,12 +626,46 @@ class Judge:
             self.breaks("untrue_word", group, f"{what} is called applied, and they are a member at the end, though nobody has invited them since{where}")
         elif call["op"] == "join" and person not in seats and not self.revoked:
             ours = [x["gen"] for t, x in life.seats.get((group, person), ()) if x["st"] == "standing" and x["by"] == life.n and t >= call["t"] - SLACK_S]
-            if not any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
+            if any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
+                return
+            is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))
+            if is_called_removed and any(not self._had_seen(life, call["first"], removal) for removal in self._removals(group, person)):
+                self.excused["a join that is called applied was outweighed by a removal that it had not seen"] += 1
+            else:
                 self.breaks("untrue_word", group, f"{what} is called applied; they have no seat at the end, and nobody removed them{where}")
         elif call["op"] == "refresh" and not is_out:
-            before = [serial for t, serial in life.serials[group] if t < call["t"] - SLACK_S]
+            before = [serial for t, serial in life.serials[group] if t < call["first"] - SLACK_S]
             if before and before[-1] == life.serials[group][-1][1] and not self.lost_seat(group, life.n, call["t"]):
                 self.breaks("untrue_word", group, f"{what} is called applied, and the final epoch lists its old key")
+
+    def _word_on(self, call):
+        return self.lives[call["n"]][call["l"]].words.get(call["ids"][0] if call["ids"] else None, (0, 0, {"st": None}))[2]
+
+    def _removals(self, group, person, before=math.inf):
+        """Those that were asked for by then, whatever became of them."""
+        return [call for call in self.asked.get((group, "remove", person), ()) if call["t"] <= before]
+
+    def _had_seen(self, life, moment, removal):
+        """Whether this disk surely had that removal by then: it made it, logged it, or was in the epoch that carried it out."""
+        group, person, epoch = removal["g"], removal["people"][0], self._word_on(removal).get("ep")
+        return ((life.n, life.l) == (removal["n"], removal["l"]) and removal["answered"] < moment and not any(
+                    x not in SEATED and removal["t"] < t < moment for t, x in life.standings[group])
+                or any(t < moment and (x["st"], x["by"], x["gen"]) == ("removed", removal["n"], removal["gen"]) for t, x in life.seats.get((group, person), ()))
+                or any(t < moment and (n, l, kind, name) == (life.n, life.l, "epoch", epoch) for t, n, l, kind, name in self.timeline[group]))
+
+    def _could_have_heard(self, speaker, hearer, since, until):
+        """Whether any chain of links, each open one way at any time between, led from one to the other."""
+        indexes = range(bisect.bisect_right(self.net_times, since) - 1, bisect.bisect_right(self.net_times, until))
+        return since <= until and hearer in self._downstream(speaker, indexes)
+
+    @functools.cache
+    def _downstream(self, speaker, indexes):
+        found, left = [speaker], set(range(len(self.lives))) - {speaker}
+        for a in found:
+            near = {b for b in left if any(not resolve(self.nets[index][1], a, b)["cut"] for index in indexes)}
+            left -= near
+            found += near
+        return set(found)
 
     def _settled_and_gone(self, call, person, what):
         group = call["g"]
@@ -736,7 +776,112 @@ class Judge:
                         if fact[0] > forgotten[group].get(person, (-1,))[0]:
                             forgotten[group][person] = fact
 
+    def questions(self):
+        thieves = {person for thief, call in self.revoked.items() for person in (thief, *call["puppets"])}
+        for life in self.all_lives:
+            for moment, _, group, kind, x, _ in life.events:
+                if kind in ("removal_fell", "removal_missed") and not any(call["n"] == x["by"] for call in self._removals(group, x["person"], moment)) and x["person"] not in thieves:
+                    self.breaks("false_question", group, f"{life} reports `{kind}` at {self.at(moment)}, and node {x['by']} never removed node {x['person']}")
+                if kind == "removal_missed":
+                    self.breaks("removed_and_back", group, f"{life} reports at {self.at(moment)} that an invitation has undone node {x['by']}'s removal of node {x['person']}")
+        for entry in self.kinds["views"]:
+            life = self.lives[entry["n"]][entry["l"]]
+            for view in entry["views"]:
+                for person in view.get("questions", ()):
+                    self.checked["questions"] += 1
+                    if not self._removals(view["g"], person, entry["t"]) and person not in thieves:
+                        self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about node {person}, whom nobody had removed")
+                if view.get("is_in_doubt") and not life.l:
+                    self.breaks("false_doubt", view["g"], f"{life} says at {self.at(entry['t'])} that it has lost its disk")
+
+    def returns(self):
+        for (group, op, person), calls in list(self.asked.items()):
+            for call in calls if op == "remove" and group in self.winners else ():
+                life = self.lives[call["n"]][call["l"]]
+                if self._word_on(call)["st"] != "applied" or life.end < math.inf or life.n in self.revoked:
+                    continue
+                self.checked["removals that must hold"] += 1
+                seat = dict(self.side_of(group, life.n)["members"]).get(person)
+                invitations = [c for how in ("join", "return", "confirm") for c in self.asked.get((group, how, person), ())]
+                if seat is not None and not any(self._could_have_heard(life.n, c["n"], call["first"], min(c["answered"], self.end)) for c in invitations):
+                    self.breaks("removed_and_back", group, f"the removal of node {person} that {life} began at {self.at(call['t'])} ({call['ids'][0]}) is called applied, "
+                                                           f"and they have seat {seat} at the end, though no invitation can have seen it")
+
+    def overturned(self):
+        """A removal that meets a later seat overturns that. `removal` follows only those that end the latest."""
+        for life in self.all_lives:
+            out, sealed = defaultdict(dict), set()
+            for moment, _, group, kind, x, inherited in life.events:
+                if kind == "seat" and x["st"] == "overturned":
+                    out[group][x["p"]] = moment
+                elif kind == "seat":
+                    out[group].pop(x["p"], None)
+                elif kind == "standing" and x not in SEATED:
+                    out[group].clear()  # It may take another ledger, and log nothing of that one's seats.
+                elif kind == "delivery" and x["ep"] and x["id"] not in sealed and x["id"] in self.messages:
+                    sealed.add(x["id"])
+                    message = self.messages[x["id"]]
+                    for person, since in out[group].items() if message["call"]["l"] == life.l and not inherited and group in self.winners else ():
+                        if self._removals(group, person, since) and person not in self.side_of(group, life.n)["roster"]:
+                            self.checked["sealings after a seat was overturned"] += 1
+                            if person in self.rosters_of.get((group, x["ep"]), ()):
+                                self.breaks("sealed_for_overturned", group, f"{life} sealed {x['id']} at {self.at(moment)} under {x['ep']}, which lists node {person}, "
+                                                                            f"whose seat it had overturned at {self.at(since)}")
+
+    def waiting_lists(self):
+        for entry in self.kinds["views"]:
+            for view in entry["views"]:
+                group, removed = view["g"], {p for p, _, _, *flag in view.get("former", ()) if any(flag)}
+
+                def is_distrusted(person):
+                    return person in removed and all(call.get("for_cause") for call in self._removals(group, person, entry["t"]))
+                for person in view.get("waiting_list", ()):
+                    self.checked["names on waiting lists"] += 1
+                    inviters = {c["n"] for op in ("join", "return", "confirm") for c in self.asked.get((group, op, person), ()) if c["t"] <= entry["t"]}
+                    if person in dict(view["members"]):
+                        fault = "who is a member"
+                    elif not any(self.lost_seat(group, n) for n in inviters):
+                        fault = "whom nobody had invited who lost a seat"
+                    elif is_distrusted(person):
+                        fault = "who was removed for cause"
+                    elif all(map(is_distrusted, inviters)):
+                        fault = f"whose inviters {sorted(inviters)} were removed for cause"
+                    else:
+                        continue
+                    self.breaks("wrong_waiting_list", group, f"node {entry['n']} offers node {person} at {self.at(entry['t'])}, {fault}")
+        self.checked["taps"] += sum(call["status"] == 200 and not call.get("again") for call in self.calls if call.get("tap"))
+
     # The API.
+
+    def retries_after_loss(self):
+        names = {message["call"]["tx"]: name for name, message in reversed(self.messages.items())}
+        for call in self.calls:
+            if not call.get("after_loss") or call["status"] in (None, 429) or call["status"] >= 500:
+                continue
+            group, life, name = call["g"], self.lives[call["n"]][call["l"]], names[call["tx"]]
+            message, what = self.messages[name], f"{life} repeated key {call['key']} of {name} at {self.at(call['t'])}"
+            self.checked["sends repeated after a lost disk"] += 1
+            if call["ids"] != [name] and not (call["error"] == "not_a_member" and self.lost_seat(group, life.n)):
+                self.breaks("retry_key_after_lost_disk", group, f"{what}, and got {call['status']} {call['error'] or call['ids']}")
+            for epoch, moment in message["sealed"].items():
+                holders = {holder.n for holder, since in message["has"] if since < call["t"] and moment < holder.end and holder.n != life.n}
+                if moment > call["t"] and any(self.was_in_reach(life.n, n, self.first_ran(life), moment) for n in holders):
+                    self.breaks("retry_key_after_lost_disk", group, f"{what}, and sent it again under {epoch} at {self.at(moment)}, though nodes {sorted(holders)[:6]} held it")
+
+    def logbooks(self):
+        for entry in self.kinds["logbook"]:
+            life, counts = self.lives[entry["n"]][entry["l"]], Counter(name for name, *_ in entry["lines"])
+            given = {name: min(offers.values()) for name, offers in life.offers.items()} | {name: moment for name, (moment, _) in life.own.items()}
+            self.checked["lines of the log"] += len(entry["lines"])
+            for name, moment in given.items():
+                if counts[name] != 1 and moment < entry["asked"] - 2 and name in self.messages and self.messages[name]["call"]["g"] not in self.keeps:
+                    self.breaks("wrong_logbook", None, f"the log of {life} ({entry['status']}) has {name} {counts[name]} times")
+            for name, sender, text, arrived in entry["lines"]:
+                call = self.sends.get(text)
+                if not call or call["n"] != sender or self.messages.get(name, {"call": call})["call"] is not call:
+                    self.breaks("wrong_logbook", None, f"the log of {life} has {name} as {text} from node {sender}, which nobody sent so")
+                elif not call["t"] - 1 <= (arrived or 0) <= given.get(name, math.inf) + 1:
+                    self.breaks("wrong_logbook", None, f"the log of {life} says that {name}, sent at {self.at(call['t'])}, arrived at {self.at(arrived or 0)}")
 
     def answers(self):
         by_key, last = {}, {}
@@ -748,6 +893,8 @@ class Judge:
             last[call.get("key"), call.get("misuse")] = call
             if status == 200 and call.get("misuse"):
                 self.breaks("retry_key", call["g"], f"{what} used key {call['key']} for another text, and was answered 200")
+            elif call.get("after_loss") and not (status and status >= 500):
+                continue
             elif status == 200 and call.get("key"):
                 self.checked["repeated calls"] += call["key"] in by_key
                 if by_key.setdefault(call["key"], call["ids"]) != call["ids"]:
@@ -816,6 +963,9 @@ class Judge:
         for entry in self.kinds["crash"] + [entry for entry in self.kinds["no_start"] if not entry["expected"]]:
             self.breaks("crash", None, f"node {entry['n']} {'ended by itself' if entry['k'] == 'crash' else 'did not start'} at {self.at(entry['t'])} "
                                        f"with {entry['status']}: {entry['log'][-250:]!r}")
+        for entry in self.kinds["warnings"]:
+            if untrue := {name: value for name, value in (entry["warnings"] or {}).items() if value}:
+                self.breaks("false_warning", None, f"node {entry['n']} warns of {untrue}")
         for entry in self.kinds["hang"]:
             self.breaks("hang", None, f"node {entry['n']} had not answered {entry['request']} for 30 s at {self.at(entry['t'])}")
         for entry in self.kinds["stats"]:
@@ -924,13 +1074,13 @@ class Judge:
         quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else self.end
         starved = sum(entry.get("starved", 0) for entry in self.kinds["relay"] if quiet < entry["t"] < self.end)
         self.debts = sorted(DEBTS & set(self.broken))
+        if (missing := [clause for clause in self.debts if clause not in WRONG]) and starved > 0.2 * (self.end - quiet):
+            self.unusable.append(f"nodes waited {starved:.0f} s for cores after the last fault, so it is too soon to say {', '.join(missing)}")
+            self.set_aside = {clause: self.broken.pop(clause) for clause in missing}
         moving = tuple(words.split(":")[0] for words in self.broken.get("never_settled", ()))  # Their last words are not yet last.
         for clause in {"wrong_roster", "untrue_word", "view_differs_from_log", "update_unaccounted"} & set(self.broken):
             self.broken[clause] = [words for words in self.broken[clause] if not words.startswith(moving)]
         self.broken = {clause: found for clause, found in self.broken.items() if found}
-        if self.debts and starved > 0.2 * (self.end - quiet):
-            self.unusable.append(f"nodes waited {starved:.0f} s for cores after the last fault, so it is too soon to say {', '.join(self.debts)}")
-            self.broken = {clause: found for clause, found in self.broken.items() if clause not in DEBTS}
         if any(entry["around"] for entry in self.kinds["peers"]):
             self.unusable.append("a node found a way around the relay")
             self.broken = {}
@@ -942,6 +1092,7 @@ class Judge:
         status = 1 if self.broken else 2 if self.unusable else 0
         return {**{key: self.kinds["run"][0][key] for key in ("profile", "seed", "nodes")}, "status": status, "seconds": round(self.end - self.zero),
                 "unusable": self.unusable, "figures": self.figures, "checked": dict(+self.checked), "excused": dict(+self.excused),
+                "set_aside": {clause: {"count": len(found), "first": varied(found)[:12]} for clause, found in self.set_aside.items()},
                 "broken": {clause: {"promise": CLAUSES[clause], "count": len(found), "first": varied(found)[:12]} for clause, found in self.broken.items()}}
 
 

@@ -188,6 +188,60 @@ def lost_settled(r):
     r.wipe(50, 0)
 
 
+def invited_again(r, inviter=2, is_split=True, is_back=True, says_removed=True):
+    """Node 4 is invited to its next seat, perhaps across a split that hides its removal. It ends in the group, or overturned."""
+    if is_split:
+        r.net(19, cut={"a": [2, 4], "b": [0, 1, 3, 5], "cut": True})
+        r.net(24)
+        r.delay(24.1, 2, "seat", p=4)
+        r.delay(24.2, 2, "epoch", ep=E2)
+    r.call(22, inviter, "join", ["k"], people=[4], key="k")
+    r.event(22.1, inviter, "seat", p=4, gen=1, st="standing", by=inviter, undone=False)
+    r.word(22.2, inviter, "k", "join", 4)
+    for n in REST:
+        r.views[n].update({"members": r.views[n]["members"] + [[4, 1]]} if is_back else {"former": [[4, 1, "overturned", says_removed]]})
+
+
+def overturns_and_seals(r):
+    r.find(2, "seat", p=4)["x"].update(st="overturned", gen=1)
+    r.message(30, 2, "d", E1, REST)
+
+
+def waits(r, inviter=4, for_cause=False, own_removal=False):
+    """Node 5 is on the waiting list, as a guest of node 4, which was removed."""
+    next(e for e in r.entries if e.get("op") == "remove")["for_cause"] = for_cause
+    r.call(19, inviter, "join", status=None, people=[5], key="guest")
+    if own_removal:
+        r.call(30, 0, "remove", status=None, people=[5], gen=0, key="out", for_cause=True)
+    r.views[2].update(waiting_list=[5], former=[[4, 0, "removed", True], [5, 0, "overturned", own_removal]])
+
+
+def repeats(r, ids=("a",), seals=False, **answer):
+    r.wipe(50, 0)
+    r.call(70, 0, "send", ids, key="a", tx="a", again=True, after_loss=True, **answer)
+    if seals:
+        r.event(71, 0, "delivery", id="a", st="sent", ep=E2, holders=[])
+
+
+def prints(r, change=lambda lines: lines):
+    r.add(301, "logbook", n=2, asked=301, status=200, lines=change([["a", 0, "a", 5], ["b", 0, "b", 6], ["c", 0, "c", 25]]))
+
+
+def retried_refresh(r, serial):
+    """Node 1 is killed before it answers."""
+    r.call(39, 1, "refresh", status=None, people=[], key="f")
+    r.epoch(39.5, 1, E2, serial=serial)
+    r.call(42, 1, "refresh", ["f"], people=[], key="f")
+    r.word(42.1, 1, "f", "refresh", None)
+
+
+def starved(r, *clauses):
+    for clause in clauses:
+        FORGERIES[clause](r)
+    r.add(210, "quiet")
+    r.add(250, "relay", late={}, seen=0, clear_text=0, starved=30)
+
+
 FORGERIES = {
     "saved_too_early": lambda r: [r.delay(7 + n, n, "shown", id="b") for n in (1, 2, 3)],
     "never_shown": lambda r: r.drop(4, "shown", id="b"),
@@ -244,6 +298,45 @@ FORGERIES = {
     "revoked_key_served": revokes,
     "puppet_stays": lambda r: revokes(r, [2]),
     "heir_lacks_history": lambda r: r.call(50, 0, "confirm", people=[5], old=4),
+    "false_question": lambda r: r.views[2].update(questions=[3]),
+    "false_doubt": lambda r: r.views[1].update(is_in_doubt=True),
+    "retry_key_after_lost_disk": lambda r: repeats(r, ["another"]),
+    "removed_and_back": invited_again,
+    "sealed_for_overturned": overturns_and_seals,
+    "wrong_waiting_list": lambda r: waits(r, for_cause=True),
+    "wrong_logbook": lambda r: prints(r, lambda lines: lines[1:]),
+    "false_warning": lambda r: r.add(301, "warnings", n=2, warnings={"is_on_two_devices": True, "wrong_clocks": []}),
+}
+
+# Records close to a clause's edge: the clause, whether it must break, and how the record is made.
+EDGES = {
+    "a question about someone who was removed": ("false_question", False, lambda r: r.views[2].update(questions=[4])),
+    "a question that comes before the removal": ("false_question", True, lambda r: r.view(10, 2, E1, ALL, None).update(questions=[4])),
+    "a fallen removal that was made": ("false_question", False, lambda r: r.event(50, 2, "removal_fell", person=4, by=0)),
+    "a fallen removal with another author": ("false_question", True, lambda r: r.event(50, 2, "removal_fell", person=4, by=1)),
+    "doubt after a wipe": ("false_doubt", False, lambda r: (r.wipe(50, 0), r.views[0].update(is_in_doubt=True))),
+    "a retry after a wipe": ("retry_key_after_lost_disk", False, repeats),
+    "a retry that is refused": ("retry_key_after_lost_disk", True, lambda r: repeats(r, [], status=400, error="bad_retry_key")),
+    "a retry that is sealed again": ("retry_key_after_lost_disk", True, lambda r: repeats(r, seals=True)),
+    "an invitation that can have seen the removal": ("removed_and_back", False, lambda r: invited_again(r, is_split=False)),
+    "a removal that is said to have missed": ("removed_and_back", True, lambda r: r.event(50, 2, "removal_missed", person=4, by=0)),
+    "a join that had not seen the removal": ("untrue_word", False, lambda r: invited_again(r, is_back=False)),
+    "such a join, whose guest is not called removed": ("untrue_word", True, lambda r: invited_again(r, is_back=False, says_removed=False)),
+    "a join by one who had logged the removal": ("untrue_word", True, lambda r: invited_again(r, is_split=False, is_back=False)),
+    "a join by the remover": ("untrue_word", True, lambda r: (r.drop(0, "seat", p=4), invited_again(r, inviter=0, is_back=False))),
+    "a guest of someone who was removed": ("wrong_waiting_list", False, waits),
+    "a guest of someone who has stayed": ("wrong_waiting_list", True, lambda r: waits(r, inviter=3)),
+    "a guest who was removed for cause": ("wrong_waiting_list", True, lambda r: waits(r, own_removal=True)),
+    "a true log": ("wrong_logbook", False, prints),
+    "a log with a line twice": ("wrong_logbook", True, lambda r: prints(r, lambda lines: lines + lines[:1])),
+    "a log with another sender": ("wrong_logbook", True, lambda r: prints(r, lambda lines: [["a", 1, "a", 5], *lines[1:]])),
+    "a log with a late time": ("wrong_logbook", True, lambda r: prints(r, lambda lines: [["a", 0, "a", 9], *lines[1:]])),
+    "a retried refresh that changed the key": ("untrue_word", False, lambda r: retried_refresh(r, 1)),
+    "a retried refresh that did not": ("untrue_word", True, lambda r: retried_refresh(r, 0)),
+    "a missing message on a busy machine": ("never_shown", False, lambda r: starved(r, "never_shown")),
+    "an untrue word on a busy machine": ("untrue_word", True, lambda r: starved(r, "untrue_word")),
+    "the same in a group that has not settled": ("untrue_word", True, lambda r: starved(r, "untrue_word", "never_settled")),
+    "a wrong roster on a busy machine": ("wrong_roster", True, lambda r: starved(r, "wrong_roster")),
 }
 
 # Commits that no clock calls for: the seconds between them, the first and the last. The run ends at 300.5.
@@ -312,6 +405,11 @@ def main():
         is_counted = "sealed for someone whose removal no disk held" in report["excused"]
         if ("sealed_for_removed_witness_away" in report["broken"], is_counted) != (bool(name), not name):
             failures.append(f"a second removal is misjudged when {name or 'it came after the wipe'}")
+    for name, (clause, is_forged, make) in EDGES.items():
+        make(record := Record())
+        if (clause in record.verdict()["broken"]) != is_forged:
+            failures.append(f"{name} is misjudged")
     failures += faults_with_passes()
-    print(*failures or [f"The eight controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1} forgeries are caught."], sep="\n")
+    forged = sum(is_forged for _, is_forged, _ in EDGES.values())
+    print(*failures or [f"All {8 + len(EDGES) - forged} controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1 + forged} forgeries are caught."], sep="\n")
     return 1 if failures else 0

@@ -82,6 +82,7 @@ class Node:
         self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
         self.turns, self.waiting = defaultdict(asyncio.Lock), defaultdict(int)
         self._switch, self._waited = asyncio.Lock(), (None, 0)
+        self.sent, self._last_saved = {}, None  # How to repeat each send of this life, and the last that was saved.
 
     @property
     def running(self):
@@ -130,6 +131,9 @@ class Node:
         if self.person:
             self.world.spawn(self.look(why="start"))
             self.world.spawn(self.try_stale_cursors())
+        if self._last_saved and self._last_saved[0] < self.life:
+            self.world.spawn(self.world.repeat_after_loss(*self._last_saved[1:]))
+            self._last_saved = None
 
     async def try_stale_cursors(self):
         """Asks as a client would that has not noticed the loss of a disk."""
@@ -163,7 +167,7 @@ class Node:
                     shutil.copytree(self.folder / "backup", self.data)
                 if self.cursor:
                     self.stale_cursors.append((self.life, self.cursor))
-                self.life, self.cursor = self.life + 1, 0
+                self.life, self.cursor, self.sent = self.life + 1, 0, {}
                 self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
                 self.note("life", how=then, parent=self.backup_life if then == "restore" else None)
 
@@ -193,6 +197,15 @@ class Node:
         upto = self.cursor
         status, events = await self._read_log(self.api, 0)
         self.note("log", status=status, upto=upto, sums=[[event[0], checksum(*event[1:])] for event in events])
+
+    async def read_logbook(self):
+        """The ICS 309 of all its groups, without the notices."""
+        asked, groups = time.time(), (await self.get("/v1/groups"))[1]
+        if groups:
+            status, log = await self.get("/v1/log?groups=" + ",".join(group["id"] for group in groups))
+            lines = [[line["id"][:16], self.world.who(line["sender"]), digest(line["text"]), line["arrived_at_unix_s"]]
+                     for line in (log["lines"] if status == 200 else ()) if line["sender"]]
+            self.note("logbook", asked=asked, status=status, lines=lines)
 
     async def back_up(self):
         """Copies the disk aside at one instant, as a snapshot of the file system would."""
@@ -271,9 +284,9 @@ class Node:
             views.append({"g": seen["id"][:8], "standing": seen["standing"], "ep": epoch_name(epoch.get("id")),
                           "roster": sorted(map(who, epoch.get("roster", []))), "key": epoch.get("key_fingerprint"),
                           "members": [[who(m["id"]), m["generation"]] for m in seen["members"]],
-                          "former": [[who(m["id"]), m["generation"], m["seat"]] for m in seen["former"]],
-                          **{key: [who(p) for p in seen[key]] for key in ("questions", "wronged", "unheard", "two_faced")},
-                          **{key: seen[key] for key in ("waiting", "old_states", "shortage", "to_go")},
+                          "former": [[who(m["id"]), m["generation"], m["seat"], m["is_removed"]] for m in seen["former"]],
+                          **{key: [who(p) for p in seen[key]] for key in ("questions", "suspects", "waiting_list", "wronged", "unheard", "two_faced")},
+                          **{key: seen[key] for key in ("waiting", "old_states", "shortage", "to_go", "is_in_doubt")},
                           "replacements": [who(r["new"]) for r in seen["replacements"]]})
         self.note("views", asked=asked, why=why, views=views)
         return views
@@ -315,6 +328,8 @@ class Node:
             self.roster[group] = self.roster[group].union(data["add"]).difference(data["rem"])
         elif kind == "delivery":
             self.states[data["id"]] = data["st"]
+            if data["st"] == "saved" and data["id"] in self.sent:
+                self._last_saved = (self.life, *self.sent[data["id"]])
             if data["st"] == "waiting:question":
                 self.world.spawn(self.world.answer_questions(self, group))
         elif kind == "update":
@@ -333,6 +348,7 @@ class World:
         self.people, self.groups, self.pools, self.rules, self._slots = {}, {}, {}, {}, {}
         self.tasks, self.loads, self.examinations, self.examiners = set(), [], [], asyncio.Semaphore(3)
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
+        self.expiring, self.is_quiet = set(), False
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
 
     def note(self, kind, **fields):
@@ -443,6 +459,8 @@ class World:
     async def call(self, node, group, op, method, path, body=None, **facts):
         serial, life = next(self.serials), node.life
         node.note("call", i=serial, g=group, op=op, **facts)
+        if op == "keep":
+            self.expiring.add(group)
         status, reply = await node.ask(method, path, body)
         short = None
         if status == 200:
@@ -501,6 +519,8 @@ class World:
                 ids = await self.insist(*arguments, body, also=(404, 409) if eager else (), key=key, tx=digest(text))
         finally:
             node.waiting[group] -= 1
+        if ids and node.life == life:
+            node.sent[ids[0]] = arguments, body
         if ids and then:
             await then()
         if ids and (then or self.rng.random() < 0.04):
@@ -516,11 +536,23 @@ class World:
             other = {**body, "text": "x" + body["text"]}
             await self.insist(*arguments, other, again=True, key=facts["key"], tx=digest(other["text"]), misuse=True)
 
+    async def repeat_after_loss(self, arguments, body):
+        """A client that has outlived its node's disk repeats its last send: as soon as the group is back, a while later, or never."""
+        node, group = arguments[:2]
+        life, wait = node.life, self.rng.choice([0, self.rng.uniform(0, 15), None, None])
+        if wait is not None and group not in self.expiring and await self.until(lambda: node.standing.get(group) in SEATED, 30):
+            await asyncio.sleep(wait)
+            if node.life == life and not self.is_quiet:
+                await self.insist(*arguments, body, again=True, after_loss=True, key=body["retry_key"], tx=digest(body["text"]))
+
     async def update(self, node, group, op, people=(), view=None, then=None):
-        """A join, a removal (of oneself: leaving) or a refresh."""
+        """A join, a tap on the waiting list, a removal (of oneself: leaving) or a refresh."""
         life, key, base = node.life, f"u{next(self.serials)}", f"/v1/groups/{self.groups[group]}"
-        facts, body = {"key": key, "people": list(people)}, None
-        if op == "join":
+        facts, body, query = {"key": key, "people": list(people)}, None, f"?retry_key={key}"
+        if op == "tap":
+            op, facts["tap"] = "join", True
+            method, path, body = "POST", base + "/waiting-list", {"people": [self.nodes[n].person for n in people]}
+        elif op == "join":
             method, path, body = "POST", base + "/members", {"cards": [self.nodes[n].card for n in people]}
         elif op == "refresh":
             method, path = "POST", base + "/refresh"
@@ -530,7 +562,9 @@ class World:
                 return None
             facts["gen"] = dict(view["members"])[people[0]]
             method, path = ("POST", base + "/leave") if people[0] == node.n else ("DELETE", f"{base}/members/{self.nodes[people[0]].person}")
-        arguments = (node, group, op, method, f"{path}?retry_key={key}")
+            if people[0] != node.n and self.rng.random() < 0.3:
+                facts["for_cause"], query = True, query + "&for_cause=true"
+        arguments = (node, group, op, method, path + query)
         ids = await self.insist(*arguments, body, **facts)
         if ids and then:
             await then()
@@ -554,6 +588,8 @@ class World:
         op = rng.choices(("join", "remove", "refresh"), mix)[0]
         outside = [n for n in (self.pools[group] if guests is None else guests) if n not in seated]
         removable = [n for n in seated if n not in spare and (targets is None or n in targets) and (n != node.n or rng.random() < 0.3)]
+        if op == "join" and (waiting := [n for n in view["waiting_list"] if n in outside]) and rng.random() < 0.5:
+            return await self.update(node, group, "tap", rng.sample(waiting, rng.randint(1, min(len(waiting), 3))), then=then)
         if op == "join" and outside:
             return await self.update(node, group, op, [rng.choice(outside)], then=then)
         if op == "remove" and removable and len(seated) > least:
@@ -579,6 +615,12 @@ class World:
                     path = f"/v1/groups/{self.groups[group]}/questions/{self.nodes[person].person}"
                     await self.call(node, group, "withdraw", "DELETE", path, people=[person])
             self._answering.discard((node.n, group))
+
+    async def let_all_in(self, group):
+        """One member's tap for the whole waiting list, if there is one."""
+        node = self.rng.choice(self.members(group) or [None])
+        view = node and next(iter(await node.look(group)), None)
+        return view and view["waiting_list"] and await self.update(node, group, "tap", view["waiting_list"])
 
     async def pass_over(self, node, view):
         """What a user does after a lost disk and a long quiet: goes on without the unheard members whom the node can't reach."""
@@ -634,12 +676,15 @@ class World:
             await asyncio.sleep(0.25)
 
     async def finish(self, record_path, drain_s):
-        """Ends load and faults, and waits until nothing is owed. After 30 s the links become perfect too."""
+        """Ends load and faults, and waits until nothing is owed. After 30 s the links become perfect too.
+
+        Only then are the waiting lists let in, since a tap starts the ten seconds anew. What that makes owed has 30 s.
+        """
         for load in self.loads:
             load.cancel()
         await self.mend()
         self.note("quiet")
-        began = time.time()
+        began, has_tapped, self.is_quiet = time.time(), False, True
         self.hushed_until = began + 55
         await asyncio.sleep(12)
         while True:
@@ -661,7 +706,10 @@ class World:
             judge = subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/judge.py", record_path])
             await self.until(lambda: judge.poll() is not None, 120)
             if judge.wait() == 0 and self.changed_at < time.time() - 6 and not any(any(node.waiting.values()) for node in self.nodes):
-                break
+                if has_tapped or not any(await asyncio.gather(*map(self.let_all_in, self.groups))):
+                    break
+                has_tapped, drain_s = True, time.time() - began + 30
+                await asyncio.sleep(7)
             await asyncio.sleep(5)
         await asyncio.gather(*(node.look(why="end") for node in self.nodes))
         await asyncio.sleep(0.5)
@@ -671,9 +719,11 @@ class World:
                 await node.read_again()
                 await node.try_stale_cursors()
                 node.note("stats", stats=(await node.get("/v1/stats"))[1])
+                node.note("warnings", warnings=(await node.get("/v1/warnings"))[1])
                 peers = (await node.get("/v1/peers"))[1] or []
                 node.note("peers", around=[p["address"] for p in peers if p["address"] and int(p["address"].split(".")[2]) < 100])
         for node in self.rng.sample(self.nodes, min(8, len(self.nodes))):
+            await node.read_logbook()
             files = [file for file in node.folder.rglob("*") if file.is_file() and file.name not in ("filler", "api.json")]
             node.note("files", count=len(files), clear=[file.name for file in files if file.exists() and MARK.encode() in file.read_bytes()])
         self.note("done", overflows=self.relay.overflows())
