@@ -27,6 +27,8 @@ pub const SAFE_BYTES: usize = 600;
 /// No wait above the network is a multiple of less or of more than this. On a faster link, waiting
 /// is for processors and disks, and a jam must not stretch them all.
 pub const USUAL_TRIPS: (Duration, Duration) = (ms(25), s(2));
+/// A processor that is this late has stalled, so that its round trips say nothing of the way.
+pub const STALL: Duration = ms(15);
 /// No silence is believed for longer, and no ack that is twice as late is timed.
 pub const MEMORY: Duration = s(8);
 

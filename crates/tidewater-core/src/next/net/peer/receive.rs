@@ -107,12 +107,13 @@ impl<T: Clone> Peer<T> {
         let is_on_route = is_same_way && flight.is_direct != self.route.is_relayed();
         let trip = shared.trip_since(flight.slot.sent_at);
         // A peer who has slept says nothing of the way. Nor may its word make that seem much shorter.
-        let is_telling = |it: &Duration| *it <= trip / 2 && it.as_millis() < u8::MAX.into();
-        if held.is_some_and(|it| !is_telling(&it)) {
-            self.distance.lost = 0;
+        let is_telling =
+            |it: &Duration| *it <= trip / 2 + tuning::STALL && it.as_millis() < u8::MAX.into();
+        if held.is_some_and(|it| !is_telling(&it)) || shared.waited > trip + tuning::STALL {
+            shared.ways.on_untimed(flight.slot.place, &mut self.distance);
         } else if let Some(held) = held.filter(|_| is_on_route) {
             let home = if flight.is_direct { self.home(&shared.ways) } else { self.relayed() };
-            let (on_the_way, was_away) = (trip - held, self.was_away(&shared.ways));
+            let (on_the_way, was_away) = (trip - held.min(trip / 2), self.was_away(&shared.ways));
             shared.ways.on_trip(
                 now,
                 (home, &mut self.distance),

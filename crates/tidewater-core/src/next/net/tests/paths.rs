@@ -123,7 +123,7 @@ fn knocks_find_the_one_who_answers_and_its_distance_without_a_handshake() {
         panic!("one echo")
     };
     assert!(person == mesh.ids[77] && (ms(20)..ms(21)).contains(&trip));
-    assert_eq!(mesh.air_bytes, 99 * 34 + 32);
+    assert_eq!(mesh.air_bytes, 99 * 38 + 32);
 }
 
 fn nowhere(host: u8) -> SocketAddr {
@@ -236,6 +236,6 @@ fn only_the_one_who_is_meant_echoes_and_no_echo_is_as_long_as_its_knock() {
             mesh.nets[node].receive(mesh.now, mesh.addresses[0], &knock);
             mesh.nets[node].poll_transmit(mesh.now).map(|echo| echo.bytes.len())
         });
-        assert_eq!(echoes, [Some(knock.len() - 2), None]);
+        assert_eq!(echoes, [Some(if is_padded { knock.len() - 2 } else { 4 }), None]);
     }
 }

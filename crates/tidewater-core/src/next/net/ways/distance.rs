@@ -8,7 +8,7 @@ use super::{Path, Place, Seconds, age};
 use crate::time::Instant;
 
 /// No way is longer: a hop by satellite, and some.
-const LONGEST: Seconds = 0.8;
+pub const LONGEST: Seconds = 0.8;
 /// The signs in a row that make a peer astray, and the timeouts that do if it has never answered.
 const STRAYING: (u8, u8) = (4, 3);
 /// For how long one peer's answer shows that no queue stands before all.

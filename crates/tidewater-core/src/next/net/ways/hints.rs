@@ -9,7 +9,7 @@ use super::{CALM, Place, Seconds, Ways, age, queues::HALF_LIFE};
 use crate::time::Instant;
 
 /// What a queue counts in, and the root of a round trip, and a loss.
-const UNITS: (Seconds, f32, f32) = (0.02, 0.0025, 0.005);
+const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.005);
 /// For so long a node's own ack is fresher news than a hint.
 const FRESH: Seconds = 0.5;
 /// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
@@ -49,7 +49,15 @@ impl Ways {
     }
 
     pub fn heed(&mut self, now: Instant, from: Place, hints: Hints) {
-        let [home, exit] = hints.queues.map(|it| decode(it, UNITS.0));
+        let least = decode(hints.least, UNITS.1).map(|it| it * it).filter(|_| from == Place::Home);
+        let rise = least.map_or(0.0, |it| it - self.path(Place::Home).trips.least);
+        if self.spell.bears_out(rise) {
+            self.lengthen_all(now, rise, self.spell.since);
+        }
+        // What a neighbour takes for a queue may be known here to be the route.
+        let known = if rise.is_finite() { (-rise - CALM).max(0.0) } else { 0.0 };
+        let [home, exit] =
+            hints.queues.map(|it| decode(it, UNITS.0).map(|it| (it - known).max(0.0)));
         // The queues of someone abroad are on the way there.
         let abroad = decode(hints.queues[0].max(hints.queues[1]), UNITS.0).filter(|&it| it > 0.0);
         let (is_young, path) = (self.is_young(now), self.path_mut(from));
@@ -61,8 +69,9 @@ impl Ways {
         if from != Place::Home {
             return;
         }
-        let least = decode(hints.least, UNITS.1).map(|it| it * it).filter(|_| is_young);
-        if let Some(least) = least.filter(|it| 2.0 * it + CALM < path.trips.least) {
+        if let Some(least) =
+            least.filter(|it| is_young && !path.has_grown() && 2.0 * it + CALM < path.trips.least)
+        {
             path.trips.shorten(least);
         }
         decode(hints.losses, UNITS.2).inspect(|&losses| self.luck.heed(losses));

@@ -17,7 +17,7 @@ const HEARSAY: f32 = 0.05;
 /// What each person who is known adds to the longest guess and spell. A few can't fill a link by their repeats, and
 /// their bad links look much like full ones.
 const FOR_EACH_PERSON: (Seconds, Seconds) = (0.008, 0.2);
-pub const SHORTEST_SPELL: Seconds = 4.0;
+const SHORTEST_SPELL: Seconds = 4.0;
 const LONGEST_SPELL: Seconds = 60.0;
 
 pub struct Luck {

@@ -58,7 +58,7 @@ fn span(seconds: Seconds) -> Duration {
 /// A datagram's place in a window.
 #[derive(Clone, Copy)]
 pub struct Slot {
-    place: Place,
+    pub place: Place,
     number: u64,
     /// The node's own bytes that were still ahead of its end, and all that had been sent there by then.
     ahead: f32,
@@ -181,8 +181,9 @@ impl Ways {
         }
         let whole = trip;
         let trip = distance.level(now, path, (trip, slot.ahead), is_labelled);
+        let delay = path.trips.delay(trip, slot.ahead);
         let queue = path.on_ack(now, Sample { slot, trip, misses, is_prompt }, &self.luck);
-        let (least, ahead, luck) = (path.trips.least, slot.ahead, self.luck.calm_losses);
+        let (ahead, luck) = (slot.ahead, self.luck.calm_losses);
         tracing::trace!(
             "{place:?} trip {whole:.3} ahead {ahead:.0} queue {queue:.3} pause {:.3} luck {luck:.2}",
             path.brake.pause(now)
@@ -192,16 +193,29 @@ impl Ways {
         let is_direct = !matches!(place, Place::Relayed(_));
         let is_witness = home == Place::Home || is_homeless && is_direct && queue == 0.0;
         self.luck.on_ack(now, misses, is_prompt && is_witness);
-        if place.is_abroad() {
+        // Whoever is astray may only be saving power.
+        if place.is_abroad() && !matches!(place, Place::Astray(_)) {
             self.exit.on_ack(now, place, queue);
         }
+        let since = self.spell.since;
         if (place == Place::Home || place.is_abroad())
-            && let Some(rise) = self.spell.add(now, (trip, least), misses, &self.luck)
+            && let Some(rise) = self.spell.add(now, delay, misses, &self.luck)
         {
-            let shorter = self.paths.values_mut().filter(|it| it.trips.least < rise);
-            shorter.for_each(|it| it.lengthen(now, rise));
-            self.exit.brake = Brake::default();
+            self.lengthen_all(now, rise, since);
         }
+    }
+
+    /// An answer has come that says nothing of the way, since one end has been slow to take its datagrams.
+    pub fn on_untimed(&mut self, place: Place, distance: &mut Distance) {
+        distance.lost = 0;
+        self.path_mut(place).on_untimed();
+    }
+
+    /// Every route has become longer, unless an ack has come on time by it `since`.
+    fn lengthen_all(&mut self, now: Instant, rise: Seconds, since: Instant) {
+        let stale = self.paths.values_mut().filter(|it| it.clear_at < since);
+        stale.for_each(|it| it.lengthen(now, rise));
+        (self.exit, self.spell) = Default::default();
     }
 
     fn path_mut(&mut self, place: Place) -> &mut Path {

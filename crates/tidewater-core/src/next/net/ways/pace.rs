@@ -62,7 +62,8 @@ impl Ways {
     /// more datagrams are `waiting`, since whoever serves many needs a larger share.
     pub fn rest(&mut self, now: Instant, place: Place, class: Class, bytes: usize, waiting: usize) {
         let pause = self.braking(now, place, Brake::pause);
-        if pause == 0.0 {
+        // What has left during a rest, as a survey's knocks do, must not put off the rest of its class for ever.
+        if pause == 0.0 || self.rested_at(now, place, class) > now {
             return;
         }
         let (size, waiting) = ((bytes.max(300) + 300) as f32 / 600.0, waiting.min(48) as f32);
@@ -78,7 +79,7 @@ impl Ways {
         };
         let is_carried = matches!(class, Class::Urgent | Class::Live | Class::Backlog);
         let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
-        let rest = (now, now + span((pause * size * factor).min(LONGEST_REST)));
+        let rest = (now, now + span((pause * size * factor * 1.0).min(LONGEST_REST)));
         match class {
             Class::Urgent | Class::Live => self.path_mut(place).rest = rest,
             _ if place == Place::Strangers => self.path_mut(place).rest = rest,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     CALM, Seconds, Slot, age,
     brake::Brake,
+    distance::LONGEST,
     luck::{Luck, WORST_LUCK},
     queues::{Fading, HALF_LIFE, Spell},
     span,
@@ -41,7 +42,7 @@ pub struct Path {
     timed: Option<(Slot, Seconds)>,
     /// The least round trip before the route seemed to grow longer, and when that was.
     former: Option<(Seconds, Instant)>,
-    spell: Spell,
+    pub(super) spell: Spell,
     /// How late the last acks were, how late acks are as of the last, and the most, which only fades.
     excesses: [Seconds; 3],
     pub(super) queue: Fading,
@@ -90,6 +91,11 @@ impl Path {
         self.trips.least.is_finite().then(|| span(self.trips.least))
     }
 
+    /// Whether its route has lately been found to be longer.
+    pub(super) fn has_grown(&self) -> bool {
+        self.former.is_some()
+    }
+
     pub fn acked_at(&self) -> Instant {
         self.queue.1
     }
@@ -129,9 +135,13 @@ impl Path {
     }
 
     pub(super) fn lengthen(&mut self, now: Instant, rise: Seconds) {
-        self.former = Some((self.former.map_or(self.trips.least, |it| it.0), now));
-        self.trips.lengthen(rise);
-        (self.queue.0, self.peak, self.spell, self.brake) = Default::default();
+        let former = self.former.map_or(self.trips.least, |it| it.0);
+        if self.trips.least + rise - former < LONGEST {
+            (self.former, self.clear_at) = (Some((former, now)), now);
+            self.trips.lengthen(rise);
+            (self.queue.0, self.peak, self.spell, self.brake) = Default::default();
+            (self.met, self.excesses, self.strain) = Default::default();
+        }
     }
 
     /// Returns its number in the window, and the bytes ahead, these included.
@@ -161,6 +171,12 @@ impl Path {
             self.peak.raise(now, queue);
             self.brake.on_hush(now, queue);
         }
+    }
+
+    /// Someone has answered who was slow for a reason of its own, or of this node's.
+    pub(super) fn on_untimed(&mut self) {
+        self.hush.0 = 0;
+        self.earn(true);
     }
 
     /// Takes in an answer, and returns the queue that it has met.
@@ -194,7 +210,7 @@ impl Path {
         }
         self.brake.on_queue(now, self.met);
         self.earn(self.met == 0.0);
-        if let Some(rise) = self.spell.add(now, (trip, least), misses, luck) {
+        if let Some(rise) = self.spell.add(now, self.trips.delay(trip, slot.ahead), misses, luck) {
             self.lengthen(now, rise);
         }
         self.met

@@ -3,12 +3,18 @@
 use super::{
     CALM, Place, Seconds, age,
     brake::Brake,
-    luck::{Luck, SHORTEST_SPELL, WORST_LUCK},
+    distance::LONGEST,
+    luck::{Luck, WORST_LUCK},
 };
 use crate::time::Instant;
 
 /// Without news a queue is taken to halve in this time. No older ack is compared with a new one.
 pub const HALF_LIFE: Seconds = 2.0;
+
+/// Two delays are level if they differ by no more than jitter and this share.
+const BAND: f32 = 0.25;
+/// So many level delays, over at least this time and two of them, are the route's own.
+const LEVEL: (f32, Seconds) = (5.0, 1.0);
 
 /// A queue, and when it was met.
 #[derive(Clone, Copy, Default)]
@@ -52,41 +58,46 @@ impl Exit {
     }
 }
 
-/// A run of late acks. A delay is the route's own if it is steady and has outlasted the brakes.
-/// A full queue is steady too, but it overflows. So with unusual losses that takes longer.
+/// A run of late acks. A delay is the route's own if the quickest of them keep meeting the same: a
+/// queue moves, with the load and with the brakes. A full one does not, but its losses give it away.
 #[derive(Clone, Copy, Default)]
 pub struct Spell {
-    since: Instant,
+    pub since: Instant,
+    floor: Seconds,
+    /// The acks that met about that, all acks, and the misses before them.
+    level: f32,
     acks: f32,
     misses: f32,
-    least: Seconds,
-    most: Seconds,
 }
 
 impl Spell {
-    /// Returns how much longer than `usual` the route has become, once that is clear.
+    /// Takes in how much longer than usual a trip was, and how much of that may be `jitter`. Returns
+    /// how much longer the route has become, once that is clear.
     pub fn add(
         &mut self,
         now: Instant,
-        (trip, usual): (Seconds, Seconds),
+        (delay, jitter): (Seconds, Seconds),
         misses: f32,
         luck: &Luck,
     ) -> Option<Seconds> {
-        let delay = (trip - usual).max(0.0);
-        let (least, most) = (self.least.min(delay), self.most.max(delay));
-        let is_steady = least >= CALM && most - least <= (2.0 * least).min(usual.min(1.0) + 0.15);
-        *self = match is_steady {
-            true => {
-                Spell { acks: self.acks + 1.0, misses: self.misses + misses, least, most, ..*self }
-            }
-            false => Spell { since: now, acks: 1.0, misses: 0.0, least: delay, most: delay },
-        };
-        let wait = match self.misses / self.acks {
-            losses if losses <= 1.3 * luck.calm_losses + 0.04 => SHORTEST_SPELL + 5.0 * least,
-            losses if losses <= 1.3 * WORST_LUCK => luck.longest_spell(),
-            _ => f32::INFINITY,
-        };
-        let acks = luck.longest_spell().clamp(6.0, 12.0);
-        (self.acks >= acks && age(now, self.since) > wait).then(|| std::mem::take(self).least)
+        let (floor, band) = (self.floor, jitter + self.floor * BAND);
+        let is_left = delay > floor + band && 2.0 * self.level < self.acks;
+        if floor < CALM || delay < (floor - band).max(CALM) || is_left {
+            *self = Spell { since: now, floor: delay, level: 1.0, acks: 1.0, misses: 0.0 };
+            return None;
+        }
+        (self.acks, self.misses) = (self.acks + 1.0, self.misses + misses);
+        (delay <= floor + band).then_some(())?;
+        (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
+        let is_overflow = self.misses > self.acks * (1.5 * luck.calm_losses + 0.1) + 3.0;
+        let wait = if is_overflow { luck.longest_spell() } else { LEVEL.1 + 2.0 * floor };
+        let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
+        let is_possible = floor < LONGEST && self.misses < 1.3 * WORST_LUCK * self.acks;
+        (is_clear && is_possible).then(|| std::mem::take(self).floor)
+    }
+
+    /// Whether the route may well have become so much longer.
+    pub fn bears_out(&self, rise: Seconds) -> bool {
+        self.floor >= CALM && (0.8 * rise..1.5 * rise).contains(&self.floor)
     }
 }

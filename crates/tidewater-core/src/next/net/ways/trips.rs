@@ -41,8 +41,14 @@ impl Trips {
 
     /// How much longer a trip was than jitter and size account for.
     pub fn surplus(&self, trip: Seconds, ahead: f32) -> Seconds {
+        let (delay, spread) = self.delay(trip, ahead);
+        (delay - spread).max(0.0)
+    }
+
+    /// How much longer than the least it was, but for its size, and how much of that jitter may be.
+    pub fn delay(&self, trip: Seconds, ahead: f32) -> (Seconds, Seconds) {
         let spread = (6.0 * self.jitter).min(self.least + 4.0 * self.deviation);
-        (trip - self.least - spread - ahead * self.byte_time).max(0.0)
+        (trip - self.least - ahead * self.byte_time, spread)
     }
 
     /// Half of all trips are, unless a queue stands.
