@@ -85,8 +85,8 @@ impl Node {
     }
 
     fn drain_net(&mut self) {
-        let Node { cx, groups, consent, tap, .. } = self;
-        while let Some(event) = cx.transport.net.poll_event() {
+        while let Some(event) = self.cx.transport.net.poll_event() {
+            let Node { cx, groups, consent, tap, .. } = self;
             let is_given_up = matches!(event, net::Event::Undelivered(..));
             match event {
                 net::Event::Frame(peer, bytes) => {
@@ -118,6 +118,7 @@ impl Node {
                 }
                 net::Event::Restarted(peer) => groups.with_those_of(cx, peer, Group::on_restarted),
                 net::Event::Moved(peer, to) => cx.transport.on_moved(&mut cx.records, peer, to),
+                net::Event::OtherVersion(peer, version) => self.note_other_version(peer, version),
                 net::Event::Sought(hop) => cx.transport.on_sought(hop),
                 net::Event::SeenAt(peer, at) => {
                     cx.transport.on_sighting(peer, at, &cx.own.profile().whereabouts);

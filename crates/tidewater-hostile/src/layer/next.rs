@@ -22,6 +22,12 @@ pub fn greeting(caller: PersonId, boot: [u8; 4]) -> Vec<u8> {
     codec::encode(&(caller.0[31] >> 7, boot, 0u64))
 }
 
+pub fn forged_echo(me: PersonId, knock: &[u8]) -> Option<Vec<u8>> {
+    let [4, a, b, c, x, y, ..] = *knock else { return None };
+    let is_own = blake3::keyed_hash(&me.0, &knock[..4]).as_bytes().starts_with(&[x, y]);
+    (!is_own).then(|| vec![3, a, b, c])
+}
+
 pub fn claim(label: Label, members: Positions, missing: Positions) -> Claim {
     Claim { label, members, bands: vec![missing], is_split: true, ..Claim::default() }
 }

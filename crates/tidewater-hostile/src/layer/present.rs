@@ -18,6 +18,11 @@ pub fn greeting(caller: PersonId, boot: [u8; 4]) -> Vec<u8> {
     codec::encode(&(caller, boot, 0u64))
 }
 
+/// The echo of a knock that is meant for someone else, unless the links of `_me` give that anyway.
+pub fn forged_echo(_me: PersonId, _knock: &[u8]) -> Option<Vec<u8>> {
+    None
+}
+
 /// A claim that gives `members` a label, and keeps them from those who are `missing`.
 pub fn claim(label: Label, members: Positions, missing: Positions) -> Claim {
     Claim { label, members, missing }

@@ -160,6 +160,8 @@ pub enum Event<T> {
     Up(PersonId),
     /// A peer has started anew since its last session, or may have: it was missed, and knows no session.
     Restarted(PersonId),
+    /// An opening of this person's has come in another version of the wire format. It may be a replay.
+    OtherVersion(PersonId, u8),
     /// A peer has used up its tries. It is down unless it answers one of a few pings.
     Silent(PersonId),
     /// A knock has been answered.

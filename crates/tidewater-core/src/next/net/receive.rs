@@ -51,8 +51,10 @@ impl<T: Clone> Net<T> {
                 shared.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Handshake });
                 Some(())
             }
-            Datagram::Opening { .. } => {
+            Datagram::Opening { version, noise, .. } => {
                 self.stats.version_mismatches += 1;
+                let person = shared.handshakes.author(now, noise)?;
+                self.table.events.push_back(Event::OtherVersion(person, version));
                 None
             }
             Datagram::Answer { to, from, copy, noise } => {

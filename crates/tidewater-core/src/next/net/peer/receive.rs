@@ -127,7 +127,7 @@ impl<T: Clone> Peer<T> {
             self.trip = Some(now - flight.slot.sent_at);
         }
         // An outage says nothing of how lossy links are.
-        if !self.record.is_down() && !flight.slot.is_counted {
+        if !self.record.is_down() && !flight.slot.is_counted && flight.is_direct {
             shared.ways.luck.on_run(flight.strikes);
         }
         self.record.on_answer(now);

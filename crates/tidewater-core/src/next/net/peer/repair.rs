@@ -126,7 +126,10 @@ impl<T: Clone> Peer<T> {
         let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
         let is_alone_in_it = ways.path(place).acked_at() > self.record.struck_at
             && self.record.strikes > tuning::SUSPECT_STRIKES;
-        self.record.strike(now, count, ways.luck.patience(), ways.is_congested(now, place));
+        // A second hop squares the chance of an answer.
+        let more = if self.route.is_relayed() { 1.0 + ways.luck.calm_losses } else { 1.0 };
+        let patience = (f32::from(ways.luck.patience()) * more) as u8;
+        self.record.strike(now, count, patience, ways.is_congested(now, place));
         tracing::trace!(
             "strike {:?} {} of {} {:?}",
             self.id,

@@ -89,6 +89,12 @@ impl Handshakes {
         Some(answer)
     }
 
+    /// Whose opening this is, in any version of the wire format.
+    pub fn author(&mut self, now: Instant, noise: &[u8]) -> Option<PersonId> {
+        self.answers.take(now).then_some(())?;
+        noise::author(&self.identity, noise, &mut self.rng)
+    }
+
     pub fn has_answered(&self, index: Index) -> bool {
         self.position(index).is_some()
     }

@@ -28,6 +28,8 @@ pub const OVERHEAD_BYTES: usize = 6 + TAG_BYTES;
 pub const NUMBER_LIMIT: u32 = 1 << 24;
 /// What a knock has more than its echo.
 pub const KNOCK_TAG_BYTES: usize = 2;
+/// The first version whose openings say which copy they are.
+const NUMBERED_COPIES: u8 = 11;
 const TAG_BYTES: usize = 16;
 const HANDSHAKE_BYTES: usize = 200;
 
@@ -77,7 +79,8 @@ impl<'a> Datagram<'a> {
             [1, version, a, b, c, ..] if bytes.len() <= HANDSHAKE_BYTES => {
                 let (covered, mac) = bytes.split_last_chunk()?;
                 let noise = covered.get(5..).filter(|_| *mac == opening_mac(me, covered))?;
-                let (&copy, noise) = noise.split_last()?;
+                let has_copy = version >= NUMBERED_COPIES;
+                let (&copy, noise) = if has_copy { noise.split_last()? } else { (&0, noise) };
                 Some(Datagram::Opening { version, from: Index([a, b, c]), copy, noise })
             }
             [2, a, b, c, d, e, f, ref noise @ .., copy] => {
@@ -186,7 +189,21 @@ pub fn answer(
     Some((theirs, Session::new(state, index, remote)?, datagram))
 }
 
+/// Who made an opening. Every version's greeting begins with the sign of their ID, or with all of it.
+pub fn author(identity: &Identity, noise: &[u8], rng: &mut dyn CryptoRng) -> Option<PersonId> {
+    let (mut state, mut payload) = (Handshake::new(identity, None, rng)?, [0; HANDSHAKE_BYTES]);
+    state.read_message(noise, &mut payload).ok()?;
+    let whole = PersonId(codec::prefix(&payload));
+    let is_whole = link_key(whole).is_some_and(|key| Some(&key[..]) == state.get_remote_static());
+    if is_whole { Some(whole) } else { remote(&state, payload[0] == 1) }
+}
+
 /// The static key has all of an ID but its sign.
+fn remote(state: &HandshakeState, is_negative: bool) -> Option<PersonId> {
+    let key = MontgomeryPoint(*state.get_remote_static()?.first_chunk()?);
+    Some(PersonId(key.to_edwards(is_negative.into())?.compress().0))
+}
+
 fn write(state: &mut HandshakeState, greeting: Greeting) -> Option<Vec<u8>> {
     let mut noise = [0; HANDSHAKE_BYTES];
     let payload = (greeting.person.0[31] >> 7 == 1, greeting.boot, greeting.seen_at);
@@ -198,9 +215,7 @@ fn read(state: &mut HandshakeState, noise: &[u8]) -> Option<Greeting> {
     let mut payload = [0; HANDSHAKE_BYTES];
     let length = state.read_message(noise, &mut payload).ok()?;
     let (is_negative, boot, seen_at): (bool, _, _) = codec::decode(&payload[..length])?;
-    let key = MontgomeryPoint(*state.get_remote_static()?.first_chunk()?);
-    let person = PersonId(key.to_edwards(is_negative.into())?.compress().0);
-    Some(Greeting { person, boot, seen_at })
+    Some(Greeting { person: remote(state, is_negative)?, boot, seen_at })
 }
 
 /// The keys of a finished handshake.

@@ -174,6 +174,9 @@ impl Ways {
             true => MOST_MISSES / 2.0,
             false => MOST_MISSES,
         });
+        // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
+        let is_direct = !matches!(place, Place::Relayed(_));
+        let misses = if is_direct { misses } else { 0.0 };
         let path = self.paths.entry(place).or_default();
         // A way that is new may be in a jam, and the peer's own least round trip is older.
         if path.trips.least.is_infinite() && distance.least > 0.0 {
@@ -190,9 +193,10 @@ impl Ways {
         );
         // Only at home is it sure that the least round trip has met no queue.
         let is_homeless = now - self.path(Place::Home).acked_at() > 2 * tuning::MEMORY;
-        let is_direct = !matches!(place, Place::Relayed(_));
-        let is_witness = home == Place::Home || is_homeless && is_direct && queue == 0.0;
-        self.luck.on_ack(now, misses, is_prompt && is_witness);
+        let is_witness = home == Place::Home || is_homeless && queue == 0.0;
+        if is_direct {
+            self.luck.on_ack(now, misses, is_prompt && is_witness);
+        }
         // Whoever is astray may only be saving power.
         if place.is_abroad() && !matches!(place, Place::Astray(_)) {
             self.exit.on_ack(now, place, queue);
