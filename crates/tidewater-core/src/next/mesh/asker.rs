@@ -273,6 +273,11 @@ impl<W: Topical> Lead<W> {
         self.failures
     }
 
+    /// Whether it has yielded something, and has more.
+    pub fn is_begun(&self) -> bool {
+        self.steps > 0
+    }
+
     fn is_like(&self, other: &Lead<W>) -> bool {
         self.peer == other.peer && self.want.topic() == other.want.topic()
     }

@@ -151,41 +151,49 @@ fn note_heads(cx: &mut Context, common: &mut Common, heads: &[epochs::Want]) {
 
 /// Until when a lead is left alone. What is abroad is left to the head, so that it crosses once. After
 /// that members take turns by lot, since what the first brings across goes round to the rest.
-fn turn_after_head(cx: &mut Context, common: &Common, lead: &mut Lead<Want>) -> Option<Instant> {
+fn turn_after_head(
+    cx: &mut Context,
+    common: &mut Common,
+    lead: &mut Lead<Want>,
+) -> Option<Instant> {
     let is_own = common.keys.head.tag().is_none()
         || common.sync.returns.awaits(lead.peer)
         || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past);
     (!is_own).then_some(())?;
-    let (mesh, is_messages) = (&common.mesh, matches!(lead.want, Want::Messages(_)));
-    let is_abroad = !mesh.is_mine(cx.me, lead.peer);
-    let company = mesh.places.around(cx.me).len() as u32;
-    let (least, span) = match (is_abroad, is_messages) {
-        (true, true) => {
-            (tuning::HEAD_STARTS.1, (tuning::ABROAD_TURNS.0 * company).min(tuning::ABROAD_TURNS.1))
-        }
-        (true, false) => (tuning::HEAD_STARTS.0, tuning::HEAD_STARTS.0),
-        (false, _) => Default::default(),
+    let (mesh, peer) = (&mut common.mesh, lead.peer);
+    let Want::Messages(_) = lead.want else {
+        let wait = || tuning::HEAD_STARTS.0.mul_f32(1.0 + cx.rng.random::<f32>());
+        let turn_at = (!mesh.is_mine(cx.me, peer)).then(wait)?;
+        return Some(*lead.turn_at.get_or_insert(cx.now + turn_at)).filter(|&at| cx.now < at);
     };
-    let turn_at =
-        *lead.turn_at.get_or_insert_with(|| cx.now + least + span.mul_f32(cx.rng.random()));
-    // Behind a queue, what is lacking is probably still being pushed, and would come twice.
-    let is_flowing = cx.now - mesh.pulse.pushed_at < tuning::FLOW_GAP;
-    let is_queued = is_messages && (is_abroad || is_flowing) && !link::is_calm(cx, lead.peer);
+    let is_calm = link::is_calm(cx, peer);
+    let is_near = mesh.places.are_together(cx.me, peer) || mesh.places.of(peer).is_none();
+    let Some(head) = mesh.ring.head.filter(|_| !is_near && !mesh.ring.is_lonely) else {
+        // Behind a queue, the little that is lacking is probably still being pushed, and would come twice.
+        let is_flowing = cx.now - mesh.pulse.pushed_at < tuning::FLOW_GAP;
+        let is_backlog = lead.is_begun();
+        let is_new = cx.now < *lead.turn_at.get_or_insert(cx.now) + tuning::PUSH_LIFE;
+        return (is_flowing && is_new && !is_calm && !is_backlog)
+            .then(|| cx.now + tuning::RESTLESS_ROUND / 2);
+    };
     // While backlog comes round at home, the head is at it. A second pull would only share its link.
-    let is_coming =
-        is_messages && is_abroad && cx.now - mesh.pulse.pulled_at < tuning::HEAD_STARTS.1;
-    if is_abroad
-        && (is_queued || is_coming)
-        && cx.now >= turn_at
+    let is_coming = cx.now - mesh.pulse.pulled_at < tuning::HEAD_STARTS.1 && !lead.is_begun();
+    let is_first = lead.put_off == 0 && !mesh.is_mine(cx.me, peer);
+    if lead.turn_at.is_some_and(|at| at <= cx.now)
+        && (is_first || is_coming || !is_calm)
         && lead.put_off < tuning::MOST_PUT_OFF
     {
         (lead.turn_at, lead.put_off) = (None, lead.put_off + 1);
-        return turn_after_head(cx, common, lead);
+        mesh.gossip.tell(head, cx.now);
     }
-    let is_put_off = is_queued && cx.now < turn_at + tuning::PUSH_LIFE;
-    is_put_off
-        .then(|| cx.now + tuning::RESTLESS_ROUND / 2)
-        .or((cx.now < turn_at && is_abroad).then_some(turn_at))
+    let company = if mesh.is_mine(cx.me, peer) && lead.put_off == 0 {
+        0
+    } else {
+        mesh.places.around(cx.me).len()
+    };
+    let span = (tuning::ABROAD_TURNS.0 * company as u32).min(tuning::ABROAD_TURNS.1);
+    let wait = tuning::HEAD_STARTS.1 / 2 + span.mul_f32(cx.rng.random());
+    Some(*lead.turn_at.get_or_insert(cx.now + wait)).filter(|&at| cx.now < at)
 }
 
 fn on_places(

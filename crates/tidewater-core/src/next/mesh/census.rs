@@ -169,7 +169,7 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
 }
 
 /// Whether it takes a survey to say who is with this node. Where there are routers, subnets do.
-fn is_open(cx: &Context, places: &Places) -> bool {
+pub fn is_open(cx: &Context, places: &Places) -> bool {
     places.is_divisible(cx.me) && !link::is_routed(cx)
 }
 

@@ -59,13 +59,15 @@ impl Detours {
     pub fn add_to(
         &mut self,
         cx: &Context,
-        ring: &Ring,
+        (places, ring): (&Places, &Ring),
         parcel: &Arc<Parcel>,
         copies: &mut Vec<Copy>,
         mut absent: Vec<PersonId>,
     ) {
         absent.retain(|reader| copies.first().is_none_or(|it| !it.readers.contains(reader)));
-        absent.retain(|&reader| !self.help(cx, ring, parcel, copies, &Copy::direct(reader)));
+        absent.retain(|&reader| {
+            !self.help(cx, (places, ring), parcel, copies, &Copy::direct(reader))
+        });
         for (copies, is_sent) in
             [(copies.clone(), true), (absent.into_iter().map(Copy::direct).collect(), false)]
         {
@@ -81,15 +83,16 @@ impl Detours {
     fn help(
         &self,
         cx: &Context,
-        ring: &Ring,
+        (places, ring): (&Places, &Ring),
         parcel: &Parcel,
         copies: &mut Vec<Copy>,
         lost: &Copy,
     ) -> bool {
         let is_fit =
             |&&it: &&PersonId| it != lost.to && !ring.is_absent(cx, it) && parcel.roster.lists(it);
-        // Whoever hears one of those whom this node does not probably hears the next.
-        let any = self.helpers.values();
+        // Whoever hears one of those whom this node does not probably hears the next in that place.
+        let any =
+            self.helpers.iter().filter(|it| places.are_together(*it.0, lost.to)).map(|it| it.1);
         let Some(&helper) = self.helpers.get(&lost.to).into_iter().chain(any).find(is_fit) else {
             return false;
         };
@@ -119,7 +122,7 @@ impl Detours {
                     return false;
                 }
                 let is_lost = !*is_sent || link::is_missed(cx, copy.to, now - *since);
-                let is_helped = is_lost && self.help(cx, ring, parcel, &mut new, copy);
+                let is_helped = is_lost && self.help(cx, (places, ring), parcel, &mut new, copy);
                 unheard.extend(
                     (is_lost && !is_helped && !unheard.contains(&copy.to)).then_some(copy.to),
                 );
@@ -159,8 +162,13 @@ impl Detours {
         let rest = if cx.now - due_at > 2 * most { least } else { (2 * rest).clamp(least, most) };
         self.rest = (cx.now + 2 * link::timeout(cx, cx.me), rest);
         self.asked.extend(&unheard);
+        let may_be_cut = super::census::is_open(cx, places)
+            || unheard.iter().any(|&it| !places.are_together(cx.me, it));
         let is_fit = |it: &&PersonId| {
-            ring.sign_at(cx, **it).is_some() && !ring.is_absent(cx, **it) && !unheard.contains(it)
+            (may_be_cut || places.are_together(cx.me, **it))
+                && ring.sign_at(cx, **it).is_some()
+                && !ring.is_absent(cx, **it)
+                && !unheard.contains(it)
         };
         // The latest who were heard are on this side of a partition.
         let mut fit = Vec::from_iter(ring.others().iter().filter(is_fit).copied());
@@ -168,7 +176,7 @@ impl Detours {
         fit.truncate(2 * tuning::FEW);
         fit.sort_unstable();
         // Those whom one member of a place does not hear, another place is likelier to than a neighbour.
-        let abroad = (0..places.count()).filter(|&it| Some(it) != places.of(cx.me));
+        let abroad = (0..places.count()).filter(|&it| may_be_cut && Some(it) != places.of(cx.me));
         let heads = abroad.filter_map(|it| {
             ring.first_of(cx, places.members(it).iter().copied().filter(|it| !unheard.contains(it)))
         });

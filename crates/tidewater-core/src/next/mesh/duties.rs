@@ -139,10 +139,16 @@ impl Duties {
                 *slot = None;
                 return true;
             }
+            // Behind a queue one echo gets through where another does not, and a second copy is dear.
+            let least = if doubt.is_lost || link::is_calm(cx, copy.to) {
+                0
+            } else {
+                tuning::DOUBT_ROUNDS / 2
+            };
             // The relay's own juniors come first, so that all senders find the same.
             let juniors = places.around(copy.to).iter().filter(|it| copy.readers.contains(it));
             let standby = juniors.clone().chain(&copy.readers).find(|&&it| has_answered(it));
-            if let Some(&standby) = standby.filter(|_| doubt.rounds > 0) {
+            if let Some(&standby) = standby.filter(|_| doubt.rounds > least) {
                 moved.push(Failure {
                     parcel: parcel.clone(),
                     copy: copy.clone(),

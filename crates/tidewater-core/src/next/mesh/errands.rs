@@ -81,23 +81,35 @@ pub fn ask_around(
 /// Whom to ask for those who are overdue. If a whole place has started together, its first few members
 /// hear from abroad, and then are sure enough for the rest.
 fn overdue(cx: &Context, common: &Common, listening: &Listening) -> Vec<PersonId> {
-    let (places, mut overdue) = (&common.mesh.places, listening.overdue().to_vec());
-    if let Some(envoys) = envoys(cx, common, listening)
-        && overdue.extract_if(.., |it| !places.are_together(cx.me, *it)).count() > 0
-    {
-        overdue.extend(envoys);
+    let (Mesh { places, ring, .. }, mut overdue) = (&common.mesh, listening.overdue().to_vec());
+    let is_abroad = |it: &PersonId| !places.are_together(cx.me, *it);
+    match envoys(cx, common, listening) {
+        Some(envoys) if envoys.contains(&cx.me) => {
+            let abroad = ring
+                .others()
+                .iter()
+                .copied()
+                .filter(|it| is_abroad(it) && !ring.is_absent(cx, *it));
+            overdue.extend(abroad.take(tuning::LISTEN_PEERS));
+        }
+        Some(envoys) => {
+            overdue.retain(|it| !is_abroad(it));
+            overdue.extend(envoys);
+        }
+        None => {}
     }
     overdue
 }
 
-/// Those first few, unless this listener is one of them, or has waited long for them.
+/// Those first few, once the nearest have had time to answer, and until they have had too long.
 fn envoys(cx: &Context, common: &Common, listening: &Listening) -> Option<Vec<PersonId>> {
     let Mesh { places, ring, .. } = &common.mesh;
     let there = places.around(cx.me).iter().copied().filter(|&it| !ring.is_absent(cx, it));
-    let envoys = Vec::from_iter(there.take(tuning::LISTEN_PEERS));
-    let is_left = common.mesh.is_large() && places.count() > 1 && !envoys.contains(&cx.me);
-    (is_left && !common.is_in_doubt() && listening.waited() < tuning::LISTEN_LIMITS.1 / 2)
-        .then_some(envoys)
+    let is_time =
+        (tuning::RESTLESS_ROUND..tuning::LISTEN_LIMITS.1 * 3 / 4).contains(&listening.waited());
+    let is_crowd = common.mesh.is_large() && places.count() > 1 && !listening.is_newcomer;
+    (is_time && is_crowd && !common.is_in_doubt())
+        .then(|| there.take(tuning::LISTEN_PEERS).collect())
 }
 
 /// A node in doubt has to reach even those whom only one member hears. The head has probably found

@@ -147,8 +147,12 @@ impl Gossip {
         self.tell(peer, now);
     }
 
-    pub fn drop_threads(&mut self) {
-        self.contacts.values_mut().for_each(|contact| contact.is_thread = false);
+    pub fn drop_threads(&mut self, now: Instant) {
+        let threads = self
+            .contacts
+            .iter_mut()
+            .filter_map(|(&peer, it)| std::mem::take(&mut it.is_thread).then_some(peer));
+        Vec::from_iter(threads).into_iter().for_each(|peer| self.plan(peer, now, Reason::Rumour));
     }
 
     /// Those whom this node has asked for that.

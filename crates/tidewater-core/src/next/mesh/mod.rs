@@ -193,7 +193,10 @@ impl Mesh {
             if is_beside(&me) {
                 people.push(follower);
             } else if self.ring.head.is_some() && !sources.iter().any(is_beside) {
-                people.extend(self.places.around(follower));
+                // A head who follows this node has only passed its seniors by, and is served along the trunks.
+                let place = self.places.around(follower);
+                let is_head = place.len() > tuning::COMPANY && place.first() == Some(&follower);
+                people.extend(place.iter().filter(|_| !is_head || self.gossip.is_thread(follower)));
             }
         }
         people

@@ -237,7 +237,7 @@ fn send_all(
         .iter()
         .filter(|&&it| mesh.places.are_together(cx.me, it))
         .for_each(|&it| mesh.gossip.forget(it));
-    mesh.detours.add_to(cx, &mesh.ring, parcel, &mut copies, absent);
+    mesh.detours.add_to(cx, (&mesh.places, &mesh.ring), parcel, &mut copies, absent);
     for copy in copies {
         let duty = duty(copy.to);
         send(cx, common, parcel, (copy, duty), begun_at);

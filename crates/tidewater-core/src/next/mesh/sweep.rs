@@ -33,6 +33,10 @@ pub struct Sweep {
     found: Option<(PersonId, usize)>,
     /// When this node is to tell of those whom it misses itself.
     tell_at: Option<Instant>,
+    /// Whether it has, and has yet to say that they are back.
+    has_told: bool,
+    /// Whether the last word was that some are unheard.
+    is_on: bool,
 }
 
 impl Sweep {
@@ -63,7 +67,11 @@ pub fn poll(cx: &mut Context, common: &mut Common, has_news: bool) {
     if sweep.tell_at.take_if(|at| *at <= now).is_some() && link::is_calm(cx, cx.me) {
         let is_unheard = |it| ring.sign_at(cx, it).is_none_or(|at| now - at > tuning::CALL_GAPS.1);
         let unheard = Vec::from_iter(ring.missing.iter().copied().filter(|&it| is_unheard(it)));
+        sweep.has_told = true;
         take(cx, common, cx.me, unheard);
+    } else if !is_split && std::mem::take(&mut sweep.has_told) {
+        // At a heal every sweeper finds someone, and each false thread would carry all news across again.
+        take(cx, common, cx.me, Vec::new());
     }
     knock(cx, common, has_news);
 }
@@ -81,10 +89,14 @@ pub fn on_unheard(cx: &mut Context, common: &mut Common, from: PersonId, list: (
 fn take(cx: &mut Context, common: &mut Common, from: PersonId, mut people: Vec<PersonId>) {
     let Mesh { ring, places, sweep, .. } = &mut common.mesh;
     let is_old = |(at, count)| cx.now - at < tuning::IDLE_ROUND / 2 && people.len() <= 2 * count;
-    if sweep.told.is_some_and(is_old) || people.contains(&cx.me) {
+    let is_known = if people.is_empty() { !sweep.is_on } else { sweep.told.is_some_and(is_old) };
+    if is_known || people.contains(&cx.me) {
         return;
     }
-    (sweep.told, sweep.due_at) = (Some((cx.now, people.len())), sweep.due_at.or(Some(cx.now)));
+    // An end does not make the last list news again, or the two would chase each other round.
+    let count = if people.is_empty() { usize::MAX / 2 } else { people.len() };
+    (sweep.told, sweep.due_at) = (Some((cx.now, count)), sweep.due_at.or(Some(cx.now)));
+    sweep.is_on = !people.is_empty();
     let standing = common.keys.book.seats().standing();
     let positions = (0..).zip(standing).filter(|(_, it)| people.contains(it)).map(|(at, _)| at);
     let list = MeshTalk::Unheard(check_of(standing), Positions::new(&Vec::from_iter(positions)));
@@ -109,7 +121,7 @@ fn knock(cx: &mut Context, common: &mut Common, has_news: bool) {
     }
     if count == 0 || sweep.told.is_none_or(|(at, _)| now - at > 2 * tuning::IDLE_ROUND) {
         (sweep.found, sweep.people, sweep.turn) = Default::default();
-        return gossip.drop_threads();
+        return gossip.drop_threads(now);
     }
     let sweepers = (ring.others().len() + 1).saturating_sub(count) as u32;
     let lap = tuning::LONGEST_HUSH * u32::from(sweep.turn >= count);
