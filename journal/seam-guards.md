@@ -29,7 +29,7 @@ Where nothing failed, or the earlier trial had shown nothing to, a situation was
 
 ## Found on the way
 
-Both are cases of the known issue that an image which nothing gives away can seal for a removed member.
+Both are cases of the known issue that an image which nothing gives away can seal for a removed member. Each has a test in `seam` that is expected to fail.
 
 - **A lossy witness can pass for usurped.** At 60% loss it was dialled twice on a hint and fell silent twice, which counts as someone else having its address. The start then skipped its four seconds, and sealed after two. Starts as early were seen at 75%, and not traced. Both layers have that rule.
 - **The limit of twenty seconds ends a wait for a ledger that is still coming.** The first draft of the test for rule 11 sent 61 kB over 64 kbit/s, and in one seed of six other traffic shared that link for longer than the limit. The test now has three fifths of that, so that it tests the wait and not its limit.

@@ -91,6 +91,23 @@ fn a_start_in_a_small_group_takes_nobodys_word_that_a_witness_is_down() {
     }
 }
 
+/// Two echoes of the witness, each followed by silence, pass for a stranger at its address. On a
+/// sound link a start waits four seconds for a member who is silent.
+#[test]
+#[should_panic(expected = "it was sealed too soon")]
+fn known_issue_an_image_waits_as_long_for_a_lossy_witness_as_for_a_silent_one() {
+    for seed in 1..=60 {
+        let (mut mesh, group) = seeded(seed, 6, 6);
+        forget_a_removal(&mut mesh, group);
+        let lossy = Between { loss: Some(0.6), ..between([0], [1]) };
+        mesh.change_links(&LinkFault::Rewire(vec![cut([1], 2..6), lossy]));
+        mesh.heal();
+        start_and_write(&mut mesh, group);
+        mesh.run_for(ms(3500));
+        assert!(!has(&mesh, 2, group, SECRET), "seed {seed}: it was sealed too soon");
+    }
+}
+
 /// Rule 9. On a quiet link the witness would be given up after four seconds.
 #[test]
 fn a_start_gives_up_no_witness_while_queues_stand() {
@@ -145,6 +162,16 @@ fn an_image_waits_over_a_minute_for_a_holder_of_its_messages_on_a_bad_link() {
 /// of the link. That is longer than a start waits for the silent, and well within its limit of twenty.
 #[test]
 fn a_start_seals_nothing_while_the_ledger_of_a_witness_whom_its_disk_does_not_name_is_coming() {
+    start_while_a_ledger_is_coming(180);
+}
+
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_an_image_seals_nothing_while_a_ledger_takes_over_twenty_seconds_to_come() {
+    start_while_a_ledger_is_coming(1000);
+}
+
+fn start_while_a_ledger_is_coming(updates: usize) {
     for seed in SEEDS {
         let thin = Between { shared_kbit_s: Some(64.0), ..between([0], [4]) };
         let (mut mesh, group) =
@@ -155,7 +182,7 @@ fn a_start_seals_nothing_while_the_ledger_of_a_witness_whom_its_disk_does_not_na
         mesh.remove(0, group, 2);
         mesh.run_for(secs(5));
         mesh.restore_image(0);
-        for count in 0..180 {
+        for count in 0..updates {
             mesh.command(1, |node, now| node.rename(now, group, &numbered(count, 60)));
         }
         mesh.run_for(secs(5));
