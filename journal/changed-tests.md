@@ -637,7 +637,7 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 
 | what | the change |
 |---|---|
-| The verdict's `convergence` | A tap is an update that the drill starts, so it has ten seconds of its own, also after the load. Agreement is demanded at their end. A run without taps is judged as before. |
+| The verdict's `convergence` | A tap is an update that the drill starts, so it ends a calm. At first it also had ten seconds of its own in the quiet phase, which excused members who were late for other reasons. That is undone. |
 | `split.test.js` | The guest is let in from the waiting list's banner, which must name them. It was "Invite again". |
 
 ## The check of the promises, for the new rule on removals
