@@ -595,6 +595,10 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 | `a_mistake_is_reported_with_its_row` | Its 501 people have 501 names, since one name is now one person. It demands the cause too. |
 | `known_issue_marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed` | A plain test, of the whole roster's refusal, with four more cases. Its heading `notes` is now `groups`, which a roster needs. |
 
+Someone who wrote none of this compared the tests' names before and after: twelve of 1,884 are gone, and each is accounted for here or below. The filters of the two pools are each other's complement, doctests still run, and nothing is retried.
+The loops, `kept.rs` and the rosters are as strict. **The known issue's new seed is not sound.** Its ten old seeds held by chance, and one lucky or unlucky seed took their place. After the next change to the ledger seed 13 held, and 8 and 31 missed.
+The old test would have said the truth again. A known issue of this kind should keep its seeds and only gain more, such as 3 to 20. Seed 31 is an older fault test, and is red.
+
 ## What was deleted stays deleted, and decimal commas
 
 | test | the change |
@@ -604,10 +608,14 @@ They pass since that wait was narrowed to the peers whom it concerns, but that i
 | "an @ mentions the longest name that fits…" | The same demands, of the function's new name. |
 | `args::a_position_is_two_angles_on_earth` | Moved to `cli/position.rs`, with all its cases and more. |
 
+That reader finds these as strict. The inbox is still compared whole, at the same moment, and the two texts that are now refused are as doubtful as the one that is now taken.
+
 ## Times and IDs in `read`
 
 `read` now begins each message with its time and ID. Six tests compared its whole output or the start of its lines: two in `technician.rs`, two in `strangers.rs`, and one each in `orders.rs` and `app.rs`.
 They make the same demands of the rest of the line, through `harness::undated`, which also demands the time and the ID. The two unit tests in `app/export.rs` call a new function, and expect the same text.
+
+That reader finds these as strict. `undated` lets through only an indented line, or one with a time and an ID.
 
 ## When a removal came to need an answer
 
@@ -623,6 +631,14 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 | The verdict's `a_removal_of_an_old_seat_leaves_the_new_one_standing` | Three tests of the new rule took its place. |
 | The ledger's reference rules, and the forgers in `attacks::` | They follow the new format. A liar's summary clears the unanswered removals, or it would not be believed. |
 
+That reader agrees, with these remarks.
+
+- `missed_removals` is stricter. A removal of release 0.1.0 can still miss, and `attacks::ledger` still asks and withdraws that question. Nothing tries it any more with one repeat, or after a lost disk.
+- `witnesses` is as strict about the thief, whose inbox is searched for both messages. It is weaker about the first message, which need no longer arrive, and is not checked to be called unsent. That is the new rule's cost, and is among the known issues.
+- **Three excuses in the verdict were missing from this list.** A roster may lack a guest whom a removal may keep out (`may_keep_out`), a join may be called applied if its starter then logs any removal of that guest (`words.rs`), and the joins of a tap whose disk was lost may or may not count.
+  Each follows from the new rule, and `must_keep_out` demands it. Only the first has stories on both sides of its line. The second does not ask whether the starter had logged that removal before.
+- The older forgers and models now remove without cause, and those in `attacks::ledger` as release 0.1.0 did. They demand the same.
+
 ## With the migrations and the full disk
 
 | what | change |
@@ -633,12 +649,21 @@ They make the same demands of the rest of the line, through `harness::undated`, 
 | `strangers::a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message` | Not edited, but its rename is now refused, which it always allowed. So it no longer tries the printing of such a name. |
 | `old_disks::known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends` | Now `a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap`. It demanded that the message goes unasked. It now demands that it waits, that the node says so, and that after one tap it goes and arrives. |
 
+That reader finds `formats`, `pressure` and `organisation` as strict. `old_disks` is a new demand and not the old one met: the message still does not go unasked, which keeps the secret at the price of a tap.
+**The test in `strangers` is looser, and asserts next to nothing.** Its name should lose its line breaks, and the rename should be unwrapped. A name of release 0.1.0 can still have one, and no test prints that.
+
 ## When the drill's user began to tap
 
 | what | the change |
 |---|---|
 | The verdict's `convergence` | A tap is an update that the drill starts, so it ends a calm. At first it also had ten seconds of its own in the quiet phase, which excused members who were late for other reasons. That is undone. |
 | `split.test.js` | The guest is let in from the waiting list's banner, which must name them. It was "Invite again". |
+
+That reader found the ten seconds of a tap looser than the format: a history in which an old member agreed after 15.5 s held, because of a tap at 6 s. `convergence.rs` is now as it was, and a story guards that.
+The excuse had hidden nothing in 591 new seeds of the swarm, of which 11 had a tap in the quiet phase. A tap that comes after the ten seconds now breaks the clause by its own commit. `split.test.js` is as strict.
+
+The same reader looked at `seam::a_start_seals_nothing_while_the_ledger…`, which is new, and whose ledger was cut after one seed had failed. That failure was a true one, and the larger ledger is now a known issue's test.
+The changes to `recording.rs`, `port.test.js`, `screens.test.js`, `log.test.js`, `vectors.rs` and `trace.rs` are listed nowhere above, and are as strict.
 
 ## The check of the promises, for the new rule on removals
 
@@ -650,3 +675,5 @@ Each change has controls and forgeries in the self-test's `EDGES`. No profile's 
 | `untrue_word`, for a refresh | The old key is the one before the first try, not the last. That ends [a false alarm](bugs/bug-the-check-dates-a-refresh-from-its-retry.md). |
 | A wait for cores | Stricter. It no longer sets aside `untrue_word`, `wrong_roster`, `view_differs_from_log` or `settled_removal_lost`, also where it sets aside `never_settled`. The report lists what it does set aside. |
 | The clients | Three removals in ten are for cause. Half of the joins are taps, if someone waits. A last tap comes only once nothing is owed, and has 30 s of its own. Half of the clients whose disk is lost repeat their last saved send. |
+
+That reader agrees. The new excuse is narrow and counted, and the rest demands more. The clients now draw more from a seed, so no seed has its old course.
