@@ -87,7 +87,7 @@ pub struct Address {
 /// Where a node is. For what is left out, it goes by its interfaces.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Place {
+pub struct OwnPlace {
     /// The addresses that it reaches without a router.
     #[schema(value_type = Option<String>, example = "10.4.7.0/24")]
     pub subnet: Option<IpNet>,
@@ -130,7 +130,10 @@ async fn set_address(api: Api, Json(Address { address }): Json<Address>) -> Repl
 /// Replaces `--subnet` and `--site` until the next start.
 #[utoipa::path(put, path = "/v1/me/place", tag = "node",
     responses((status = OK, body = Whereabouts)))]
-async fn set_place(api: Api, Json(Place { subnet, site }): Json<Place>) -> Reply<Whereabouts> {
+async fn set_place(
+    api: Api,
+    Json(OwnPlace { subnet, site }): Json<OwnPlace>,
+) -> Reply<Whereabouts> {
     api.interfaces.place(&api.node, subnet, site.as_deref()).await?;
     whereabouts(api).await
 }
