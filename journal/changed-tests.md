@@ -677,3 +677,9 @@ Each change has controls and forgeries in the self-test's `EDGES`. No profile's 
 | The clients | Three removals in ten are for cause. Half of the joins are taps, if someone waits. A last tap comes only once nothing is owed, and has 30 s of its own. Half of the clients whose disk is lost repeat their last saved send. |
 
 That reader agrees. The new excuse is narrow and counted, and the rest demands more. The clients now draw more from a seed, so no seed has its old course.
+## A message behind one that every disk has lost
+
+`outside/check.py --ci` broke its promise 2 once, for five messages at three readers each. Their sender had sealed an earlier one that reached nobody, and was restored 1.5 s later. So that one was lost with every disk, and was never saved.
+All five were offered *ahead*, which [the promises](../docs/promises.md) state and [the format](../scenarios/FORMAT.md#the-verdict) accepts. This judge knew only *shown*.
+
+It now accepts *ahead* from a reader who was owed an earlier message of that sender which was never saved, whose sender lost its disk, and which no disk that lasted has reported. Its test takes away each of those in turn. The same record then holds.

@@ -667,6 +667,23 @@ class Checks(unittest.TestCase):
         story.body("j1").update(state={"refused": "group_full"})
         self.assertTrue(complaints(story, judge.updates.updates_are_accounted_for))
 
+    def test_ahead_settles_a_debt_only_behind_a_message_that_every_disk_has_lost(self):
+        def story_with(is_saved=False, readers=(), is_restored=True, is_offered=True):
+            story = Story()
+            story.message("gone", 2, readers)
+            if not is_saved:
+                story.body("saved gone")["state"] = "sent"
+            story.message("after", 2, [2])
+            if is_offered:
+                offer(story, "after at 2", "ahead", 1)
+            if is_restored:
+                story.repeat("start 0", life=1, t=1000)
+            return [it for it in complaints(story, judge.saved.owed_messages_are_shown) if "message after" in it]
+
+        self.assertEqual(story_with(), [])
+        for change in ({"is_saved": True}, {"readers": [2]}, {"is_restored": False}, {"is_offered": False}):
+            self.assertEqual(len(story_with(**change)), 1, change)
+
     def test_an_heir_is_owed_what_the_lost_device_was(self):
         story = Story()
         revoke(story)

@@ -15,11 +15,28 @@ def saved_means_two_holders(history):
                    f"{message} was saved with holders {holders}; it can have reached {sorted(reached)}")
 
 
+def lost_with_their_disk(history):
+    """The sealed messages that were never saved, and that nobody has had since their sender's disk was lost."""
+    held = {event.body["id"] for kind in ("shown", "ahead", "late", "accepted")
+            for node, life, event in history.events(kind) if history.kept_disk(node, life)}
+    return [message for message in history.by_id.values() if message.epoch and not message.saved
+            and not history.kept_disk(message.node, message.life) and message.id not in held]
+
+
 def owed_messages_are_shown(history):
     """Every member of its epoch reads a saved message, or one whose sender kept its disk"""
     shown = {(node, event.body["id"]) for node, life, event in history.events("shown")
              if history.kept_disk(node, life)}
-    views = history.views()
+    ahead = {(node, event.body["id"]) for node, life, event in history.events("ahead")
+             if history.kept_disk(node, life)}
+    lost, views = lost_with_their_disk(history), history.views()
+
+    def is_behind_a_lost_one(reader, message):
+        """Its turn never comes, so it is read under the mark."""
+        return (reader, message.id) in ahead and any(
+            (it.node, it.group) == (message.node, message.group) and it.call["began"] < message.call["began"]
+            and history.may_read(reader, it.group, history.rosters.get(it.epoch, ())) for it in lost)
+
     for message in history.by_id.values():
         if not message.epoch or not (message.saved or history.kept_disk(message.node, message.life)):
             continue
@@ -29,7 +46,7 @@ def owed_messages_are_shown(history):
             reader = history.node[history.heirs.get((message.group, person), person)]
             if reader != message.node and reader not in history.revoked:
                 standing = views[message.group].get(reader, {}).get("standing", "unaware of it")
-                yield ((reader, message.id) in shown,
+                yield ((reader, message.id) in shown or is_behind_a_lost_one(reader, message),
                        f"node {reader} (life {history.last_life[reader]}, now {standing}) was never "
                        f"shown {message}, which is {message.state} at height {message.epoch[1]}")
 
