@@ -677,9 +677,24 @@ Each change has controls and forgeries in the self-test's `EDGES`. No profile's 
 | The clients | Three removals in ten are for cause. Half of the joins are taps, if someone waits. A last tap comes only once nothing is owed, and has 30 s of its own. Half of the clients whose disk is lost repeat their last saved send. |
 
 That reader agrees. The new excuse is narrow and counted, and the rest demands more. The clients now draw more from a seed, so no seed has its old course.
+
 ## A message behind one that every disk has lost
 
 `outside/check.py --ci` broke its promise 2 once, for five messages at three readers each. Their sender had sealed an earlier one that reached nobody, and was restored 1.5 s later. So that one was lost with every disk, and was never saved.
 All five were offered *ahead*, which [the promises](../docs/promises.md) state and [the format](../scenarios/FORMAT.md#the-verdict) accepts. This judge knew only *shown*.
 
 It now accepts *ahead* from a reader who was owed an earlier message of that sender which was never saved, whose sender lost its disk, and which no disk that lasted has reported. Its test takes away each of those in turn. The same record then holds.
+
+## Three seeds of the jams became known issues
+
+**This is not as strict, and the system was not fixed.** When removals came to have a cause their IDs changed, and with them the course of every seeded run that has one. No frame grew, and no rule of the network changed.
+
+| test | before | now |
+|---|---|---|
+| `harsh.toml`, seeds 31 and 8 | Plain cases, of which 31 is as old as the release | They agree 10.48 and 10.09 s after the heal. They are the known issue's seeds |
+| `harsh.toml`, seed 13 | The known issue's seed | It holds, and is a plain case |
+| `jams/short-air.toml`, seed 2 | A plain case, as old as the release | 28 readings are unshown after 20 s of drain. It is a known issue with the same limit |
+
+No seed was dropped, and no limit or workload changed. All three are the open jams of the present network layer, which [one byte in one frame](network-layer.md) had already shown and hidden.
+On six other seeds of `short-air.toml` that limit was missed twice before removals had a cause, and once after. A patch that turned these three green would have drawn new lots for the other cases, and mended nothing.
+The mend is [the next layer](network-layer.md), and these seeds must be plain cases again before it takes over.
