@@ -685,6 +685,10 @@ All five were offered *ahead*, which [the promises](../docs/promises.md) state a
 
 It now accepts *ahead* from a reader who was owed an earlier message of that sender which was never saved, whose sender lost its disk, and which no disk that lasted has reported. Its test takes away each of those in turn. The same record then holds.
 
+Someone who wrote none of it agrees that the judge was wrong. The lost message's only reader in reach was paused when it was sent, on links that lost 10%, and no node but its sender ever reported it. The backup was 21 s older.
+**The excuse is wider than the format's,** though nothing passes that its reader was never offered: one lost message excuses every later *ahead* of that sender, also after the reader has been shown another in turn.
+It should count only a lost message that was sent after the last one shown to that reader, with which the same record still holds.
+
 ## Three seeds of the jams became known issues
 
 **This is not as strict, and the system was not fixed.** When removals came to have a cause their IDs changed, and with them the course of every seeded run that has one. No frame grew, and no rule of the network changed.
@@ -698,3 +702,6 @@ It now accepts *ahead* from a reader who was owed an earlier message of that sen
 No seed was dropped, and no limit or workload changed. All three are the open jams of the present network layer, which [one byte in one frame](network-layer.md) had already shown and hidden.
 On six other seeds of `short-air.toml` that limit was missed twice before removals had a cause, and once after. A patch that turned these three green would have drawn new lots for the other cases, and mended nothing.
 The mend is [the next layer](network-layer.md), and these seeds must be plain cases again before it takes over.
+
+That reader finds the table true to the diff and to the failed run, but did not check the times or the six other seeds. **Three fault tests that failed are now expected to, which is not the fix that [the rule](../CONTRIBUTING.md) asks for:** two of them passed in the release, and seed 8 was a known issue's there.
+The account leaves out that nothing now bounds them, since any lateness or number unshown passes, and one late seed of 8 and 31 is enough. And the cause is inferred for `harsh.toml`: its cases were not run commit by commit, the drill's taps came in between too, and that one byte had turned none of them red.
