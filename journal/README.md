@@ -25,6 +25,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
+| | [network gap](network-gap.md) | Why did the first port trail the model on large networks? |
+| | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |

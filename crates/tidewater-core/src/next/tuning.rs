@@ -44,7 +44,9 @@ pub const UNKNOWN_WAY_PRICE: Duration = ms(200);
 pub const RELAY_PRICE: Duration = ms(30);
 /// and one more copy from a place for this.
 pub const COPY_PRICE: Duration = Duration::from_micros(80);
-/// A stretch that two trunks share counts so many times,
+/// The round trip of an uplink that two trunks may share unseen.
+pub const HIDDEN_UPLINK: Duration = ms(10);
+/// A stretch that two trunks share counts so many times for each that the place has,
 pub const CROWDING_PRICE: f32 = 4.0;
 /// and of the way from the root, this share counts.
 pub const DEPTH_PRICE: f32 = 0.25;
@@ -94,7 +96,7 @@ pub const SURVEY_GAPS: (Duration, Duration) = (ms(4), ms(40));
 pub const ECHO_WAITS: (Duration, Duration) = (ms(100), ms(1500));
 /// The places that a survey measures the way to, and the nearest of them that its claim tells of.
 pub const MOST_PLACES_MEASURED: usize = 128;
-/// See [`MOST_PLACES_MEASURED`].
+/// Among more places than this it tells of fewer, so that the whole map stays a few kB.
 pub const MOST_TRIPS: usize = 24;
 /// The knocks that it spends on those, for each member of the group.
 pub const CHART_KNOCKS: usize = 2;

@@ -48,11 +48,11 @@ pub struct Claim {
     /// The claim whose place they join, unless they make a new one.
     pub joins: Option<Label>,
     /// Those who were, and are equally far from it or silent.
-    pub bands: Vec<Positions>,
+    pub bands: Box<[Positions]>,
     /// Those who have said at which site they are.
-    pub sites: Vec<(SiteLabel, Positions)>,
+    pub sites: Box<[(SiteLabel, Positions)]>,
     /// Its way to one member of each of the nearest places, and to the surveyor itself.
-    pub trips: Vec<Trip>,
+    pub trips: Box<[Trip]>,
     /// Whether over a quarter of the group was silent.
     pub is_split: bool,
 }

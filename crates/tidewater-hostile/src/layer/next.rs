@@ -29,7 +29,7 @@ pub fn forged_echo(me: PersonId, knock: &[u8]) -> Option<Vec<u8>> {
 }
 
 pub fn claim(label: Label, members: Positions, missing: Positions) -> Claim {
-    Claim { label, members, bands: vec![missing], is_split: true, ..Claim::default() }
+    Claim { label, members, bands: [missing].into(), is_split: true, ..Claim::default() }
 }
 
 pub fn lists(claim: &Claim) -> Vec<&Positions> {
@@ -44,13 +44,13 @@ pub fn odd_duty(u: &mut Unstructured, duty: Duty) -> Result<Duty> {
     Ok(Duty { is_repeat: u.arbitrary()?, ..duty })
 }
 
-pub fn odd_claim(u: &mut Unstructured, mut claim: Claim) -> Result<Claim> {
-    claim.bands.extend(few(u, positions)?);
+pub fn odd_claim(u: &mut Unstructured, claim: Claim) -> Result<Claim> {
+    let bands = claim.bands.iter().cloned().chain(few(u, positions)?).collect();
     let (joins, trips) = (maybe(u, |u| Ok(Label(edge(u)?)))?, few(u, |u| u.arbitrary())?);
     let trip = |(to, check, routers, time)| Trip { to, check, routers, time };
     let trips = trips.into_iter().map(trip).collect();
-    let sites = few(u, |u| Ok((SiteLabel(u.arbitrary()?), positions(u)?)))?;
-    Ok(Claim { joins, trips, sites, is_split: u.arbitrary()?, ..claim })
+    let sites = few(u, |u| Ok((SiteLabel(u.arbitrary()?), positions(u)?)))?.into();
+    Ok(Claim { bands, joins, trips, sites, is_split: u.arbitrary()?, ..claim })
 }
 
 pub fn odd_talk(u: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {

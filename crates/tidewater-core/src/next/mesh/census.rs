@@ -225,7 +225,7 @@ fn begin(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> S
         let count = if places.count() > tuning::MOST_TRIPS { 1 } else { count };
         survey.chart(
             places.members(place).iter().copied().sample(&mut cx.rng, count),
-            knocks.div_ceil(count),
+            if link::is_routed(cx) { 1 } else { knocks.div_ceil(count) },
         );
     }
     survey
@@ -285,12 +285,12 @@ impl Finding {
         trips.sort_by(|a, b| {
             survey.routers(a.1).cmp(&survey.routers(b.1)).then(a.0.total_cmp(&b.0))
         });
+        let told = (tuning::MOST_TRIPS.pow(2) / places.count()).min(tuning::MOST_TRIPS);
         let trip = |(time, it): (f32, PersonId)| {
             let time = (time / TRIP_UNIT.as_secs_f32()) as u16;
             (it, Trip { to: 0, check: places.check(it), routers: survey.routers(it), time })
         };
-        let trips =
-            trips.into_iter().take(tuning::MOST_TRIPS).chain([(0.0, me)]).map(trip).collect();
+        let trips = trips.into_iter().take(told).chain([(0.0, me)]).map(trip).collect();
         let is_silent =
             |it: &&[PersonId]| middle(it).is_none() && survey.silent().any(|one| it.contains(&one));
         let is_split =
@@ -326,7 +326,7 @@ impl Finding {
             members: positions(near),
             joins: self.joins,
             bands: self.bands.iter().map(positions).collect(),
-            sites: Vec::from_iter(places.site(me).map(|site| (site, positions(near)))),
+            sites: Box::from_iter(places.site(me).map(|site| (site, positions(near)))),
             trips: self.trips.iter().filter_map(trip).collect(),
             is_split: self.is_split,
         }

@@ -248,10 +248,11 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
     let is_comparable = hello.ledger == keys.book.digest() || places.serials == 0;
     let may_be_newer = hello.places != places && hello.places.serials >= places.serials;
     if let Some(head) = hello.head.filter(|_| is_comparable && may_be_newer) {
-        // One who has a map is pushed each change to it.
-        let due_at = cx.now
-            + super::settling_time(cx)
-                * u32::from(places.serials > 0 && mesh.gossip.message_at.is_some());
+        // One who has a map is pushed each change to it, and a map of many places has many on their way.
+        let wait = super::settling_time(cx)
+            + tuning::BUSY_ROUND * (mesh.places.count() / tuning::MOST_TRIPS) as u32;
+        let due_at =
+            cx.now + wait * u32::from(places.serials > 0 && mesh.gossip.message_at.is_some());
         mesh.asker.note(peer, true, Want::Places(head, hello.places), due_at);
     }
 }

@@ -258,22 +258,23 @@ impl Places {
             let trips =
                 trips.filter_map(|&(it, trip)| Some(Trip { to: roster.position(it)?, ..trip }));
             let mut claim = Claim { label, trips: trips.collect(), ..Claim::default() };
+            let (mut sites, mut bands) = (Vec::new(), Vec::new());
             for (name, positions) in names {
                 let positions = Positions::new(&positions);
                 match name {
-                    Name::Site(site) => claim.sites.push((site, positions)),
+                    Name::Site(site) => sites.push((site, positions)),
                     Name::Band(of, 0) => {
                         (claim.members, claim.joins) =
                             (positions, Some(of).filter(|&it| it != label));
                     }
                     Name::Band(_, band) => {
-                        claim.bands.resize(usize::from(band) - 1, Positions::default());
-                        claim.bands.push(positions);
+                        bands.resize(usize::from(band) - 1, Positions::default());
+                        bands.push(positions);
                     }
                     Name::None => {}
                 }
             }
-            claim
+            Claim { sites: sites.into(), bands: bands.into(), ..claim }
         };
         labels.into_iter().map(claim).collect()
     }

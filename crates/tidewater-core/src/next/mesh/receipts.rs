@@ -133,7 +133,7 @@ fn ask_guides(cx: &mut Context, common: &mut Common) {
 }
 
 /// Whom to try as relays to someone who is silent. One who is reached through a relay may be beside them.
-fn draw_guides(cx: &mut Context, common: &Common, person: PersonId) -> Vec<PersonId> {
+pub fn draw_guides(cx: &mut Context, common: &Common, person: PersonId) -> Vec<PersonId> {
     let net = cx.view();
     let in_reach =
         common.mesh.ring.others().iter().copied().filter(|&it| net.reach(it) == Reach::Up);

@@ -5,7 +5,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     Mesh, errands,
     gossip::{self, Reason},
-    greetings, link,
+    greetings, link, receipts,
 };
 use crate::{
     context::Context,
@@ -354,7 +354,13 @@ fn seek(cx: &mut Context, common: &Common, mut owed: Vec<PersonId>, elders: &[Pe
     owed.retain(|it| elders.contains(it));
     owed.truncate(tuning::MOST_SOUGHT);
     let is_fresh = is_fresh(cx, common);
-    owed.iter().for_each(|&person| cx.transport.seek(person, is_fresh));
+    for &person in &owed {
+        cx.transport.seek(person, is_fresh);
+        if is_fresh {
+            let guides = receipts::draw_guides(cx, common, person);
+            cx.transport.seek_through(person, guides);
+        }
+    }
     let missing = match ring.is_lonely {
         true => ring.missing.iter().sample(&mut cx.rng, tuning::MOST_SOUGHT - ring.partners.len()),
         false => ring

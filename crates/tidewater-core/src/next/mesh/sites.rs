@@ -109,7 +109,7 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) -> bool {
     is_sorted && sites.roll.is_none()
 }
 
-fn by_site(roster: &Roster, read: &BTreeMap<PersonId, SiteLabel>) -> Vec<(SiteLabel, Positions)> {
+fn by_site(roster: &Roster, read: &BTreeMap<PersonId, SiteLabel>) -> Box<[(SiteLabel, Positions)]> {
     let mut sites = BTreeMap::<_, Vec<u16>>::new();
     for (&person, &site) in read {
         roster.position(person).inspect(|&at| sites.entry(site).or_default().push(at));

@@ -190,6 +190,7 @@ impl Survey {
         // Whoever misses so many is not just unlucky.
         let tries = 4 + (16 * (knocks - echoes)).div_ceil(knocks);
         let more = |gauge: &Gauge| match (gauge.trip().zip(near), gauge.trips.len()) {
+            _ if gauge.knocks == 0 && gauge.wanted == 1 => 1,
             _ if gauge.knocks == 0 => tuning::FEWEST_ECHOES.min(self.pace.1),
             (_, 1..) if self.pace.1 == 1 => 0,
             (Some(_), count) if gauge.wanted > 0 => {

@@ -39,6 +39,7 @@ impl Trunks {
         let remoteness = Vec::from_iter((0..count).map(remoteness));
         let root = (0..count).min_by(|&a, &b| remoteness[a].total_cmp(&remoteness[b]))?;
         let (mut parents, mut depths) = (vec![root; count], vec![0.0; count]);
+        let mut degrees = vec![0.0; count];
         let mut costs =
             Vec::from_iter((0..count * count).map(|it| terrain.length(it / count, it % count)));
         let (mut joined, mut left) =
@@ -53,9 +54,10 @@ impl Trunks {
             left.retain(|&it| it != to);
             joined.push(to);
             for (end, other) in [(from, to), (to, from)] {
+                degrees[end] += 1.0;
                 for &next in &left {
                     costs[end * count + next] +=
-                        terrain.shared(end, other, next) * tuning::CROWDING_PRICE;
+                        terrain.shared(end, other, next) * tuning::CROWDING_PRICE * degrees[end];
                 }
             }
         }
@@ -124,7 +126,10 @@ impl Terrain {
         let [one, other, between] = [self.way(from, a), self.way(from, b), self.way(a, b)];
         let parts_here =
             one.1 > 0.0 && one.1 + other.1 - between.1 < tuning::ROUTER_PRICE.as_secs_f32();
-        let time = ((one.0 + other.0 - between.0) / 2.0).clamp(0.0, one.0.min(other.0));
+        // Unless routers show that they part at once, a short and thin uplink may hide in the jitter.
+        let shorter = one.0.min(other.0);
+        let least = (shorter / 2.0).min(tuning::HIDDEN_UPLINK.as_secs_f32());
+        let time = ((one.0 + other.0 - between.0) / 2.0).clamp(least, shorter);
         tuning::COPY_PRICE.as_secs_f32() + if parts_here { 0.0 } else { time }
     }
 }
@@ -173,8 +178,24 @@ mod tests {
     }
 
     #[test]
-    fn a_hub_with_members_serves_each_spoke_itself() {
-        let trunks = draw(&Vec::from_iter((0..9).map(|it| (0, 20 + it))), 0);
-        assert_eq!(trunks.0, [0; 9]);
+    fn a_hub_that_routers_show_serves_each_spoke_itself() {
+        let distance = |a: usize, b: usize| {
+            let routers = if a == b { 0 } else { 1 + u8::from(a > 0) };
+            Distance { time: Duration::from_millis(4 + 20 * u64::from(routers)), routers }
+        };
+        let pairs = (0..9).flat_map(|a| (a..9).map(move |b| ((a, b), distance(a, b))));
+        assert_eq!(Trunks::draw(9, &pairs.collect()).unwrap().0, [0; 9]);
+    }
+
+    #[test]
+    fn ways_that_nobody_has_measured_do_not_all_hang_on_the_nearest_place() {
+        let uplink = |it: usize| if it == 0 { 4 } else { 10 + it as u64 };
+        let time = |a, b| Duration::from_millis(if a == b { 4 } else { 4 + uplink(a) + uplink(b) });
+        let pairs = (0..24).flat_map(|a| {
+            (a..40).map(move |b| ((a, b), Distance { time: time(a, b), routers: 0 }))
+        });
+        let trunks = Trunks::draw(40, &pairs.collect()).unwrap();
+        let children = |place| (0..40).filter(|&it| it != place && trunks.0[it] == place).count();
+        assert!((0..40).all(|place| children(place) <= 4), "{:?}", trunks.0);
     }
 }
