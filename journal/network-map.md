@@ -25,7 +25,7 @@ All figures are simulated p99s in seconds, with labels unless it says otherwise,
 
 ## What each change gained
 
-The geometric mean of 24 cut fields fell from 6.6 to 4.5 with the first four rows together. Thirty whole fields from 770000 then had a median of 2.2, after the first seven and the link's new watch, where 32 had had 4.7.
+The geometric mean of 24 cut fields fell from 6.6 to 4.5 with the first four rows together. On 30 whole fields from 770000 (not the two slowest to run, 2 and 11) the median was 4.7 at first and 1.9 at the end, with the link's changes too. Both times 28 held, and one and then none left readings unshown.
 
 | change | without | with | where |
 |---|--:|--:|---|
@@ -37,7 +37,7 @@ The geometric mean of 24 cut fields fell from 6.6 to 4.5 with the first four row
 | Asking other places who hears, dividing a cut place after one survey, and passing a dead place by | 4.8; 17.4; 35.4; 6.4; 6.3; 5.6 | 2.8; 9.6; 10.6; 1.7; 8.2; 8.9 | Rows and stars of sites: 770017, 26, 42, 40, 29, 31. These are very noisy: 770042 has since taken 13 and 35 |
 | The same three, on cells | 5.9; 6.5 | 5.3; 7.3 | 770024, 770012. Passing by shows no gain |
 | Ending a sweep at the heal, with envoys and fewer detours | 37.0; 42.4; 49.5 | 5.0; 25.7; 13.1 | 770015, 770011, 5500020. Each had left thousands of readings unshown, and then left none |
-| A price for an uplink that may hide in the jitter, which grows with a place's trunks | 25 to 37 | 3.8 | Seconds 15 to 35 of 6700011, against its first 35. Ways that no claim told of had seemed to share nothing, so all hung on one place |
+| A price for an uplink that may hide in the jitter, which grows with a place's trunks | 23 to 33 | 2.8 | Seconds 15 to 35 of 6700011, against its first 30. It was not run whole again. Ways that no claim told of had seemed to share nothing, so all hung on one place |
 | Fewer trips in a claim among many places, and one echo where routers count | 35.2 | 22.9 | valleys, cut at 30 and 20 s. Whole maps had been 32% of its busiest link. **The model has 0.4** |
 
 ## What failed
@@ -62,7 +62,8 @@ Steady relays make that worse than before. None of this paragraph was tested wit
 ## What to do next, in order
 
 First the red tests. Three are probably of this design, and were not traced: `links::a_members_first_message_after_half_…` (perhaps a stripe's relay has no session yet),
-`bridges::after_a_heal_lost_copies_…` and `frames::a_member_who_follows_…`. On 20 s of `main.toml` the p99 was 0.25 s, as in the first port, where the present layer has 0.20. Then:
+`bridges::a_hub_sends_as_fast_…` (9 s against 7; perhaps it folds its copies for spokes who don't hear each other) and `frames::a_member_who_follows_…`.
+`frames::made_up_labels_…` takes 270 kB of 262, for the size of a claim. On 20 s of `main.toml` the p99 was 0.25 s, as in the first port, where the present layer has 0.20. Then:
 
 1. **Backlog through a tight link** is what leaves readings unshown: 770011, 5500005, 6600036. A page of 32 kB is one frame, so nothing moves on until all of it has come, and each request lists up to 1.7 kB. Try small pages for those abroad, and a head who pushes on what it has pulled.
 2. **Joiners** are most of the broken ten seconds that were looked at: the first hello or the ledger waits in a jam.
@@ -71,5 +72,5 @@ First the red tests. Three are probably of this design, and were not traced: `li
 5. **A mass restart** of small scattered groups: each dials all its members across the thin links (5500044).
 6. Pass by a relay that acks and drops, and one on a lossy link. Hellos already show who was missed.
 7. Small hellos that leave out what is in flight, and the sieve. Neither was built.
-8. Cut: `leaves`, `Pulse::lateness` and passing by, unless they show a gain; and the census's division by queue, now that sites are read. The mesh has grown by some 900 lines, and must shrink.
+8. Cut: `leaves`, `Pulse::lateness` and passing by, unless they show a gain; and the census's division by queue, now that sites are read. The mesh has 5,900 lines, 1,000 more than the first port, and must shrink.
 9. A hundred sites, where acks, probes and the hellos of middling groups fill the links. Also each member draws the tree in places³ steps at each claim, and a joiner fetches all claims.
