@@ -705,3 +705,14 @@ The mend is [the next layer](network-layer.md), and these seeds must be plain ca
 
 That reader finds the table true to the diff and to the failed run, but did not check the times or the six other seeds. **Three fault tests that failed are now expected to, which is not the fix that [the rule](../CONTRIBUTING.md) asks for:** two of them passed in the release, and seed 8 was a known issue's there.
 The account leaves out that nothing now bounds them, since any lateness or number unshown passes, and one late seed of 8 and 31 is enough. And the cause is inferred for `harsh.toml`: its cases were not run commit by commit, the drill's taps came in between too, and that one byte had turned none of them red.
+
+## The next layer's link
+
+| test | the change |
+|---|---|
+| All attacks | What differs between the layers is in `tidewater-hostile/src/layer`. On the next, an intruder forges the echoes that its links no longer give, and its clock skips rests of over 10 s. |
+| `recording::the_callees_identity_key_opens…` | It also checks the static key, and compares the greeting byte for byte. |
+| `next`: `watching_costs_a_knock_for_each_peer…` | Its limit was 35 B/s for up to three peers and 11 for each of more, which was red. It is 16 for each: a knock has 34 bytes, and a quiet peer is probed every 30 s. |
+| `next`: `a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it` | The spare turn is gone. Now the peer whom the node watched must find it, in 4 s and not 10, and a dead peer must be found out. |
+| `next`: `a_knock_is_no_proof_of_life…` | It waits a lap for the next knock, and not 100 ms, since a lone peer is knocked at every three seconds. |
+| `next`: two tests of knocks in `paths.rs` | A knock now has 10 bytes, and its echo 4 if there is no site. |

@@ -127,6 +127,8 @@ fn knock(cx: &mut Context, common: &mut Common, has_news: bool) {
     let lap = tuning::LONGEST_HUSH * u32::from(sweep.turn >= count);
     let gap = (tuning::SWEEP_GAP * sweepers).max(lap / count as u32);
     let mut gap = gap.max(tuning::ROLL_GAP) * if has_news { 1 } else { 3 };
+    // Behind a queue, or with knocks held back, silence is no sign that a link is rare.
+    sweep.found.take_if(|it| !(link::is_calm(cx, cx.me) && link::is_calm(cx, it.0)));
     match &mut sweep.found {
         Some((thread, 0)) => {
             gossip.add_thread(*thread, now);

@@ -118,6 +118,12 @@ impl<T: Clone> Net<T> {
         self.ways().is_congested(now, Place::ANYWHERE)
     }
 
+    /// Whether one may, for all that has to be sure. A node that paces itself well keeps it in its own lines.
+    pub fn may_be_congested(&self, now: Instant) -> bool {
+        self.ways().may_be_congested(now, Place::ANYWHERE)
+            || self.wait_in(Class::Live) > self.round_trip()
+    }
+
     /// Whether there is any sign that air is short: a queue, much loss, or frames that are slow.
     pub fn is_strained(&self, now: Instant) -> bool {
         let is_slow = |least| self.round_trip() > 2 * least + Duration::from_millis(100);

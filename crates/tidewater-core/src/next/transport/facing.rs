@@ -67,7 +67,7 @@ impl View for Window<'_> {
     }
 
     fn is_congested(&self) -> bool {
-        self.0.net.is_congested(self.0.now)
+        self.0.net.may_be_congested(self.0.now)
     }
 
     fn is_strained(&self) -> bool {

@@ -1,7 +1,9 @@
 //! What one peer's silence means.
 //!
-//! It counts tries in a row, and never the time that has passed. So a peer whom this node could not
+//! It counts tries in a row, and time alone never makes anyone down. So a peer whom this node could not
 //! afford to try is not blamed, and nor is one whose answers may be waiting in a queue.
+
+use std::time::Duration;
 
 use crate::{
     net::{Reach, tuning},
@@ -57,14 +59,22 @@ impl Record {
         *self = Record { verdict: Reach::Up, answered_at: Some(now), ..Record::NEW };
     }
 
-    /// It has missed so many more tries.
-    pub fn strike(&mut self, now: Instant, count: u8, patience: u8, is_congested: bool) {
+    /// It has missed so many more tries. They may have come quicker than any answer could, so it is
+    /// not down before as many of the usual `trip` have passed.
+    pub fn strike(
+        &mut self,
+        now: Instant,
+        count: u8,
+        (patience, trip): (u8, Duration),
+        is_congested: bool,
+    ) {
         self.first_struck_at = if self.strikes == 0 { now } else { self.first_struck_at };
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(count), now);
         self.calm_strikes = self.calm_strikes.saturating_add(count * u8::from(!is_congested));
         self.is_silent |= self.strikes >= patience;
         if self.calm_strikes >= patience + tuning::SUSPECT_STRIKES
-            && now - self.first_struck_at >= tuning::LEAST_SILENCE
+            && now - self.first_struck_at
+                >= tuning::LEAST_SILENCE.max(trip * (patience + tuning::SUSPECT_STRIKES).into())
         {
             self.verdict = Reach::Down;
         }
@@ -90,7 +100,9 @@ mod tests {
     fn after_tries(count: u64, is_congested: bool) -> Reach {
         let mut record = Record::NEW;
         record.on_answer(Instant(0));
-        (0..count).for_each(|at| record.strike(Instant(at * 1_000_000), 1, 4, is_congested));
+        (0..count).for_each(|at| {
+            record.strike(Instant(at * 1_000_000), 1, (4, Duration::ZERO), is_congested)
+        });
         record.reach()
     }
 

@@ -129,7 +129,8 @@ impl<T: Clone> Peer<T> {
         // A second hop squares the chance of an answer.
         let more = if self.route.is_relayed() { 1.0 + ways.luck.calm_losses } else { 1.0 };
         let patience = (f32::from(ways.luck.patience()) * more) as u8;
-        self.record.strike(now, count, patience, ways.is_congested(now, place));
+        let (trip, is_congested) = (shared.usual.round_trip(), ways.may_be_congested(now, place));
+        self.record.strike(now, count, (patience, trip), is_congested);
         tracing::trace!(
             "strike {:?} {} of {} {:?}",
             self.id,

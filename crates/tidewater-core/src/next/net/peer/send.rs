@@ -39,7 +39,10 @@ impl<T: Clone> Peer<T> {
     fn send_frames(&mut self, shared: &mut Shared, class: Class) -> Option<Parcel> {
         let (way, losses) = (self.route.way()?, self.outbox.losses(class));
         let headers = OVERHEAD_BYTES + HEAD_BYTES + way.overhead_bytes();
-        let capacity = shared.mtu.bytes(shared.now, losses).saturating_sub(headers);
+        // What a queue has dropped was not too large, and smaller pieces would only add headers to it.
+        let is_dropped = shared.ways.may_be_congested(shared.now, self.place(&shared.ways));
+        let least = if is_dropped { tuning::SAFE_BYTES } else { 0 };
+        let capacity = shared.mtu.bytes(shared.now, losses).max(least).saturating_sub(headers);
         let is_twin = self.outbox.waiting()[class as usize].is_none();
         let pieces = match is_twin {
             true => std::mem::take(&mut self.twin),

@@ -64,7 +64,9 @@ impl Distance {
         let bare = trip - (ahead * path.trips.byte_time).min(trip / 2.0);
         let is_steady = (bare - std::mem::replace(&mut self.last, bare)).abs() < bare / 10.0;
         self.steady = if is_steady { self.steady.saturating_add(1) } else { 0 };
+        // A way of its own has no others to show that this is no queue.
         let has_moved = self.steady >= 2
+            && self.lane() == Place::Home
             && age(now, path.clear_at) < COMPARABLE
             && (1.5 * self.least..LONGEST).contains(&bare);
         if self.least == 0.0 {

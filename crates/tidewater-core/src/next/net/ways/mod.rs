@@ -43,7 +43,9 @@ const CALM: Seconds = 0.015;
 /// From this pause on, a queue may explain a silence.
 const CONGESTED: Seconds = 0.06;
 /// The least timeouts, by how much leisure there is, whatever is estimated.
-const FLOORS: [Seconds; 4] = [0.05, 0.12, 0.25, 0.35];
+const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
+/// So many datagrams on one way may make a queue by themselves.
+const STREAM: u64 = 3;
 /// The most misses that one answer tells of. After an outage it is half as many.
 const MOST_MISSES: f32 = 6.0;
 
@@ -63,6 +65,8 @@ pub struct Slot {
     /// The node's own bytes that were still ahead of its end, and all that had been sent there by then.
     ahead: f32,
     end: u64,
+    /// Whether so many of the node's own were on the way that they may have made a queue by themselves.
+    is_in_stream: bool,
     pub sent_at: Instant,
     /// Whether it has been counted as lost.
     pub is_counted: bool,
@@ -120,8 +124,17 @@ impl Ways {
             self.on_relabelled(now, Place::Home, place);
         }
         let path = self.path_mut(place);
+        let is_in_stream = path.flying() >= STREAM;
         let (number, ahead) = if takes_room { path.launch(now, bytes) } else { (0, bytes as f32) };
-        Slot { place, number, ahead, end: path.bytes_sent, sent_at: now, is_counted: false }
+        Slot {
+            place,
+            number,
+            ahead,
+            end: path.bytes_sent,
+            is_in_stream,
+            sent_at: now,
+            is_counted: false,
+        }
     }
 
     /// It is waited for no longer.
@@ -197,12 +210,15 @@ impl Ways {
         if is_direct {
             self.luck.on_ack(now, misses, is_prompt && is_witness);
         }
-        // Whoever is astray may only be saving power.
-        if place.is_abroad() && !matches!(place, Place::Astray(_)) {
+        // Whoever saves power is late for its own reasons, and now and then not at all.
+        let is_napping = matches!(place, Place::Astray(_))
+            && age(now, self.path(place).clear_at.min(self.prompt_at)) < COMPARABLE / 2.0;
+        if place.is_abroad() && !is_napping {
             self.exit.on_ack(now, place, queue);
         }
         let since = self.spell.since;
         if (place == Place::Home || place.is_abroad())
+            && !slot.is_in_stream
             && let Some(rise) = self.spell.add(now, delay, misses, &self.luck)
         {
             self.lengthen_all(now, rise, since);
@@ -217,7 +233,7 @@ impl Ways {
 
     /// Every route has become longer, unless an ack has come on time by it `since`.
     fn lengthen_all(&mut self, now: Instant, rise: Seconds, since: Instant) {
-        let stale = self.paths.values_mut().filter(|it| it.clear_at < since);
+        let stale = self.paths.values_mut().filter(|it| !it.is_current(since));
         stale.for_each(|it| it.lengthen(now, rise));
         (self.exit, self.spell) = Default::default();
     }
@@ -269,6 +285,13 @@ impl Ways {
     /// Whether a queue may explain a silence there.
     pub fn is_congested(&self, now: Instant, place: Place) -> bool {
         self.braking(now, place, Brake::proven_pause) > CONGESTED
+    }
+
+    /// The same, or one has just stood, or may have been taken for a longer route. A wrong guess must cost only time.
+    pub fn may_be_congested(&self, now: Instant, place: Place) -> bool {
+        self.is_congested(now, place)
+            || [place, Place::Home].into_iter().any(|it| now < self.path(it).doubted_until)
+            || age(now, self.prompt_at) > COMPARABLE && !self.is_calm_astray(now)
     }
 
     /// Whether none stands on the way to any who are astray.

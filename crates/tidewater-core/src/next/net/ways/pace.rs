@@ -13,7 +13,7 @@ const ALLOWANCE: (f32, f32) = (150.0, 3.0);
 /// Between knocks at a place abroad that has given no prompt answer since.
 const KNOCK_GAP: Seconds = 0.25;
 const LONGEST_REST: Seconds = 4.0;
-/// The share of their rests that messages keep on a way abroad.
+/// The share of their rests that messages and long answers keep on a way abroad.
 const ABROAD: f32 = 0.25;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,7 +77,8 @@ impl Ways {
             Class::Request => 3.0 * gravity / (1.0 + waiting / 8.0),
             Class::Backlog => 7.0 * gravity / (1.0 + waiting / 8.0),
         };
-        let is_carried = matches!(class, Class::Urgent | Class::Live | Class::Backlog);
+        let is_carried = matches!(class, Class::Urgent | Class::Live | Class::Backlog)
+            || class == Class::Request && bytes > crate::net::tuning::SAFE_BYTES;
         let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
         let rest = (now, now + span((pause * size * factor * 1.0).min(LONGEST_REST)));
         match class {

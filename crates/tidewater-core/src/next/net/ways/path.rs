@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    CALM, Seconds, Slot, age,
+    CALM, CONGESTED, Seconds, Slot, age,
     brake::Brake,
     distance::LONGEST,
     luck::{Luck, WORST_LUCK},
@@ -22,6 +22,8 @@ const WINDOWS: [f32; 3] = [4.0, 6.0, 96.0];
 const FULL: f32 = 1.25;
 /// That stands for a queue of this, times such a power of the overload: 0.6 s if half are dropped.
 const OVERFLOW: (Seconds, i32) = (0.01, 6);
+/// For so long a route that seems longer excuses a silence. No start listens for longer.
+const DOUBT: Seconds = 20.0;
 /// The longest queue that a hush is taken for.
 const LONGEST_HUSH: Seconds = 0.5;
 
@@ -42,6 +44,8 @@ pub struct Path {
     timed: Option<(Slot, Seconds)>,
     /// The least round trip before the route seemed to grow longer, and when that was.
     former: Option<(Seconds, Instant)>,
+    /// Until when a queue may stand, for all that has to be sure.
+    pub(super) doubted_until: Instant,
     pub(super) spell: Spell,
     /// How late the last acks were, how late acks are as of the last, and the most, which only fades.
     excesses: [Seconds; 3],
@@ -96,6 +100,11 @@ impl Path {
         self.former.is_some()
     }
 
+    /// Whether its least round trip has been borne out or revised since then.
+    pub(super) fn is_current(&self, since: Instant) -> bool {
+        self.clear_at >= since || self.former.is_some_and(|(_, at)| at >= since)
+    }
+
     pub fn acked_at(&self) -> Instant {
         self.queue.1
     }
@@ -114,6 +123,10 @@ impl Path {
         path
     }
 
+    pub(super) fn flying(&self) -> u64 {
+        self.sent - self.landed
+    }
+
     fn window(&self) -> u64 {
         let most = WINDOWS[2].min(WINDOWS[0] + 2.0 * self.trips.samples);
         ((self.trips.least * 1e3).max(WINDOWS[1]) + f32::from(self.growth)).min(most) as u64
@@ -122,7 +135,7 @@ impl Path {
     /// When the next datagram may leave. None while the window is full.
     pub(super) fn opens_at(&self, has_more_room: bool) -> Option<Instant> {
         let lead = span(LEAD) + self.time_for(tuning::SAFE_BYTES);
-        (self.sent - self.landed < self.window() << u8::from(has_more_room))
+        (self.flying() < self.window() << u8::from(has_more_room))
             .then(|| Instant(self.idle_at.0.saturating_sub(lead.as_micros() as u64)))
     }
 }
@@ -136,8 +149,9 @@ impl Path {
 
     pub(super) fn lengthen(&mut self, now: Instant, rise: Seconds) {
         let former = self.former.map_or(self.trips.least, |it| it.0);
-        if self.trips.least + rise - former < LONGEST {
-            (self.former, self.clear_at) = (Some((former, now)), now);
+        if self.former.is_none() || self.trips.least + rise - former < LONGEST {
+            self.former = Some((former, now));
+            self.doubted_until = now + span(DOUBT);
             self.trips.lengthen(rise);
             (self.queue.0, self.peak, self.spell, self.brake) = Default::default();
             (self.met, self.excesses, self.strain) = Default::default();
@@ -195,7 +209,7 @@ impl Path {
         self.strain = (self.strain + (misses - self.strain) * gain).max(0.0);
         self.tardy = if is_prompt { 0 } else { self.tardy.saturating_add(1) };
         let excess = (self.trips.surplus(trip, slot.ahead) - CALM).max(0.0);
-        self.growth = match self.sent - self.landed {
+        self.growth = match self.flying() {
             flying if excess > 0.0 || flying == 0 => self.growth - self.growth.div_ceil(4),
             flying => {
                 self.growth.saturating_add(u8::from(is_prompt && 2 * flying >= self.window()))
@@ -209,8 +223,14 @@ impl Path {
             self.trips.fit(trip, slot.ahead, self.tardy < 2);
         }
         self.brake.on_queue(now, self.met);
+        if self.met > CONGESTED {
+            self.doubted_until = self.doubted_until.max(now + span(HALF_LIFE));
+        }
         self.earn(self.met == 0.0);
-        if let Some(rise) = self.spell.add(now, self.trips.delay(trip, slot.ahead), misses, luck) {
+        if !slot.is_in_stream
+            && let Some(rise) =
+                self.spell.add(now, self.trips.delay(trip, slot.ahead), misses, luck)
+        {
             self.lengthen(now, rise);
         }
         self.met

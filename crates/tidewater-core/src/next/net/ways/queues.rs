@@ -1,7 +1,7 @@
 //! Three small gauges of a queue: how it fades, where it stands, and whether it is one at all.
 
 use super::{
-    CALM, Place, Seconds, age,
+    CALM, CONGESTED, Place, Seconds, age,
     brake::Brake,
     distance::LONGEST,
     luck::{Luck, WORST_LUCK},
@@ -91,8 +91,10 @@ impl Spell {
         (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
         let is_overflow = self.misses > self.acks * (1.5 * luck.calm_losses + 0.1) + 3.0;
         let wait = if is_overflow { luck.longest_spell() } else { LEVEL.1 + 2.0 * floor };
+        // A short queue is as steady as a route, and to be wrong about a long one is dear.
+        let wait = wait * if (CONGESTED * 1.5..LONGEST).contains(&floor) { 1.0 } else { 3.0 };
         let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
-        let is_possible = floor < LONGEST && self.misses < 1.3 * WORST_LUCK * self.acks;
+        let is_possible = self.misses < 1.3 * WORST_LUCK * self.acks;
         (is_clear && is_possible).then(|| std::mem::take(self).floor)
     }
 
