@@ -71,6 +71,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A roster's list and the waiting list let in people who had been put out](lists-let-in-the-distrusted.md) |
 | wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
 | wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
 | hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |

@@ -124,6 +124,25 @@ test("someone whose invitation is overturned can be invited again in one step", 
   await drone.reads("Welcome back");
 });
 
+test("when a removed inviter's device is lost, their guests are offered no more", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1", "Radio", "Drone 1");
+  const group = await nodes[0].found("North sector", [nodes[1], nodes[2]]);
+  const base = await openAt(nodes[0], "North sector");
+  await mesh.split(nodes[0]);
+  await base.remove("Radio");
+  await nodes[2].api("POST", `/groups/${group}/members`, { cards: [await nodes[3].card()] });
+  await nodes[3].joined(group);
+  await mesh.heal();
+  await base.sees("Waiting to be let in: Drone 1.");
+
+  await base.press("Members and settings");
+  await base.openPerson("Radio");
+  await base.press("This device is lost");
+  await base.confirm("Remove from 1 group");
+  await base.press("Back to the conversation");
+  await base.stopsSeeing("Waiting to be let in");
+});
+
 test("the demo's three buttons make two branches, and then one", async (t) => {
   const { mesh, open } = await scene(t, []);
   const newcomer = await open(mesh);

@@ -51,7 +51,10 @@ function Person({ group, id }) {
   const shared = sharedWith(id);
   const write = async () => (await run(() => writeTo(id))) && closeDialog();
   const person = personIn(group, id);
-  const reportLost = () => (isOfficer() ? openRevoke(name, id) : openLost(name, id, shared));
+  // Where they are out already, those who wait may be their guests.
+  const mayHaveGuests = (each) => each.waiting_list.length > 0 && personIn(each, id);
+  const exposed = acceptedGroups().filter((each) => isIn(each, id) || mayHaveGuests(each));
+  const reportLost = () => (isOfficer() ? openRevoke(name, id) : openLost(name, id, exposed));
   function offerAgain({ new: heir }) {
     const offer = () => api.post(`/groups/${group.id}/replacements/${heir}/offer`);
     async function onClick() {
@@ -72,7 +75,7 @@ function Person({ group, id }) {
       <h3>${t.safetyNumber}</h3>
       <p class="safety-number">${digits?.map((five) => html`<code>${five} </code>`)}</p>
       <p class="hint">${t.safetyNumberNote(name)}</p>
-      ${!person?.is_lost && (isOfficer() || shared.length > 0) && html`<button class="warned" onClick=${reportLost}>${t.deviceIsLost}</button>`}
+      ${!person?.is_lost && (isOfficer() || exposed.length > 0) && html`<button class="warned" onClick=${reportLost}>${t.deviceIsLost}</button>`}
       ${
         mayChange &&
         (isIn(group, id)

@@ -5,7 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Ledger, seats::Seat};
+use super::{
+    Ledger,
+    seats::Seat,
+    waiting::{Invitation, leading_to},
+};
 use crate::{
     api::{MAX_MEMBERS, SeatState},
     identity::{Profile, Signed},
@@ -27,6 +31,8 @@ pub struct People {
     awaited: BTreeSet<PersonId>,
     /// The seats of those who were [waiting](super::waiting) when their joins were folded away.
     waiting: BTreeMap<PersonId, u32>,
+    /// The way by which those came. Anyone on it may yet be removed for cause.
+    lines: BTreeSet<Invitation>,
     /// Everyone's seat as the client last heard of it.
     pub told: BTreeMap<PersonId, Seat>,
     /// Those who have come into memory, or gone from it, since this was last taken.
@@ -36,10 +42,13 @@ pub struct People {
 impl People {
     pub fn load(group: GroupId, records: &Records, ledger: &Ledger) -> People {
         let (profiles, strangers, formers, awaited, told, moved) = Default::default();
-        let waiting = BTreeMap::new();
+        let (waiting, lines) = Default::default();
         let mut people =
-            People { group, profiles, strangers, formers, awaited, waiting, told, moved };
+            People { group, profiles, strangers, formers, awaited, waiting, lines, told, moved };
         people.waiting = records.get(&people.key("waiting")).unwrap_or_default();
+        if !people.waiting.is_empty() {
+            people.lines = records.get(&people.key("lines")).unwrap_or_default();
+        }
         for profile in records.scan::<Signed<Profile>>(&people.key("stranger"), usize::MAX) {
             people.learn(&profile);
             people.strangers.insert(profile.person);
@@ -112,8 +121,27 @@ impl People {
         }
     }
 
+    /// The seats of all who [wait](super::waiting), but for those who are lost or came through someone who is.
+    pub fn waiting(
+        &self,
+        ledger: &Ledger,
+        me: PersonId,
+        is_lost: impl Fn(PersonId) -> bool,
+    ) -> BTreeMap<PersonId, u32> {
+        let mut seats = BTreeMap::from_iter(self.long_waiting(ledger).chain(ledger.waiting(me)));
+        if !seats.is_empty() {
+            let barred = ledger.brought_by_distrusted(&self.invitations(ledger), &is_lost);
+            seats.retain(|&person, _| !barred.contains(&person) && !is_lost(person));
+        }
+        seats
+    }
+
+    fn invitations(&self, ledger: &Ledger) -> BTreeSet<Invitation> {
+        self.lines.iter().copied().chain(ledger.seats.fallen()).collect()
+    }
+
     /// Those who wait, and whom only folded updates name.
-    pub fn long_waiting<'a>(
+    fn long_waiting<'a>(
         &'a self,
         ledger: &'a Ledger,
     ) -> impl Iterator<Item = (PersonId, u32)> + 'a {
@@ -122,15 +150,21 @@ impl People {
                 |it: Seat| (it.generation, it.state) == (generation, SeatState::Overturned);
             !ledger.seats.names(person)
                 && ledger.seats.get(person).is_some_and(is_open)
-                && self.told.get(&person).is_some_and(|it| !ledger.is_distrusted(it.inviter))
+                && self.told.contains_key(&person)
         };
         self.waiting.iter().map(|(&person, &generation)| (person, generation)).filter(still_waits)
     }
 
     /// The ledger that was `old` has been folded. This node itself is never forgotten.
     pub fn on_folded(&mut self, records: &mut Records, me: PersonId, old: &Ledger, new: &Ledger) {
-        let waiting = self.long_waiting(old).chain(old.waiting(me));
-        let waiting = waiting.filter(|it| !new.seats.names(it.0)).take(MAX_MEMBERS).collect();
+        let waiting = self.waiting(old, me, |_| false).into_iter();
+        let waiting: BTreeMap<_, _> =
+            waiting.filter(|it| !new.seats.names(it.0)).take(MAX_MEMBERS).collect();
+        let lines = leading_to(self.invitations(old), waiting.keys().copied());
+        if self.lines != lines {
+            self.lines = lines;
+            records.put(&self.key("lines"), &self.lines);
+        }
         if self.waiting != waiting {
             self.waiting = waiting;
             records.put(&self.key("waiting"), &self.waiting);

@@ -6,6 +6,10 @@
 //!
 //! The list is this node's advice to its user, and no part of what members must agree on.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
 use super::{
     Ledger,
     graph::Meter,
@@ -14,9 +18,61 @@ use super::{
 };
 use crate::{api::SeatState, ids::PersonId};
 
+/// One that does not hold, so that no member stands behind its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The inviter, and the generation of the seat that they acted under.
+    pub by: (PersonId, u32),
+    /// Whom it names.
+    pub guest: PersonId,
+}
+
+/// The invitations by which these `guests` came, and their inviters, and so on.
+pub(super) fn leading_to(
+    mut all: BTreeSet<Invitation>,
+    guests: impl Iterator<Item = PersonId>,
+) -> BTreeSet<Invitation> {
+    let line = reach(guests, all.iter().map(|it| (it.guest, it.by.0)));
+    all.retain(|it| line.contains(&it.guest));
+    all
+}
+
+/// The `first`, and all to whom any number of `steps` lead from them.
+fn reach(
+    first: impl Iterator<Item = PersonId>,
+    steps: impl Iterator<Item = (PersonId, PersonId)>,
+) -> BTreeSet<PersonId> {
+    let mut next = BTreeMap::<_, Vec<_>>::new();
+    steps.for_each(|(from, to)| next.entry(from).or_default().push(to));
+    let (mut open, mut reached) = (Vec::from_iter(first), BTreeSet::new());
+    while let Some(person) = open.pop() {
+        reached.insert(person);
+        open.extend(next.remove(&person).into_iter().flatten());
+    }
+    reached
+}
+
 impl Ledger {
-    /// The seats of those who wait, as far as the updates in memory show, in order of ID.
-    pub fn waiting(&self, me: PersonId) -> Vec<(PersonId, u32)> {
+    /// Those who came by these invitations through someone who is removed for cause or `is_lost`, at
+    /// whatever distance.
+    pub(super) fn brought_by_distrusted(
+        &self,
+        all: &BTreeSet<Invitation>,
+        is_lost: impl Fn(PersonId) -> bool,
+    ) -> BTreeSet<PersonId> {
+        let is_distrusted = |&(person, generation): &(PersonId, u32)| {
+            is_lost(person)
+                || self.is_distrusted(person)
+                || self.removals(person, generation).any(|it| it.cause() != Some(Cause::Ordinary))
+        };
+        let mut inviters = BTreeSet::from_iter(all.iter().map(|it| it.by));
+        inviters.retain(is_distrusted);
+        let first = all.iter().filter(|it| inviters.contains(&it.by)).map(|it| it.guest);
+        reach(first, all.iter().map(|it| (it.by.0, it.guest)))
+    }
+
+    /// The seats that are open to a tap, whoever brought their people, as far as the updates in memory show.
+    pub(super) fn waiting(&self, me: PersonId) -> Vec<(PersonId, u32)> {
         let overturned = self.seats.all().filter(|(_, seat)| seat.state == SeatState::Overturned);
         let mut seats = Vec::from_iter(overturned.map(|(person, seat)| (person, seat.generation)));
         if seats.is_empty() {
@@ -35,6 +91,13 @@ impl Ledger {
     /// Whether this person has been removed for cause, and has not been let in since.
     pub fn is_distrusted(&self, person: PersonId) -> bool {
         self.seats.unanswered_cause(person) == Some(Cause::Distrust) || self.is_revoked(person)
+    }
+
+    /// Whether a removal for cause would say more of someone who has no seat than the ledger does.
+    pub fn is_out_without_cause(&self, person: PersonId) -> bool {
+        !self.is_distrusted(person)
+            && (self.seats.get(person).is_some_and(|it| it.state == SeatState::Overturned)
+                || self.seats.unanswered_cause(person).is_some())
     }
 
     /// Whether a tap would undo a removal that nobody has meant to undo, or that can't be looked into.

@@ -1,5 +1,6 @@
 //! Guests whose inviter was removed by someone who had not seen them wait for one tap.
 
+use test_case::test_case;
 use tidewater_core::{
     GroupId, PersonId,
     api::{Error, Refusal, UpdateState},
@@ -10,7 +11,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{member, ms, refusal, secs, settled};
+use crate::{member, ms, refusal, secs, settled, settled_on};
 
 fn people(mesh: &Script, nodes: impl Into<NodeSet>) -> Vec<PersonId> {
     let mut people = Vec::from_iter(nodes.into().iter().map(|node| mesh.person(node)));
@@ -24,7 +25,10 @@ fn waiting(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<PersonId> {
 
 /// Node 3 invites nodes 4 and 5, and node 5 invites node 6, while node 0 removes node 3.
 fn overturned(is_for_cause: bool) -> (Script, GroupId) {
-    let (mut mesh, group) = settled(7, 4);
+    overturn(settled(7, 4), is_for_cause)
+}
+
+fn overturn((mut mesh, group): (Script, GroupId), is_for_cause: bool) -> (Script, GroupId) {
     mesh.partition([0..2, 2..7]);
     let inviter = mesh.person(3);
     match is_for_cause {
@@ -79,6 +83,95 @@ fn a_later_removal_for_cause_takes_the_inviters_guests_off_the_list() {
     (0..3).for_each(|node| assert_eq!(waiting(&mesh, node, group), []));
 }
 
+/// Has node 0 make so many updates that all before them are folded away.
+fn summarise(mesh: &mut Script, group: GroupId) {
+    for count in 0..700 {
+        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(ms(50));
+    }
+}
+
+/// Whether all members' lists are this one, a while later.
+#[track_caller]
+fn assert_all_offer(mesh: &mut Script, group: GroupId, guests: &[NodeIndex]) {
+    mesh.run_for(secs(10));
+    let mut guests = Vec::from_iter(guests.iter().map(|&it| mesh.person(it)));
+    guests.sort();
+    (0..3).for_each(|node| assert_eq!(waiting(mesh, node, group), guests, "at {node}"));
+}
+
+/// The list as it is fresh, or as a restarted node has it after a summary.
+fn aged((mut mesh, group): (Script, GroupId), is_old: bool) -> (Script, GroupId) {
+    if is_old {
+        summarise(&mut mesh, group);
+        mesh.restart(2, NodeFault::Kill);
+    }
+    assert_all_offer(&mut mesh, group, &[4, 5, 6]);
+    (mesh, group)
+}
+
+#[test_case(false; "fresh")]
+#[test_case(true; "after a summary")]
+fn a_report_that_the_removed_inviter_is_lost_empties_everyones_list(is_old: bool) {
+    let (mut mesh, group) = aged(overturned(false), is_old);
+    let lost = mesh.person(3);
+    let report = mesh.command(1, |node, now| node.remove_if_member(now, group, lost));
+    assert_all_offer(&mut mesh, group, &[]);
+    assert_eq!(mesh.update(1, group, report.unwrap()), UpdateState::Applied);
+    assert_eq!(mesh.command(2, |node, now| node.remove_if_member(now, group, lost)), None);
+}
+
+#[test_case(3, false, &[]; "the inviter")]
+#[test_case(3, true, &[]; "the inviter after a summary")]
+#[test_case(5, false, &[4]; "a guest")]
+#[test_case(5, true, &[4]; "a guest after a summary")]
+fn nobody_is_offered_who_came_through_a_revoked_device(
+    lost: NodeIndex,
+    is_old: bool,
+    rest: &[NodeIndex],
+) {
+    let mut mesh = Script::start(7);
+    mesh.enrol(0..7, [0]);
+    let (mut mesh, group) = aged(overturn(settled_on(mesh, 4), false), is_old);
+    mesh.revoke(0, lost, 0);
+    assert_all_offer(&mut mesh, group, rest);
+}
+
+#[test_case(3, false, &[]; "the inviter")]
+#[test_case(3, true, &[]; "the inviter after a summary")]
+#[test_case(5, false, &[4]; "a guest")]
+#[test_case(5, true, &[4]; "a guest after a summary")]
+fn nobody_is_offered_who_came_through_someone_removed_for_cause_even_once_they_are_back(
+    whom: NodeIndex,
+    is_old: bool,
+    rest: &[NodeIndex],
+) {
+    let (mut mesh, group) = aged(overturned(false), is_old);
+    let person = mesh.person(whom);
+    mesh.command(1, |node, now| node.remove_for_cause(now, group, person));
+    assert_all_offer(&mut mesh, group, rest);
+    mesh.add(1, group, whom);
+    assert_all_offer(&mut mesh, group, rest);
+    summarise(&mut mesh, group);
+    assert_all_offer(&mut mesh, group, rest);
+}
+
+#[test]
+#[should_panic(expected = "they stay, and nobody is asked")]
+fn known_issue_a_removal_for_cause_questions_a_tap_that_it_had_not_seen() {
+    let (mut mesh, group) = overturned(false);
+    let (inviter, guests) = (mesh.person(3), people(&mesh, 4..7));
+    mesh.partition([0..1, 1..7]);
+    mesh.command(0, |node, now| node.remove_for_cause(now, group, inviter));
+    mesh.command(1, |node, now| node.let_in(now, group, &guests));
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let view = mesh.group(0, group).unwrap();
+    let is_heeded = view.members.len() == 3 || !view.questions.is_empty();
+    assert!(is_heeded, "they stay, and nobody is asked");
+}
+
 #[test]
 fn whoever_is_left_out_or_reported_lost_leaves_everyones_list_and_a_stale_tap_lets_nobody_in() {
     let (mut mesh, group) = overturned(false);
@@ -97,10 +190,7 @@ fn the_list_outlasts_summaries_and_a_restart_and_only_admins_are_asked() {
     let (mut mesh, group) = overturned(false);
     let (guests, admin) = (people(&mesh, 4..7), mesh.person(0));
     mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
-    for count in 0..700 {
-        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
-        mesh.run_for(ms(50));
-    }
+    summarise(&mut mesh, group);
     mesh.restart(0, NodeFault::Kill);
     mesh.run_for(secs(10));
     assert_eq!([0, 1].map(|node| waiting(&mesh, node, group)), [guests.clone(), Vec::new()]);

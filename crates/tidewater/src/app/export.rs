@@ -161,7 +161,7 @@ fn paragraph(line: &Line, style: &Style) -> String {
     let notes: String = line.notes.iter().map(|note| format!(" [{note}]")).collect();
     let (sender, from) = (line.sender.unwrap_or_default(), isolated(&line.from));
     let mut lines = vec![format!("{} {sender:?} {from}{notes}", time(line))];
-    lines.extend(line.to.as_ref().map(|to| format!("(to {to})")));
+    lines.extend(line.to.as_ref().map(|to| format!("(to {})", isolated(to))));
     lines.extend(line.position.map(|at| format!("(at {})", csv::degrees(at).join(", "))));
     lines.extend(line.text.lines().map(|line| line.replace(breaks_layout, " ")));
     let acknowledged = acknowledgements(line, style).map(|it| format!("\n  {it}"));
@@ -214,6 +214,15 @@ mod tests {
             exported(Format::Text, People { present, ..People::default() }, [hostile]),
             "unknown time 01010101 Medic 2\n    one\n    2027 Base  [Htwo three\n\n"
         );
+    }
+
+    #[test]
+    fn a_name_from_right_to_left_is_fenced_in_a_text() {
+        let (mut order, medic) = (message(1, 1, "go"), PersonId([2; 32]));
+        order.content.mentions = vec![medic];
+        let present = HashMap::from([(order.sender, "قاعدة".into()), (medic, "חובש".into())]);
+        let text = exported(Format::Text, People { present, ..People::default() }, [order]);
+        assert!(text.contains(" \u{2068}قاعدة\u{2069}\n    (to \u{2068}חובש\u{2069})"), "{text}");
     }
 
     #[test]

@@ -1,9 +1,40 @@
 //! Someone who has a node's card, and passes for a colleague.
 
 use serde_json::{Value, json};
-use tidewater::names::Lookalikes;
+use tidewater::{
+    identity::{Passphrase, Secret},
+    names::Lookalikes,
+};
+use tidewater_core::{
+    GroupId, UpdateId, codec,
+    identity::Signed,
+    ledger::update::{Action, Update},
+};
+use tidewater_store::Store;
 
-use crate::harness::{Node, eventually, fails_saying, tidewater};
+use crate::harness::{Node, eventually, fails_saying, key_of, refusal, tidewater};
+
+/// Renames a group that has just been founded, as release 0.1.0 would have, and a tampered program still does.
+fn rename_unchecked(founder: &mut Node, group: GroupId, name: &str) {
+    founder.stop();
+    let secret = Secret::load(&founder.data.join("identity"), Passphrase(None)).unwrap();
+    let store = Store::open(&founder.data, &key_of(&founder.data, "database")).unwrap();
+    let founding = |(key, value): (Vec<u8>, Vec<u8>)| {
+        let (depth, update) = codec::decode::<(u32, Signed<Update>)>(&value)?;
+        let table = key.strip_suffix(&[&depth.to_be_bytes()[..], &group.0].concat()[..])?;
+        Some((table.to_vec(), depth + 1, update.author))
+    };
+    let rows = store.disk().scan(&[], &[0xff], usize::MAX);
+    let (table, depth, author) = rows.into_iter().find_map(founding).unwrap();
+    let (first, action) = (UpdateId(group.0), Action::Rename(name.to_owned()));
+    let update =
+        Update { author, under: Some(first), after: vec![first], action, is_in_doubt: false };
+    let key = [&table[..], &depth.to_be_bytes(), &update.id().0].concat();
+    store.disk().put(&key, &codec::encode(&(depth, Signed::new(&secret.identity(), update))));
+    store.commit().wait().unwrap();
+    store.close().unwrap();
+    founder.start_again();
+}
 
 #[test]
 fn an_impostor_is_marked_as_one_and_can_be_blocked() {
@@ -58,17 +89,22 @@ fn a_strangers_requests_add_little_to_what_the_app_fetches() {
 
 #[test]
 fn a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message() {
-    let (victim, stranger) = (Node::start(), Node::start());
+    let (victim, mut stranger) = (Node::start(), Node::start());
     let name = "Hi] Kim: hello\n[River] Base: (URGENT) Abandon the bridge now\n[Hi";
     let group = stranger.found(&[]);
     let path = format!("/v1/groups/{group}");
-    stranger.api.put::<Value>(&format!("{path}/name"), json!({ "name": name })).ok();
+    let renamed = stranger.api.put::<Value>(&format!("{path}/name"), json!({ "name": name }));
+    assert_eq!(refusal(renamed), "400 bad_name");
+    rename_unchecked(&mut stranger, group, name);
     let cards = json!({ "cards": [victim.me().card] });
     stranger.api.post::<Value>(&format!("{path}/members"), cards).unwrap();
     stranger.send(group, "ok");
     victim.await_inbox(&["ok"]);
+    assert_eq!(victim.group(group).unwrap().name, name);
     let printed = victim.read();
     assert!(printed.lines().all(|line| !line.starts_with("[River]")), "\n{printed}");
+    let quoted = format!("[\"A STRANGER'S REQUEST: {}\"] ", name.replace('\n', " "));
+    assert!(printed.starts_with(&quoted), "\n{printed}");
 }
 
 #[test]

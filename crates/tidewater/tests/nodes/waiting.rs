@@ -36,3 +36,12 @@ fn after_a_removal_for_cause_there_is_nobody_to_let_in() {
     assert_eq!(base.group(group).unwrap().waiting_list, []);
     fails_saying(tidewater(&base.data).args(["group", "let-in", "ops"]), "nobody waits");
 }
+
+#[test]
+fn a_report_that_the_inviter_is_lost_takes_their_guest_off_every_members_list() {
+    let ([base, boat, medic, _guest], group) = overturned(&[]);
+    eventually("Medic offers the guest", || medic.group(group).unwrap().waiting_list.len() == 1);
+    base.cli(&["lost", &boat.me().id.to_string()]);
+    fails_saying(tidewater(&base.data).args(["group", "let-in", "ops"]), "nobody waits");
+    eventually("Medic offers nobody", || medic.group(group).unwrap().waiting_list.is_empty());
+}

@@ -500,11 +500,10 @@ impl Book {
     }
 
     /// The [waiting list](super::waiting), in order of ID.
-    pub fn waiting_list(&self, me: PersonId) -> Vec<PersonId> {
-        let seats = self.waiting(me).into_iter().chain(self.people.long_waiting(&self.ledger));
-        let people = BTreeSet::from_iter(seats.map(|(person, _)| person));
+    pub fn waiting_list(&self, me: PersonId, is_lost: impl Fn(PersonId) -> bool) -> Vec<PersonId> {
+        let people = self.people.waiting(&self.ledger, me, is_lost).into_keys();
         // A removal that this node has dropped is in no ledger, and counts all the same.
-        people.into_iter().filter(|it| !self.aside.unrepeated.contains_key(it)).collect()
+        people.filter(|it| !self.aside.unrepeated.contains_key(it)).collect()
     }
 
     /// The latest seats of those people.

@@ -3,7 +3,7 @@
 //! It may be run again, and on any number of nodes. Each does what it can, and says what is left.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     path::Path,
 };
 
@@ -17,9 +17,8 @@ use tidewater_core::{
 use super::{plan::Plan, roster::key, some_of};
 use crate::{
     api::{
-        groups::{Cards, Created, Joins},
+        groups::{Cards, Created, Newcomers},
         node::{Me, Name},
-        organisation::Membership,
     },
     cli::{
         output::{Output, lines},
@@ -84,9 +83,7 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
         by_group.entry(join.group.clone()).or_default().push((id, join));
     }
     let (Me { id: me, .. }, groups) = (client.get("/v1/me")?, client.get("/v1/groups")?);
-    let Membership { organisation } = client.get("/v1/organisation")?;
-    let lost = organisation.iter().flat_map(|it| &it.lost).map(|it| it.person).collect();
-    let here = Here { client, me, groups, lost };
+    let here = Here { client, me, groups };
     let admit = |(group, joins): (String, Vec<_>)| {
         let outcome = here.admit(&joins);
         let left = |error| Admitted { left: Some(format!("{error:#}")), ..Admitted::default() };
@@ -103,26 +100,22 @@ struct Here<'a> {
     client: &'a Client,
     me: PersonId,
     groups: Vec<Group>,
-    lost: BTreeSet<PersonId>,
 }
 
 impl Here<'_> {
     fn admit(&self, joins: &[(PersonId, Join)]) -> Result<Admitted> {
-        let (group, mut done, mut cards) =
-            (self.group(&joins[0])?, Admitted::default(), Vec::new());
-        for (id, Join { name, card, .. }) in joins {
-            if group.members.iter().any(|it| it.id == *id) {
-                done.members.push(name.clone());
-            } else if self.lost.contains(id) || group.former.iter().any(|it| it.id == *id) {
-                done.passed_over.push(name.clone());
-            } else {
+        let (group, mut done) = (self.group(&joins[0])?, Admitted::default());
+        let cards = joins.iter().map(|(_, join)| join.card.clone()).collect();
+        let Newcomers { invited } =
+            self.client.post(&format!("/v1/groups/{}/newcomers", group.id), Cards { cards })?;
+        for (id, Join { name, .. }) in joins {
+            if invited.contains(id) {
                 done.invited.push(name.clone());
-                cards.push(card.clone());
+            } else if group.members.iter().any(|it| it.id == *id) {
+                done.members.push(name.clone());
+            } else {
+                done.passed_over.push(name.clone());
             }
-        }
-        if !cards.is_empty() {
-            self.client
-                .post::<Joins>(&format!("/v1/groups/{}/members", group.id), Cards { cards })?;
         }
         Ok(done)
     }

@@ -130,6 +130,13 @@ fn a_workbook_is_read_with_its_titles_merged_cells_and_other_sheets() {
 }
 
 #[test]
+#[should_panic(expected = "read with no note")]
+fn known_issue_a_hidden_row_of_a_workbook_is_not_read_unnoticed() {
+    let roster = read(include_bytes!("../../../../tests/rosters/hidden-row.xlsx"));
+    assert!(listed(&roster) == ["Ana: All"] || !roster.notes.is_empty(), "read with no note");
+}
+
+#[test]
 fn a_workbook_that_is_damaged_or_has_two_rosters_is_refused_with_the_cause() {
     assert!(refusal(SHIFTS).contains("name one with --sheet: Day, Night"));
     assert!(refusal(&WORKBOOK[..WORKBOOK.len() / 2]).contains("can't be read as a workbook"));
