@@ -83,16 +83,21 @@ and then keeps knocking back. A watched peer who has said nothing for 30 s is pr
 And knocks that pass the brake began the rest anew, fifty times a second.
 
 **A longer route** used to need twelve acks that were all steady, and no more than the usual losses, or else a minute. Most nodes send too little for that, and at 27% loss the count is too noisy.
-Now five acks near one floor are enough, and a neighbour's word is taken if one ack bears it out. The worst mistake is bounded: 0.8 s of standing queue pass for distance, and losses still brake.
+Now five acks near one floor are enough, and a neighbour's word is taken if one ack bears it out. If that is wrong, up to 0.8 s of standing queue pass for distance at a time, and losses still brake. Acks of a stream don't count, since it may have made the queue.
 770009, with short queues, went from 10 to 17 s, and stayed there in three more builds. That is probably the price.
 
 **The sweep.** Whoever misses a quarter of a group tells its place whom, and each member knocks at those in turn. If one echoes and the next eight don't, the two follow each other.
 Both sides of a split between halves of 100 have 10,000 pairs to try. To do that in seven seconds takes 1,400 knocks a second, and on a bridged mesh each is an ARP broadcast.
-So `one_pair_joins_the_halves_of_200_after_a_minute` and a calm mesh can't both be had by knocking. The sweep keeps to 200 a second for each side, which is enough for 72 members.
+So `one_pair_joins_the_halves_of_200_after_a_minute` and a calm mesh can't both be had by knocking. The sweep keeps to 200 a second for each side, which by arithmetic is enough for 72 members, though that test is red too.
 It is still once for each group. At first a heal made false threads, since a knock that a queue had held back counted as missed.
 
-**`hub-full-of-relayed-handshakes`** broke agreement because one spoke never heard of a removal. No epoch had two rosters or keys. The spoke's search for its hub was braked by the hush and by the limit for a silent place.
-**Swarm seed 206** is late by 16 s and has no schism in this tree: 25 of 40 nodes are wiped on a hundredth of a core.
+**`hub-full-of-relayed-handshakes`** broke agreement because one spoke never heard of a removal. No epoch had two rosters or keys. The spoke knocked less than twice a second,
+and a lonely node now calls its roll at its own pace. **Swarm seed 206** showed no schism, before these changes or after. It takes 27 s to agree: most of 40 nodes are wiped, on a hundredth of a core.
+
+**Two guards of the seam went red** on the way, each with a removed member reading a message. A jam on a way astray had stopped counting as congestion, for the sake of peers who save power.
+And tries were counted faster than any answer could come. Now a way astray counts unless it has just been on time, nobody is down before as many round trips as tries have passed,
+and a route that seems longer excuses a silence for 20 s. Behind a queue, pieces stay at 600 bytes for six losses, where they shrank to 160. On 53 fields all that took the p99 from 2.29 to 2.35 s,
+with other changes to the mesh between.
 
 ## Tried, and dropped
 
@@ -104,3 +109,46 @@ It is still once for each group. At first a heal made false threads, since a kno
 | Learning the time for a byte only from consecutive datagrams, never lowering it after a loss, and raising it on overflow | Mixed: 3.06 to 3.31 s. Weighing trains by their noise too: 3.40 s. The estimate does wander: on 770015 a node sent at 8 Mbit/s into its own radio of 2.4 |
 | The next datagram as the probe, and probes in twos only for keys and relays | 22 fields with heavy loss: 10.0 to 11.1 s, and 2% fewer probes. Few peers have a second datagram waiting |
 | Timing no ack that was held for over half its round trip | On a fast link that is every ack, so the window never grew, and four attacks could not send enough |
+| Sending each first repeat twice | The cut of `main.toml` below: the same p99, and 6% more air |
+
+## Where it stands
+
+| | present layer | next |
+|---|--:|--:|
+| `main.toml`, p99 in ms | 197, on another seed | 248, before the row below |
+| The same with 400 nodes and 30 s, as the least timeout of a repeat went from 120 to 65 ms | 211 | 240 to 231 |
+| 20 of 400 cut off on one subnet: `vain_addresses` | not counted | 1,322 |
+| `smoke.toml` on 24 real processes, on busy cores | | Every promise held. p50 52 ms, p99 1.6 s |
+
+`net` and `transport` have about 7,000 lines and 120 constants, so nothing has been cut. Astray, hints and the hush off together gave the same p99 on small fields, and one field took three times as long.
+
+## The red tests
+
+`scripts/next-mesh.sh` holds them to `scripts/next-mesh-red.txt`. The list comes from one run of 1,418 tests. That left out most that take over 25 s, the known issues in `jams`, and the programs
+`nodes`, `networks`, `theft`, `secrecy`, `lasting`, `roomy`, `simulated` and `processes`. So the first whole run may add to it, once. Several of the ten seconds pass or fail with any change.
+
+| tests | what is known |
+|---|---|
+| `marks::a_joiner_is_not_marked…` | An honest message is marked. A ledger crosses 64 kbit/s far too slowly: see the first item below |
+| `hoarding::…small_disk…`, `…one_ration…`, `strangers::folded_ledgers…` | They guard the disk and memory. Not traced |
+| `frames::made_up_labels…` | 282 kB, where 262 are allowed. By reading, it is 500 claims of a larger type, the attacker's copies too |
+| `hellos::the_lists…` | The attack does not take place: the intruder has not sent its 16 MB in time |
+| `ten_seconds::…halves_of_200…` | Beyond the sweep's budget |
+| `…halves_of_72…`, `jams::one_pair…`, `a_small_camp…`, `a_member_of_72…` | Not traced. The halves of 12 and of 24 pass |
+| `the_commit_of_a_member_of_48…` | A lonely author pushes to members at whom it has only knocked in vain |
+| `net::tests::congestion`, three on delay and loss | Closer: a lossy link had a p99 of 14 s and has 4.4, against 2 |
+| `when_the_whole_network_slows…` | Its steady chat counts as a stream |
+| `stalls::a_few_whose_radios_save_power…` | Kernel stamps can't show that wait. Such peers still hold up others at times |
+| Two `known_issue` tests | They no longer fail, which counts as red |
+
+## To do, in order
+
+1. **One stream over a thin link.** 37 kB take about 20 s at 64 kbit/s. The first burst overflows, the time for a byte stays at a third of the truth, and about twice the bytes are sent.
+   That is the listening's limit, so `seam::a_start_seals_nothing_while_the_ledger…` passes or fails by a hair. Pace by the rate at which bytes are acknowledged, and drop `fit_train`.
+2. Trace the attacks that guard memory and disk, and run the rest of the tests.
+3. Slow air at 20 to 30% loss, as in 6600001, 6600050 and 6600036, which leave readings unshown or take 90 s. Probes and acks are most of the datagrams there.
+4. A mass restart, as in 5500044. Handshakes are 40% of the thin link, since in a small group each listener dials each member.
+5. One budget for each node, for the rolls and sweeps of all its groups, the search and the probes. That is what `vain_addresses` needs. Then decide on the halves of 200.
+6. `main.toml`. What is left is probably the push's third hop.
+7. Cut astray once maps are right, and the search's three paces. Bound what one member's hints can do. `Route::is_usurped` fires for a witness at 60% loss.
+8. Rewrite "Sending" in the protocol, and drop `View::is_said_down`.

@@ -41,7 +41,9 @@ impl<T: Clone> Peer<T> {
         let headers = OVERHEAD_BYTES + HEAD_BYTES + way.overhead_bytes();
         // What a queue has dropped was not too large, and smaller pieces would only add headers to it.
         let is_dropped = shared.ways.may_be_congested(shared.now, self.place(&shared.ways));
-        let least = if is_dropped { tuning::SAFE_BYTES } else { 0 };
+        // But a path that drops what is large may pass for a queue, so in the end they shrink anyway.
+        let is_kept = is_dropped && losses < 2 * tuning::LOSSES_PER_HALVING;
+        let least = if is_kept { tuning::SAFE_BYTES } else { 0 };
         let capacity = shared.mtu.bytes(shared.now, losses).max(least).saturating_sub(headers);
         let is_twin = self.outbox.waiting()[class as usize].is_none();
         let pieces = match is_twin {
