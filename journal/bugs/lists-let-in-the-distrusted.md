@@ -36,3 +36,5 @@ where "This device is lost" was not shown for someone who was out.
 
 - A removal for cause that races another member's tap leaves the guests in. A tap is an ordinary join of the tapper's, so undoing it takes the holds of [step 4](../membership.md#what-is-built).
 - Hidden rows of a workbook are read with no note. The library that reads workbooks does not say which rows are hidden.
+- The check of the promises found a removal that fell with its side and was called `applied`. In a script it takes a starter who is already out, and a long history on the other side: 1,500 updates do it, and 300 don't.
+  The likely cause, from reading: a node that goes over to a ledger which it can't link to its own keeps its own updates as having counted, and the summary says only that the seat has ended.

@@ -6,7 +6,7 @@ use tidewater_core::{
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
-use crate::{ms, secs, settled};
+use crate::{ms, secs, settled, settled_on};
 
 /// Node 0 removes node 4 a minute after the other side has removed it and let it in again.
 fn missed(nodes: NodeIndex) -> (Script, GroupId) {
@@ -102,4 +102,37 @@ fn a_removal_keeps_its_person_out_at_a_joiner_and_a_wiped_member_who_begin_at_a_
 
     mesh.add(5, group, 4);
     mesh.converge(group, 0..6);
+}
+
+/// Node 1 removes node 3, and is then put out by its own side, which falls. Node 0 removes node 3 too,
+/// invites it again, and makes so many more updates.
+fn assert_a_fallen_removal_is_refused_after(updates: u32) {
+    let (mut mesh, group) = settled_on(Script::start_summarising(4, 4), 4);
+    mesh.partition([[0, 3], [1, 2]]);
+    let removal = mesh.remove(1, group, 3);
+    mesh.run_for(secs(2));
+    mesh.remove(2, group, 1);
+    (1..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.run_for(secs(5));
+    mesh.add(0, group, 3);
+    for count in 0..updates {
+        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1));
+    }
+    mesh.heal();
+    mesh.run_for(secs(60));
+    mesh.converge(group, [0, 3]);
+    let word = mesh.update(1, group, removal);
+    assert!(matches!(word, UpdateState::Refused(_)), "it is called {word:?}");
+}
+
+#[test]
+fn a_removal_that_fell_is_refused_though_another_has_ended_that_seat() {
+    assert_a_fallen_removal_is_refused_after(40);
+}
+
+#[test]
+#[should_panic(expected = "it is called Applied")]
+fn known_issue_a_removal_that_fell_is_refused_after_a_long_split_too() {
+    assert_a_fallen_removal_is_refused_after(1500);
 }
