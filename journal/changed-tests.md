@@ -716,3 +716,8 @@ The account leaves out that nothing now bounds them, since any lateness or numbe
 | `next`: `a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it` | The spare turn is gone. Now the peer whom the node watched must find it, in 4 s and not 10, and a dead peer must be found out. |
 | `next`: `a_knock_is_no_proof_of_life…` | It waits a lap for the next knock, and not 100 ms, since a lone peer is knocked at every three seconds. |
 | `next`: two tests of knocks in `paths.rs` | A knock now has 10 bytes, and its echo 4 if there is no site. |
+
+## A stranger's name for a group
+
+`strangers::a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message` ignored the refusal of its rename, and so printed an ordinary name. It now demands the refusal, signs the same name into the
+stranger's store, and demands that the name arrives and is printed in quotes. Its old assertion stays.
