@@ -665,6 +665,10 @@ The excuse had hidden nothing in 591 new seeds of the swarm, of which 11 had a t
 The same reader looked at `seam::a_start_seals_nothing_while_the_ledger…`, which is new, and whose ledger was cut after one seed had failed. That failure was a true one, and the larger ledger is now a known issue's test.
 The changes to `recording.rs`, `port.test.js`, `screens.test.js`, `log.test.js`, `vectors.rs` and `trace.rs` are listed nowhere above, and are as strict.
 
+Someone who wrote none of it read `lacks_only_a_tap`, and ran nothing. The literal clause was wrong for a late tap, whose commit can't reach everyone in one instant.
+**But the excuse can hide a member who is late for another reason:** it measures from the starter's own epoch, so a starter who is behind excuses itself and all who are no further behind, for ten seconds. It should measure from the highest epoch in the starter's reach.
+And a drain that runs out within ten seconds of a tap is not judged at its end, since `taps_end` drops that moment. No story has a guest.
+
 ## The check of the promises, for the new rule on removals
 
 Each change has controls and forgeries in the self-test's `EDGES`. No profile's faults, rates or limits changed.
@@ -717,7 +721,13 @@ The account leaves out that nothing now bounds them, since any lateness or numbe
 | `next`: `a_knock_is_no_proof_of_life…` | It waits a lap for the next knock, and not 100 ms, since a lone peer is knocked at every three seconds. |
 | `next`: two tests of knocks in `paths.rs` | A knock now has 10 bytes, and its echo 4 if there is no site. |
 
+Someone who wrote none of it finds, by reading, that the port leaves the attacks on the default layer as strict as in the release, and `recording::` stricter. Apart from the port, **the fuzzer has lost one shape:** every bulletin with no `state` and no `held` now becomes another frame, even if it has notices.
+**On the next layer two tests are looser:** the watch's limit was raised after it failed, by 45% for 8 and 24 peers and 37% for three, and nothing demands any more that a wiped node is found by a peer with whom it shared no watch. The wait for a knock grew from 0.1 to 3 s, `paths.rs` is as exact as before, and a knock now has 38 bytes on the air, not 34.
+That layer also has no copy of the default's `jams.rs` and `subnets.rs`, and seven attacks are red on it.
+
 ## A stranger's name for a group
 
 `strangers::a_strangers_name_for_a_group_cannot_pass_for_a_colleagues_message` ignored the refusal of its rename, and so printed an ordinary name. It now demands the refusal, signs the same name into the
 stranger's store, and demands that the name arrives and is printed in quotes. Its old assertion stays.
+
+That reader finds it stricter. The only other older test that was edited with it, `waiting::the_list_outlasts_summaries…`, makes the same 700 renames through a helper, and demands the same.
