@@ -678,6 +678,7 @@ Each change has controls and forgeries in the self-test's `EDGES`. No profile's 
 | `untrue_word`, for a join that is called applied | **One new excuse,** which is counted: the guest is out by a removal of an earlier seat. The final view must call them overturned and removed, and the inviter must not have made or logged that removal, nor been in its epoch. In return `removed_and_back` and `sealed_for_overturned` demand the new rule. Before, any later seat excused a removal. |
 | `untrue_word`, for a refresh | The old key is the one before the first try, not the last. That ends [a false alarm](bugs/bug-the-check-dates-a-refresh-from-its-retry.md). |
 | A wait for cores | Stricter. It no longer sets aside `untrue_word`, `wrong_roster`, `view_differs_from_log` or `settled_removal_lost`, also where it sets aside `never_settled`. The report lists what it does set aside. |
+| `false_doubt` | It is new, and at first allowed no doubt on a disk that was kept. The OpenAPI document then came to allow it to a joiner behind a summary, as the protocol always had. **So that is excused,** and counted, if a removal of the node was asked for before it last joined. |
 | The clients | Three removals in ten are for cause. Half of the joins are taps, if someone waits. A last tap comes only once nothing is owed, and has 30 s of its own. Half of the clients whose disk is lost repeat their last saved send. |
 
 That reader agrees. The new excuse is narrow and counted, and the rest demands more. The clients now draw more from a seed, so no seed has its old course.

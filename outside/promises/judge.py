@@ -791,7 +791,11 @@ class Judge:
                     self.checked["questions"] += 1
                     if not self._removals(view["g"], person, entry["t"]) and person not in thieves:
                         self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about node {person}, whom nobody had removed")
-                if view.get("is_in_doubt") and not life.l:
+                if not view.get("is_in_doubt") or life.l:
+                    continue
+                if self._removals(view["g"], life.n, max((t for t, x in life.standings[view["g"]] if x == "joining" and t <= entry["t"]), default=0)):
+                    self.excused["a joiner with an earlier seat was in doubt"] += 1
+                else:
                     self.breaks("false_doubt", view["g"], f"{life} says at {self.at(entry['t'])} that it has lost its disk")
 
     def returns(self):
@@ -835,17 +839,24 @@ class Judge:
 
                 def is_distrusted(person):
                     return person in removed and all(call.get("for_cause") for call in self._removals(group, person, entry["t"]))
+
+                def inviters_of(person):
+                    return {c["n"] for op in ("join", "return", "confirm") for c in self.asked.get((group, op, person), ()) if c["t"] <= entry["t"]}
+
+                def came_by_the_distrusted(person, guests=()):
+                    return all(is_distrusted(n) or n not in (*guests, *removed, *dict(view["members"]), self.groups[group]["founder"])
+                               and len(guests) < 3 and came_by_the_distrusted(n, (*guests, person)) for n in inviters_of(person))
                 for person in view.get("waiting_list", ()):
                     self.checked["names on waiting lists"] += 1
-                    inviters = {c["n"] for op in ("join", "return", "confirm") for c in self.asked.get((group, op, person), ()) if c["t"] <= entry["t"]}
+                    inviters = inviters_of(person)
                     if person in dict(view["members"]):
                         fault = "who is a member"
                     elif not any(self.lost_seat(group, n) for n in inviters):
                         fault = "whom nobody had invited who lost a seat"
                     elif is_distrusted(person):
                         fault = "who was removed for cause"
-                    elif all(map(is_distrusted, inviters)):
-                        fault = f"whose inviters {sorted(inviters)} were removed for cause"
+                    elif came_by_the_distrusted(person):
+                        fault = f"whose inviters {sorted(inviters)}, or theirs, were removed for cause"
                     else:
                         continue
                     self.breaks("wrong_waiting_list", group, f"node {entry['n']} offers node {person} at {self.at(entry['t'])}, {fault}")

@@ -216,6 +216,18 @@ def waits(r, inviter=4, for_cause=False, own_removal=False):
     r.views[2].update(waiting_list=[5], former=[[4, 0, "removed", True], [5, 0, "overturned", own_removal]])
 
 
+def guest_invites(r, for_cause=False, is_removed=False):
+    """Only node 5's own guest is on the list."""
+    waits(r, for_cause=for_cause)
+    r.event(20.1, 2, "seat", p=5, gen=0, st="overturned", by=4, undone=False)
+    r.entries[0]["nodes"] = 7
+    r.call(19.5, 5, "join", status=None, people=[6], key="second guest")
+    r.views[2].update(waiting_list=[6])
+    if is_removed:
+        r.call(19.6, 0, "remove", status=None, people=[5], gen=0, key="no cause")
+        r.views[2]["former"][1] = [5, 0, "removed", True]
+
+
 def repeats(r, ids=("a",), seals=False, **answer):
     r.wipe(50, 0)
     r.call(70, 0, "send", ids, key="a", tx="a", again=True, after_loss=True, **answer)
@@ -315,6 +327,9 @@ EDGES = {
     "a fallen removal that was made": ("false_question", False, lambda r: r.event(50, 2, "removal_fell", person=4, by=0)),
     "a fallen removal with another author": ("false_question", True, lambda r: r.event(50, 2, "removal_fell", person=4, by=1)),
     "doubt after a wipe": ("false_doubt", False, lambda r: (r.wipe(50, 0), r.views[0].update(is_in_doubt=True))),
+    "doubt of a joiner with an earlier seat": ("false_doubt", False, lambda r: (
+        r.call(1.2, 0, "remove", status=None, people=[1], gen=0, key="early"), r.event(1.4, 1, "standing", "joining"), FORGERIES["false_doubt"](r))),
+    "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),
     "a retry after a wipe": ("retry_key_after_lost_disk", False, repeats),
     "a retry that is refused": ("retry_key_after_lost_disk", True, lambda r: repeats(r, [], status=400, error="bad_retry_key")),
     "a retry that is sealed again": ("retry_key_after_lost_disk", True, lambda r: repeats(r, seals=True)),
@@ -327,6 +342,9 @@ EDGES = {
     "a guest of someone who was removed": ("wrong_waiting_list", False, waits),
     "a guest of someone who has stayed": ("wrong_waiting_list", True, lambda r: waits(r, inviter=3)),
     "a guest who was removed for cause": ("wrong_waiting_list", True, lambda r: waits(r, own_removal=True)),
+    "a guest's guest": ("wrong_waiting_list", False, guest_invites),
+    "a guest's guest, after a removal for cause": ("wrong_waiting_list", True, lambda r: guest_invites(r, for_cause=True)),
+    "the same, if the guest was itself removed without cause": ("wrong_waiting_list", False, lambda r: guest_invites(r, True, True)),
     "a true log": ("wrong_logbook", False, prints),
     "a log with a line twice": ("wrong_logbook", True, lambda r: prints(r, lambda lines: lines + lines[:1])),
     "a log with another sender": ("wrong_logbook", True, lambda r: prints(r, lambda lines: [["a", 1, "a", 5], *lines[1:]])),
