@@ -20,6 +20,8 @@ cargo build --release -p tidewater && python3 outside/promises/check.py --profil
 | [3e502de3](#3e502de3) | 901 | 24 | 22 | 2 | 0 |
 | [e140cfbb](#e140cfbb) | 1001 to 1003 | 72 | 64 | 7, one by the judge's own error | 1 |
 | [e616c1ed](#e616c1ed) | 1101, and 1102 in part | 40 | 35 | 5, one by the judge's own error | 0, but one that broke is also marked so |
+| [35496707](#35496707) | 4101, and six profiles to 4105 | 48 | 42 | 3 | 3, and one that broke is also marked so |
+| [2c9f3da2](#2c9f3da2) | 4201 | 24 | 20 | 3 | 1, and one that broke is also marked so |
 
 ## cd740aa
 
@@ -279,3 +281,56 @@ No promise about the loss, secrecy or order of messages broke, beyond the excuse
 | stayed ahead behind a message that expired or whose every disk was taken, in `dense` and `schism` | 118 |
 | sealed for someone removed; out of order: after the user had passed over all who knew. That took 16 steps | 8; 16 |
 | everyone in the group was out | 3 |
+
+## 35496707
+
+The list grew to 59 promises, and the check [by eight clauses](changed-tests.md#the-check-of-the-promises-for-the-new-rule-on-removals). On the release's kept records, `false_question` catches the question about an honest member, and a schism's untrue words are no longer set aside.
+Every profile ran on seed 4101, and `schism`, `split`, `turnover`, `leave`, `revocation` and `restore` to 4105, in 27 minutes on ten cores, on which builds ran at times. They had 36,511 messages, 25,915 updates, 1,439 kills, 413 restores and 582 wipes,
+with 251 sends repeated after a lost disk and 26 taps. No promise about the loss, secrecy or order of messages broke, beyond the excuses below. Six trials of the new clients, on seed 4001, all held, and are not counted.
+
+| profile | held | broke | unusable | what broke |
+|---|---|---|---|---|
+| `schism` | 3 | **2** | | Promises 7, 14 and 53, on seeds 4101 and 4102. Three groups ended as two, and twelve words were untrue of the other side: [known issues](../docs/known-issues.md). Seed 4102 is also marked unusable, and set aside `never_agreed` and `never_settled`: seats still changed 99 s after the heal |
+| | | | | Promise 53, on 4101, in a group that ended as one. **A removal fell with its side, and its starter was told both `removal_fell` and that it was applied and settled.** The person is a member, by invitations that never saw it. The word goes by the seat, which the other side had ended too. It is now a known issue |
+| `harsh` | 0 | **1** | | Promise 7, once: 12.2 s at 25% loss. Known |
+| `split` | 2 | 0 | **3** | Heals took 14.9, 16.0 and 12.6 s, in which nodes waited 3.5 to 7.0 s for cores. See below |
+| `turnover` | 5 | 0 | | Seed 4104 **broke `false_doubt` as that was first written,** as did `schism` on 4101: joiners who had lost no disk were in doubt, and waited for up to 26 s. The release's protocol has that too, and the API's description has since been corrected. The records were judged again with that excuse |
+| `restore`, `leave`, `revocation` | 5 each | 0 | | |
+| the other 17 | 1 each | 0 | | The slowest agreement took 7.5 s, in `storm`, and the slowest catch-up 7.9 s. `thin` drew 512 kbit/s |
+
+**Has `split` become slower?** That is not settled. These further runs were made to find out, and replace no result. Each figure is the slowest agreement, and the nodes' processor time in the 16 s after the heal, estimated from eight of them.
+
+| program | clients | seed 4101 | seed 4102 |
+|---|---|---|---|
+| the release, on five cores | the release's | 3.6 s, 22 s | 4.1 s, 33 s |
+| 35496707, on five others at the same time | new | 12.2 s, 62 s. Unusable | 6.0 s, 64 s |
+| 2c9f3da2, beside other runs | the release's | 2.5 s, 32 s | |
+| 2c9f3da2, beside other runs | new | 4.9 s, 46 s | |
+
+A profile of the last two shows no hot spot. The new clients remove for cause and tap, so their ledgers differ.
+
+## 2c9f3da2
+
+Every profile ran once, on seed 4201, in 13 minutes on ten cores, with a third more runs at once than usual. They had 20,308 messages, 11,296 updates, 769 kills, 166 restores and 168 wipes, with 77 sends repeated after a lost disk and 21 taps.
+No promise about the loss, secrecy or order of messages broke, beyond the excuses below.
+
+| profile | result | what broke |
+|---|---|---|
+| `schism` | **broke** 7, 14 and 53 | One group ended as two, with five untrue words, and `removed_and_back` nine times. The other agreed after 26.6 s. The run is also marked unusable, and set aside `never_agreed` |
+| `harsh` | **broke** 7 | At 35% loss: 13.8, 21.5 and 23.5 s. Known |
+| `thin` | **broke** 7 | The channel jammed: 34.3, 43.8 and over 43.8 s. Known |
+| `storm` | **unusable** | A heal took 11.4 s, in which nodes waited 7.5 s for cores. It shared them with three other runs |
+| `turnover` | held | It broke `false_doubt` as first written, and was judged again, as above |
+| the other 19 | held | `split` agreed in 4.8 s |
+
+| excused | 35496707 | 2c9f3da2 |
+|---|---|---|
+| offered ahead, and then shown in turn | 20,076 | 13,388 |
+| the reader's key was revoked | 2,911 | 598 |
+| a join was outweighed by a removal that it had not seen | 46 | 4 |
+| a joiner with an earlier seat was in doubt | 7 | 7 |
+| every disk that held a message was taken; stayed ahead behind such a one, or one that expired | 0; 0 | 7; 99 |
+| sealed for someone removed; out of order: after the user had passed over all who knew | 4; 8 | 4; 8 |
+| sealed for someone whose removal no disk held | 2 | 0 |
+| a revoked key was given what a thief's puppet held | 3 | 0 |
+| everyone in the group was out | 5 | 1 |
