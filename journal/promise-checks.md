@@ -304,28 +304,28 @@ with 251 sends repeated after a lost disk and 26 taps. No promise about the loss
 |---|---|---|---|
 | the release, on five cores | the release's | 3.6 s, 22 s | 4.1 s, 33 s |
 | 35496707, on five others at the same time | new | 12.2 s, 62 s. Unusable | 6.0 s, 64 s |
-| 2c9f3da2, beside other runs | the release's | 2.5 s, 32 s | |
+| 2c9f3da2, beside other runs | the release's | 2.5 s, 32 s. The release's judge, which lacks the new rule, called seven joins untrue | |
 | 2c9f3da2, beside other runs | new | 4.9 s, 46 s | |
 
 A profile of the last two shows no hot spot. The new clients remove for cause and tap, so their ledgers differ.
 
 ## 2c9f3da2
 
-Every profile ran once, on seed 4201, in 13 minutes on ten cores, with a third more runs at once than usual. They had 20,308 messages, 11,296 updates, 769 kills, 166 restores and 168 wipes, with 77 sends repeated after a lost disk and 21 taps.
+Every profile ran once, on seed 4201, in 13 minutes on ten cores, with a third more runs at once than usual. They had 21,936 messages, 11,676 updates, 816 kills, 192 restores and 176 wipes, with 87 sends repeated after a lost disk and 24 taps.
 No promise about the loss, secrecy or order of messages broke, beyond the excuses below.
 
 | profile | result | what broke |
 |---|---|---|
 | `schism` | **broke** 7, 14 and 53 | One group ended as two, with five untrue words, and `removed_and_back` nine times. The other agreed after 26.6 s. The run is also marked unusable, and set aside `never_agreed` |
 | `harsh` | **broke** 7 | At 35% loss: 13.8, 21.5 and 23.5 s. Known |
-| `thin` | **broke** 7 | The channel jammed: 34.3, 43.8 and over 43.8 s. Known |
+| `thin` | **broke** 7 | It drew 256 kbit/s and a queue of 0.2 s: 34.3, 43.8 and over 43.8 s. Known |
 | `storm` | **unusable** | A heal took 11.4 s, in which nodes waited 7.5 s for cores. It shared them with three other runs |
-| `turnover` | held | It broke `false_doubt` as first written, and was judged again, as above |
-| the other 19 | held | `split` agreed in 4.8 s |
+| `turnover`, `absence` | held | Both **broke `false_doubt` as first written,** and were judged again, as above |
+| the other 18 | held | `split` agreed in 4.8 s |
 
 | excused | 35496707 | 2c9f3da2 |
 |---|---|---|
-| offered ahead, and then shown in turn | 20,076 | 13,388 |
+| offered ahead, and then shown in turn | 20,076 | 15,736 |
 | the reader's key was revoked | 2,911 | 598 |
 | a join was outweighed by a removal that it had not seen | 46 | 4 |
 | a joiner with an earlier seat was in doubt | 7 | 7 |
