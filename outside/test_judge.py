@@ -668,11 +668,13 @@ class Checks(unittest.TestCase):
         self.assertTrue(complaints(story, judge.updates.updates_are_accounted_for))
 
     def test_ahead_settles_a_debt_only_behind_a_message_that_every_disk_has_lost(self):
-        def story_with(is_saved=False, readers=(), is_restored=True, is_offered=True):
+        def story_with(is_saved=False, readers=(), is_restored=True, is_offered=True, is_passed=False):
             story = Story()
             story.message("gone", 2, readers)
             if not is_saved:
                 story.body("saved gone")["state"] = "sent"
+            if is_passed:
+                story.message("between", 2, [1, 2])
             story.message("after", 2, [2])
             if is_offered:
                 offer(story, "after at 2", "ahead", 1)
@@ -681,7 +683,8 @@ class Checks(unittest.TestCase):
             return [it for it in complaints(story, judge.saved.owed_messages_are_shown) if "message after" in it]
 
         self.assertEqual(story_with(), [])
-        for change in ({"is_saved": True}, {"readers": [2]}, {"is_restored": False}, {"is_offered": False}):
+        for change in ({"is_saved": True}, {"readers": [2]}, {"is_restored": False}, {"is_offered": False},
+                       {"is_passed": True}):
             self.assertEqual(len(story_with(**change)), 1, change)
 
     def test_an_heir_is_owed_what_the_lost_device_was(self):

@@ -33,8 +33,12 @@ def owed_messages_are_shown(history):
 
     def is_behind_a_lost_one(reader, message):
         """Its turn never comes, so it is read under the mark."""
-        return (reader, message.id) in ahead and any(
-            (it.node, it.group) == (message.node, message.group) and it.call["began"] < message.call["began"]
+        if (reader, message.id) not in ahead:
+            return False
+        last = max((it.call["began"] for it in history.by_id.values() if (reader, it.id) in shown
+                    and (it.node, it.group) == (message.node, message.group)), default=-1)
+        return any(
+            (it.node, it.group) == (message.node, message.group) and last < it.call["began"] < message.call["began"]
             and history.may_read(reader, it.group, history.rosters.get(it.epoch, ())) for it in lost)
 
     for message in history.by_id.values():

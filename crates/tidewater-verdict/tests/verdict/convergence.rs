@@ -30,6 +30,21 @@ fn a_disagreement_after_the_ten_seconds_counts_too() {
 }
 
 #[test]
+fn a_taps_own_commit_has_ten_seconds_and_no_more() {
+    for (ms, clauses) in [(9_000, &[][..]), (10_500, &[Clause::DifferentEpochs])] {
+        let mut story = straggles(0);
+        story.wait(20_000);
+        story.call(0, Command::Tap);
+        story.wait(1);
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1, 2], epoch);
+        story.wait(ms);
+        story.enter(&[3], epoch);
+        story.breaks(clauses);
+    }
+}
+
+#[test]
 fn a_tap_is_counted_and_excuses_no_straggler() {
     let mut story = Story::new();
     story.split(&[0, 1, 2], &[3]);
