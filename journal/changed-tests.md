@@ -693,6 +693,7 @@ It now accepts *ahead* from a reader who was owed an earlier message of that sen
 Someone who wrote none of it agrees that the judge was wrong. The lost message's only reader in reach was paused when it was sent, on links that lost 10%, and no node but its sender ever reported it. The backup was 21 s older.
 **The excuse is wider than the format's,** though nothing passes that its reader was never offered: one lost message excuses every later *ahead* of that sender, also after the reader has been shown another in turn.
 It should count only a lost message that was sent after the last one shown to that reader, with which the same record still holds.
+It now does, and the test has that story too.
 
 ## Three seeds of the jams became known issues
 
@@ -710,6 +711,8 @@ The mend is [the next layer](network-layer.md), and these seeds must be plain ca
 
 That reader finds the table true to the diff and to the failed run, but did not check the times or the six other seeds. **Three fault tests that failed are now expected to, which is not the fix that [the rule](../CONTRIBUTING.md) asks for:** two of them passed in the release, and seed 8 was a known issue's there.
 The account leaves out that nothing now bounds them, since any lateness or number unshown passes, and one late seed of 8 and 31 is enough. And the cause is inferred for `harsh.toml`: its cases were not run commit by commit, the drill's taps came in between too, and that one byte had turned none of them red.
+
+Since then each is bounded: seeds 8 and 31 are a case each, and must agree within 11 s and break nothing else; and seed 2 must be drained ten seconds after its limit.
 
 ## The next layer's link
 
@@ -732,3 +735,8 @@ That layer also has no copy of the default's `jams.rs` and `subnets.rs`, and sev
 stranger's store, and demands that the name arrives and is printed in quotes. Its old assertion stays.
 
 That reader finds it stricter. The only other older test that was edited with it, `waiting::the_list_outlasts_summaries…`, makes the same 700 renames through a helper, and demands the same.
+
+## A tap after the ten seconds
+
+With taps excusing nobody, `roomy`'s seed 4 over few links broke `convergence`. The drill's user tapped 11 s into the quiet phase, and at that very instant its node was one epoch above the rest. No system could pass that, and the promise binds only while no update comes.
+The clause is now what its first reader had proposed. For ten seconds after a tap it overlooks only its guests, and members who had caught up with its starter. One who is late for another reason still breaks it, and so does a tap that takes longer. Each has a story. A run without taps is judged as in the release.
