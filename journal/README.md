@@ -30,6 +30,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
+| | [steady chat](steady-chat.md) | What did the fixes before the release cost? |
 | | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |

@@ -740,3 +740,6 @@ That reader finds it stricter. The only other older test that was edited with it
 
 With taps excusing nobody, `roomy`'s seed 4 over few links broke `convergence`. The drill's user tapped 11 s into the quiet phase, and at that very instant its node was one epoch above the rest. No system could pass that, and the promise binds only while no update comes.
 The clause is now what its first reader had proposed. For ten seconds after a tap it overlooks only its guests, and members who had caught up with its starter. One who is late for another reason still breaks it, and so does a tap that takes longer. Each has a story. A run without taps is judged as in the release.
+
+[Its reader](#when-the-drills-user-began-to-tap) found that a tapper who was behind excused itself, and that an early end went unjudged. Both are mended as proposed, the first with a story. No story has a guest yet.
+The fuzzer makes bulletins with nothing but notices again. The next layer's `watching_costs_…` keeps its raised limit, and the test of a peer who does not watch is not restored: both are owed before that layer takes over.

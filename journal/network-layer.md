@@ -15,6 +15,28 @@ All figures are simulated, on seeds that nothing was tuned on. Each cell has the
 | 100 fields of 80 to 300 nodes, from 8810000 | 79; 15; 6.5 s | 79; 3; 3.4 s | 87; 1; 2.1 s |
 | 12 fields of 400 to 800, from 9920000 | 6; 3; 10 s | 5; 5; 8.1 s | 8; 2; 1.9 s |
 
+## How it has fared since
+
+[The gap's trace](network-gap.md), [the map](network-map.md) and [the link](network-link.md) have each change, and what to do next. The same cells, at e528373a, on seeds that were then fresh and have since been tuned on.
+The p99s are the range of three batches' medians.
+
+| fields | default layer | next layer |
+|---|---|---|
+| 60 of 80 to 300 nodes, from 6600000 | 41; 6; 10 to 20 s | 47; 0; 3.3 to 6.8 s |
+| the same with labels | 41; 7; 10 to 20 s | 50; 1; 3.3 to 5.1 s |
+| 12 of 400 to 700 with labels, from 6700000 | 7; 3; 8.5 to 72 s | 11; 1; 0.7 to 16 s |
+
+And at 2c9f3da2, on fresh seeds again, beside the default layer of 6ecd13d6:
+
+| fields | default layer | next layer |
+|---|---|---|
+| 60 of 80 to 300 nodes, from 7710000 | 41; 10; 11.4 s | 51; 1; 4.3 s |
+| 60 more with `labelled = true`, from 7720000 | 46; 7; 7.6 s | 56; 1; 2.0 s |
+| 12 of 400 to 700, from 7730000 | 9; 0; 3.4 s | 9; 0; 0.8 s |
+
+The next layer left readings unshown on 7710008 (9,462) and 7720036 (1,071), and broke `saved` with nothing unshown on 7710033 and 7730001. The default layer broke `agreement` on 7710008, since it ended in its jam with old rosters, and so does the release. The next layer's are not traced.
+So it meets the first three conditions below, but that on large fields it only equals the default layer's unshown. It misses the other two: `main.toml` takes about 250 ms in the simulator against 197, and 33 tests are red.
+
 ## When the next layer takes over
 
 When, on fresh small and large fields, it leaves fewer runs unshown than the present one, holds no fewer, has half its median p99, is no slower on `main.toml`,
@@ -42,3 +64,5 @@ Every promise held in each run that ended. The baseline's first run did not end 
 | | 31916b33 | 131 | 356 | 2,248 | 329 | 1.77 | 28.7 | 12.7 | 3 |
 | 913003 | 35454d65 | 99 | 287 | 1,588 | 232 | 2.03 | 26.2 | 9.9 | 3 |
 | | 31916b33 | 182 | 433 | 6,071 | 428 | 1.78 | 28.8 | 15.0 | 11 |
+
+[The runs of 57828c9a beside the release](../docs/performance.md#steady-chat) have the same p99 as 31916b33, so that one fix is all of the gain. They take about 2 MB more memory than either. That came with the log, the workbooks and the other new code, and is not traced.

@@ -46,17 +46,19 @@ fn a_taps_own_commit_has_ten_seconds_and_no_more() {
 
 #[test]
 fn a_tap_is_counted_and_excuses_no_straggler() {
-    let mut story = Story::new();
-    story.split(&[0, 1, 2], &[3]);
-    let epoch = story.commit(0, &MEMBERS);
-    story.enter(&[1, 2], epoch);
-    story.quiet();
-    story.fault(Fault::Heal);
-    story.wait(5_000);
-    story.call(0, Command::Tap);
-    story.wait(6_000);
-    story.enter(&[3], epoch);
-    assert_eq!(story.breaks(&[Clause::DifferentEpochs]).taps, 1);
+    for tapper in [0, 3] {
+        let mut story = Story::new();
+        story.split(&[0, 1, 2], &[3]);
+        let epoch = story.commit(0, &MEMBERS);
+        story.enter(&[1, 2], epoch);
+        story.quiet();
+        story.fault(Fault::Heal);
+        story.wait(5_000);
+        story.call(tapper, Command::Tap);
+        story.wait(6_000);
+        story.enter(&[3], epoch);
+        assert_eq!(story.breaks(&[Clause::DifferentEpochs]).taps, 1);
+    }
 }
 
 #[test]
