@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
+pub use tidewater_api::node::can_be_sent_to;
 use tokio::net::TcpListener;
 
 use crate::{config::Settings, driver::Socket};
@@ -115,11 +116,6 @@ fn explain(error: &io::Error, address: SocketAddr, flag: &str) -> anyhow::Error 
 pub fn list(addresses: &[SocketAddr]) -> String {
     let all = Vec::from_iter(addresses.iter().map(SocketAddr::to_string));
     if all.is_empty() { "no address".to_owned() } else { all.join(", ") }
-}
-
-/// Whether it names one host and one port.
-pub fn can_be_sent_to(address: SocketAddr) -> bool {
-    !address.ip().is_unspecified() && address.port() != 0
 }
 
 /// The addresses of this machine's links that are up, loopback aside.

@@ -17,7 +17,8 @@ use tokio::{
 };
 
 use crate::{
-    addresses, api, app,
+    addresses,
+    api::{self, app::keeper::IndexKeeper},
     config::Settings,
     discovery::Discovery,
     driver::{DiskNews, Driver, Recipe},
@@ -25,6 +26,7 @@ use crate::{
     identity::{IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
+    server::{self, device::Device},
     ticket::Ticket,
 };
 
@@ -86,16 +88,14 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         endpoint.token = claim.token()?;
     }
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
+    let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
     let context = api::Context {
-        node,
-        identity,
-        folder,
-        disk_mark,
-        interfaces,
-        discovery,
-        phones: phones.clone(),
+        node: node.clone(),
+        identity: identity.clone(),
+        host: Box::new(Device { node, identity, folder, interfaces, discovery, index }),
     };
-    let router = app::router(context, &endpoint, api_at.port());
+    let router =
+        server::router(context, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
     tokio::spawn(phones.server(router.clone()));
     let (close, closed) = watch::channel(());
     let serve = |listener: TcpListener| {

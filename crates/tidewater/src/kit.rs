@@ -6,9 +6,8 @@ use std::{fs, io::ErrorKind, path::PathBuf};
 
 use anyhow::{Context, Result};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce, aead::Aead};
-use serde::{Deserialize, Serialize};
-use tidewater_core::{GroupId, Identity, Node, Now, api::Error};
-use utoipa::ToSchema;
+pub use tidewater_api::host::KitGroup;
+use tidewater_core::Identity;
 
 use crate::{
     folder::{Folder, write_private},
@@ -16,17 +15,6 @@ use crate::{
 };
 
 const NONCE_BYTES: usize = 24;
-
-/// A group that a roster lists this node's user in.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct KitGroup {
-    /// Its name on the roster.
-    pub name: String,
-    /// Its ID, if the kit's maker knew that.
-    pub id: Option<GroupId>,
-    /// The name of the person whose node holds the invitation. None if a member has to add the user.
-    pub founder: Option<String>,
-}
 
 /// Writes the list into a new folder.
 pub fn save(folder: &Folder, identity: &Identity, groups: &[KitGroup]) -> Result<()> {
@@ -48,17 +36,6 @@ pub fn load(folder: &Folder, identity: &Identity) -> Result<Vec<KitGroup>> {
     };
     open()
         .with_context(|| format!("{} is damaged, or another identity's; delete it", path.display()))
-}
-
-/// Those of the list that the node has not had. One that its user has left and deleted has come.
-pub fn awaited(mut listed: Vec<KitGroup>, node: &Node, now: Now) -> Result<Vec<KitGroup>, Error> {
-    let had = node.groups().into_iter().map(|id| Ok(node.group(now, id)?.name.to_lowercase()));
-    let had = had.collect::<Result<Vec<_>, Error>>()?;
-    listed.retain(|it| match it.id {
-        Some(id) => node.awaits(id),
-        None => !had.contains(&it.name.to_lowercase()),
-    });
-    Ok(listed)
 }
 
 fn path(folder: &Folder) -> PathBuf {

@@ -1,12 +1,10 @@
 //! The `tidewater` program: one responder's node, its HTTP API and its command line.
 //!
 //! The protocol is in [`tidewater_core`]. This crate gives it a socket, a clock and a disk
-//! ([`driver`]), puts an [`api`] in front of it, and is started by [`daemon`]. The [`cli`] is a
+//! ([`driver`]), puts a [`server`] for the [`api`] in front of it, and is started by [`daemon`]. The [`cli`] is a
 //! [`client`] of that API like any other, and so are its owner's [`phones`].
 
 pub mod addresses;
-pub mod api;
-pub mod app;
 pub mod cli;
 pub mod client;
 pub mod config;
@@ -18,9 +16,10 @@ pub mod identity;
 pub mod interfaces;
 pub mod kit;
 mod log;
-pub mod logbook;
-pub mod names;
 pub mod phones;
 pub mod random;
+pub mod server;
 pub mod ticket;
 mod wifi;
+
+pub use tidewater_api::{self as api, logbook, names};

@@ -69,7 +69,7 @@ fn run(cli: Cli, out: Output) -> Result<ExitCode> {
             std::fs::create_dir_all(&into)?;
             clap_mangen::generate_to(Cli::command(), into)?;
         }
-        Command::Openapi => out.line(&format!("{:#}", api::openapi(crate::app::routes())))?,
+        Command::Openapi => out.line(&format!("{:#}", api::openapi(crate::server::routes())))?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "tidewater", &mut script);

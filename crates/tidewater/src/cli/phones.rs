@@ -17,13 +17,11 @@ use super::{
     output::{Output, lines, short},
 };
 use crate::{
-    api::{
-        node::{Address, Name},
-        phones::{Paired, PairingLink},
-    },
+    api::node::{Address, Name},
     client::Client,
     driver::unsleeping_now,
     phones::{CODE_LIFETIME, Listener, Phone},
+    server::phones::{Paired, PairingLink},
 };
 
 /// The TCP port for phones, unless the address has another.

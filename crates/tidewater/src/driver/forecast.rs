@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use tidewater_api::handle::Space;
 
 /// The running time between samples.
 pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(3600 / SAMPLES_AN_HOUR);
@@ -16,17 +16,6 @@ const SAMPLES_AN_HOUR: u64 = 6;
 const MOST_SAMPLES: usize = 24 * SAMPLES_AN_HOUR as usize + 1;
 /// Time enough to get a larger disk to a camp.
 const WARNING_HOURS: u64 = 7 * 24;
-
-/// How much room this node's disk has, and for how long.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Space {
-    /// The free space that messages may take, if the system says.
-    pub spare_bytes: Option<u64>,
-    /// How soon none is left, at the rate of the last day. None if it is not getting less, or it is too early to say.
-    pub full_in_hours: Option<u64>,
-    /// Whether that is within a week, so that the user should be told.
-    pub is_filling: bool,
-}
 
 /// The spare bytes at each of the latest samples, oldest first.
 #[derive(Default, Serialize, Deserialize)]

@@ -12,7 +12,8 @@ use std::{
 use tidewater_core::Instant;
 use tokio::sync::watch;
 
-use super::forecast::{Forecast, SAMPLE_EVERY, Space};
+use super::Space;
+use super::forecast::{Forecast, SAMPLE_EVERY};
 
 /// The forecast's samples, so that a node which is restarted every day still knows a day's use.
 const SAMPLES_FILE: &str = "space.json";

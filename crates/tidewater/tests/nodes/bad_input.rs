@@ -191,7 +191,7 @@ fn the_longest_time_to_keep_messages_fits_the_format_that_the_document_gives_it(
 /// A number that can't be negative is unsigned, and so has twice the range of a signed format.
 #[test]
 fn every_number_in_the_document_has_a_format_that_holds_it() {
-    let document = tidewater::api::openapi(tidewater::app::routes());
+    let document = tidewater::api::openapi(tidewater::server::routes());
     let (mut open, mut numbers) = (vec![(String::new(), &document)], 0);
     while let Some((path, part)) = open.pop() {
         let fields = part.as_object().into_iter().flatten();

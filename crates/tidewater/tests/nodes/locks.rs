@@ -49,7 +49,7 @@ fn is_in_memory(node: &Node, text: &str) -> bool {
 fn every_route_needs_the_whole_token() {
     let node = Node::start();
     let token = &node.api.endpoint().token;
-    let document = tidewater::api::openapi(tidewater::app::routes());
+    let document = tidewater::api::openapi(tidewater::server::routes());
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.len() >= 20);
     for (path, methods) in paths {

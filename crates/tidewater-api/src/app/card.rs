@@ -1,0 +1,48 @@
+//! This node's contact card, or an enrolment, as a QR code.
+
+use axum::http::StatusCode;
+use qrcode::{Color, EcLevel, QrCode};
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use crate::{Api, Json, Problem, Reply, Routes, organisation::Enrolment};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().with(|| routes!(card_code)).with(|| routes!(enrolment_code))
+}
+
+/// A contact card and its QR code.
+#[derive(Serialize, ToSchema)]
+struct CardCode {
+    /// The text that the code holds.
+    card: String,
+    /// The code's rows from the top, without a margin: `1` is dark and `0` is light.
+    modules: Vec<String>,
+}
+
+/// This node's contact card as a QR code.
+#[utoipa::path(get, path = "/v1/app/card", tag = "app", responses((status = OK, body = CardCode)))]
+async fn card_code(api: Api) -> Reply<CardCode> {
+    let card = api.node.read(|node, _| Ok(node.card())).await?;
+    code_of(card)
+}
+
+/// An enrolment that an officer has made, as a QR code.
+#[utoipa::path(post, path = "/v1/app/enrolment", tag = "app", responses((status = OK, body = CardCode)))]
+async fn enrolment_code(Json(Enrolment { enrolment }): Json<Enrolment>) -> Reply<CardCode> {
+    code_of(enrolment)
+}
+
+fn code_of(card: String) -> Reply<CardCode> {
+    // A screen does not get scratched, so the least correction, and the largest modules, read best.
+    let code = QrCode::with_error_correction_level(&card, EcLevel::L).map_err(|_| {
+        Problem::new(
+            StatusCode::BAD_REQUEST,
+            "bad_body",
+            "this is too long for a code; copy it as text",
+        )
+    })?;
+    let row = |colors: &[Color]| colors.iter().map(|color| color.select('1', '0')).collect();
+    Ok(Json(CardCode { modules: code.to_colors().chunks(code.width()).map(row).collect(), card }))
+}

@@ -1,0 +1,198 @@
+//! Routes that read conversations from the index.
+
+use serde::Deserialize;
+use tidewater_core::{
+    GroupId, MessageId, Node,
+    api::{Content, DeliveryState, Group, Happening},
+};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::index::{Conversation, Found, Page, Pin, Place, Scope, Search, Tally};
+use crate::{
+    Api, Json, Path, Problem, Query, Reply, Routes,
+    groups::{self, Done},
+};
+
+/// The orders on a page whose acknowledgements are counted. Each count reads a row for each member.
+const MOST_TALLIES: usize = 10;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .with(|| routes!(cursor))
+        .with(|| routes!(list_conversations))
+        .with(|| routes!(entries))
+        .with(|| routes!(mark_read))
+        .with(|| routes!(dismiss))
+        .with(|| routes!(dismiss_earlier))
+        .with(|| routes!(dismiss_gap))
+        .with(|| routes!(keep_draft))
+        .with(|| routes!(search))
+        .with(|| routes!(watch))
+}
+
+/// The cursor of the node's last event as a string, since JavaScript would round the number.
+#[utoipa::path(get, path = "/v1/app/cursor", tag = "app",
+    responses((status = OK, body = String, content_type = "application/json")))]
+async fn cursor(api: Api) -> Reply<String> {
+    Ok(Json(api.node.read(|node, _| Ok(node.cursor().to_string())).await?))
+}
+
+/// What is unread in each group but requests, and its last entry.
+#[utoipa::path(get, path = "/v1/app/conversations", tag = "app",
+    responses((status = OK, body = [Conversation])))]
+async fn list_conversations(api: Api) -> Reply<Vec<Conversation>> {
+    let groups = api.node.read(groups::all).await?.into_iter();
+    let groups = Vec::from_iter(groups.filter(|it| !it.is_request).map(|it| it.id));
+    Ok(Json(api.indexed(move |index| index.conversations(&groups)).await?))
+}
+
+/// A group that someone is looking at. The node checks on a few members who have been silent.
+#[utoipa::path(post, path = "/v1/app/conversations/{group}/watch", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn watch(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
+    let look =
+        move |node: &mut Node, now| node.watch(now, group).and_then(|()| node.group(now, group));
+    Ok(Json(api.node.inquire(look).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Middle {
+    /// The place to give entries on both sides of. The default is the end.
+    around: Option<Place>,
+    /// A message whose place to take instead, if it is here.
+    message: Option<MessageId>,
+    /// An `as_of`, or 0. The first unread message that has come on time since takes the end's place.
+    new_since: Option<i64>,
+}
+
+/// Refuses a group that has been deleted. The index has it for as long as the disk does.
+async fn ensure_listed(api: &Api, group: GroupId) -> Result<(), Problem> {
+    Ok(api.node.read(move |node, now| node.group(now, group).map(drop)).await?)
+}
+
+/// A stretch of a conversation, in causal order.
+#[utoipa::path(get, path = "/v1/app/conversations/{group}/entries", tag = "app",
+    params(("group" = GroupId, Path), Middle), responses((status = OK, body = Page)))]
+async fn entries(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Query(middle): Query<Middle>,
+) -> Reply<Page> {
+    ensure_listed(&api, group).await?;
+    let page = api.indexed(move |index| {
+        let new =
+            middle.new_since.map(|as_of| index.first_new(group, as_of)).transpose()?.flatten();
+        let message = middle.message.map(|id| index.place_of(group, id)).transpose()?.flatten();
+        index.page(group, message.or(middle.around).or(new).unwrap_or(Place::END))
+    });
+    let mut page = page.await?;
+    // Who holds a message that is not yet saved can change without an event.
+    let with_holders = api.node.inquire(move |node, now| {
+        let deliveries = page.entries.iter_mut().filter_map(|entry| entry.delivery.as_mut());
+        for delivery in deliveries.filter(|delivery| delivery.state == DeliveryState::Sent) {
+            if let Ok(latest) = node.delivery(group, delivery.id) {
+                *delivery = latest;
+            }
+        }
+        let orders = page.entries.iter_mut().rev().filter_map(|entry| match &entry.what {
+            Happening::Accepted(it) => it.content.acknowledge.map(|_| (it.id, &mut entry.tally)),
+            _ => None,
+        });
+        for (id, tally) in orders.take(MOST_TALLIES) {
+            *tally = node.roll_call(now, group, id).ok().map(|roll| Tally {
+                acknowledged: roll.acknowledged.len(),
+                asked: roll.acknowledged.len() + roll.awaited.len(),
+            });
+        }
+        Ok(page)
+    });
+    Ok(Json(with_holders.await?))
+}
+
+/// What the user has had in view.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Seen {
+    /// These are read now, and so is all before the last of them, unless it arrived late, is urgent
+    /// or is meant for the user.
+    seen: Vec<Place>,
+    /// Messages that landed above what was in view. Those that are still unread count as late.
+    #[serde(default)]
+    missed: Vec<Place>,
+    /// From the page that they were on. Whatever has arrived since stays unread.
+    as_of: i64,
+}
+
+/// Marks messages as read. No one else is told.
+#[utoipa::path(post, path = "/v1/app/conversations/{group}/read", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Conversation)))]
+async fn mark_read(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(body): Json<Seen>,
+) -> Reply<Conversation> {
+    ensure_listed(&api, group).await?;
+    let conversation = api.indexed(move |index| {
+        index.mark_late(group, &body.missed)?;
+        index.mark_read(group, &body.seen, body.as_of)?;
+        index.conversation(group)
+    });
+    Ok(Json(conversation.await?))
+}
+
+/// Unpins an urgent message that the user has seen, or an order of their own. No one else is told.
+#[utoipa::path(delete, path = "/v1/app/conversations/{group}/pins/{id}", tag = "app",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Done)))]
+async fn dismiss(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Done> {
+    api.indexed(move |index| index.dismiss(group, id)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Unpins all that is from before this device lost its data, or replaced another.
+#[utoipa::path(delete, path = "/v1/app/conversations/{group}/earlier", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn dismiss_earlier(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.indexed(move |index| index.dismiss_all(group, Pin::Earlier)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Notes that the user knows of the messages which this device lacks, as a replacement.
+#[utoipa::path(delete, path = "/v1/app/conversations/{group}/gap", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn dismiss_gap(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.indexed(move |index| index.dismiss_all(group, Pin::Gap)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Keeps what the user is writing. An empty one deletes it.
+#[utoipa::path(put, path = "/v1/app/conversations/{group}/draft", tag = "app",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn keep_draft(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(content): Json<Content>,
+) -> Reply<Done> {
+    ensure_listed(&api, group).await?;
+    api.indexed(move |index| index.keep_draft(group, &content)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Finds messages in every group but requests, the latest to arrive first.
+#[utoipa::path(get, path = "/v1/app/search", tag = "app", params(Search),
+    responses((status = OK, body = Found)))]
+async fn search(api: Api, Query(search): Query<Search>) -> Reply<Found> {
+    let mut scope = Scope::default();
+    for group in api.node.read(groups::all).await?.into_iter().filter(|it| !it.is_request) {
+        scope.groups.push(group.id);
+        if !search.text.is_empty() {
+            scope.people.extend(api.node.read(move |node, _| node.long_gone(group.id)).await?);
+        }
+        scope
+            .people
+            .extend(group.members.into_iter().chain(group.former).map(|it| (it.id, it.name)));
+    }
+    Ok(Json(api.indexed(move |index| index.search(&scope, &search)).await?))
+}

@@ -1,0 +1,534 @@
+//! Opens the index and brings it up to date, but only when the app asks something, and never on
+//! the node's thread. A node whose app is never opened has no index at all.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use axum::http::StatusCode;
+use tidewater_core::{
+    Identity, PersonId,
+    api::{self, Event},
+};
+use tidewater_store::{open_encrypted, read_into_memory, read_through, take_failed_read};
+use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
+use zeroize::Zeroizing;
+
+use super::{
+    IndexWork, hindsight,
+    index::{self, EVENTS_PER_CALL, Hindsight, Index, Lookup},
+};
+use crate::{
+    Problem,
+    handle::{CallError, NodeHandle},
+};
+
+/// Events indexed in one transaction. It bounds the memory, and the work that a stop loses.
+const EVENTS_PER_COMMIT: usize = 2048;
+
+/// Owns the index of one node.
+pub struct IndexKeeper {
+    node: NodeHandle,
+    file: Arc<Mutex<IndexFile>>,
+}
+
+impl IndexKeeper {
+    /// Touches no file yet.
+    pub fn new(
+        node: &NodeHandle,
+        folder: &Path,
+        identity: &Identity,
+        disk_mark: [u8; 16],
+    ) -> IndexKeeper {
+        let path = folder.join("conversations.db");
+        let key = identity.derive_key("conversation index");
+        let me = identity.id();
+        let file = IndexFile {
+            path,
+            key,
+            me,
+            disk_mark,
+            index: None,
+            stand_in: None,
+            is_suspect: false,
+            hindsight: None,
+        };
+        IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
+    }
+
+    /// Runs `work` on an index that has every event which the node had when this was called.
+    pub async fn ask(&self, work: IndexWork) -> Result<(), Problem> {
+        // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
+        let mut file = self.file.clone().lock_owned().await;
+        // It comes first, since while the disk is away a new index would be made under its mount point.
+        let deletions = self.node.read(|node, _| Ok(node.deletions())).await?;
+        let work = move |index: &mut Index| index.forget(&deletions).and_then(|()| work(index));
+        file.hindsight.get_or_insert_with(|| hindsight::of(self.node.clone(), Handle::current()));
+        let (node, runtime) = (self.node.clone(), Handle::current());
+        let log = move |cursor| {
+            runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
+        };
+        let (node, runtime) = (self.node.clone(), Handle::current());
+        let lookup = move || -> Lookup {
+            let (node, runtime) = (node.clone(), runtime.clone());
+            Box::new(move |cursors| {
+                let cursors = cursors.to_vec();
+                runtime.block_on(node.read(move |node, _| Ok(node.events_at(&cursors))))
+            })
+        };
+        let answer = spawn_blocking(move || file.ask(log, lookup, work)).await;
+        Ok(answer.map_err(|_| CallError::Stopping)??)
+    }
+}
+
+struct IndexFile {
+    path: PathBuf,
+    key: Zeroizing<[u8; 32]>,
+    me: PersonId,
+    disk_mark: [u8; 16],
+    index: Option<Index>,
+    /// A copy in memory, for as long as the disk has no room for the file to catch up.
+    stand_in: Option<Index>,
+    /// It has yet to be verified. Closing it removes the sign of that from the folder.
+    is_suspect: bool,
+    hindsight: Option<Hindsight>,
+}
+
+impl IndexFile {
+    /// All that the index holds but read marks and drafts comes from the log, so the cure for one that
+    /// is damaged, or of another layout or another life of the disk, is to build it again.
+    fn ask<T>(
+        &mut self,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> Result<T, Failure> {
+        let attempt = |file: &mut IndexFile| {
+            let answer = file.up_to_date(&log, &lookup).and_then(|index| Ok(work(index)?));
+            // SQLCipher refuses all further work on a connection that has met a bad page.
+            file.index.take_if(|_| matches!(answer, Err(Failure::Disk(_) | Failure::Unusable(_))));
+            answer
+        };
+        // A read may fail in a way that passes for damage, so that counts only if it is met twice.
+        let answer = match attempt(self) {
+            Err(Failure::Unusable(_)) => attempt(self),
+            answer => answer,
+        };
+        let answer = match answer {
+            Err(Failure::Unusable(reason)) => {
+                read_through(&self.path)?;
+                tracing::warn!(reason, "building the conversation index again");
+                self.delete()?;
+                attempt(self)
+            }
+            answer => answer,
+        };
+        let stand_in = self.stand_in.take();
+        match answer {
+            Err(failure @ Failure::Disk(_)) => {
+                self.ask_in_memory(stand_in, log, lookup, work).or(Err(failure))
+            }
+            answer => answer,
+        }
+    }
+
+    /// What had arrived stays readable. A draft or a read mark is refused, since it would not be kept.
+    fn ask_in_memory<T>(
+        &mut self,
+        stand_in: Option<Index>,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> Result<T, Failure> {
+        let mut index = match stand_in {
+            Some(index) => index,
+            None => self.take_up(read_into_memory(&self.path, &self.key)?, &log, lookup)?,
+        };
+        catch_up(&mut index, log)?;
+        Ok(self.stand_in.insert(index).read_only(work)?)
+    }
+
+    fn up_to_date(
+        &mut self,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+    ) -> Result<&mut Index, Failure> {
+        if self.index.is_none() {
+            // One that was left open may be a copy of a running node's, with pages of two states.
+            self.is_suspect |= self.path.with_extension("db-wal").exists();
+            self.index =
+                Some(self.take_up(open_encrypted(&self.path, &self.key)?, &log, lookup)?);
+            self.is_suspect = false;
+        }
+        let index = self.index.as_mut().expect("it has just been opened");
+        catch_up(index, log).map(|()| index)
+    }
+
+    fn take_up(
+        &self,
+        db: rusqlite::Connection,
+        log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+        lookup: impl Fn() -> Lookup,
+    ) -> Result<Index, Failure> {
+        let index = Index::open(db, self.me, lookup())?;
+        let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
+        index.log_path = self.path.with_extension("db-wal");
+        index.hindsight.clone_from(&self.hindsight);
+        let is_copy = !index.is_of(self.disk_mark)?;
+        if self.is_suspect || is_copy {
+            index.verify()?;
+        }
+        if is_copy {
+            // Its log is this one's past, or else the user's marks are of no use either.
+            log(index.cursor()?)?;
+            index.start_over(self.disk_mark)?;
+        }
+        Ok(index)
+    }
+
+    fn delete(&mut self) -> Result<(), Failure> {
+        self.index = None;
+        for extension in ["db-wal", "db-shm", "db"] {
+            match fs::remove_file(self.path.with_extension(extension)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(Failure::Disk(error.to_string()));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn catch_up(
+    index: &mut Index,
+    log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+) -> Result<(), Failure> {
+    let mut cursor = index.cursor()?;
+    let mut batch = Vec::new();
+    loop {
+        let events = log(cursor)?;
+        let is_last = events.is_empty();
+        cursor = events.last().map_or(cursor, |event| event.cursor);
+        batch.extend(events);
+        if is_last || batch.len() >= EVENTS_PER_COMMIT {
+            index.record(&std::mem::take(&mut batch))?;
+        }
+        if is_last {
+            return Ok(index.catch_up()?);
+        }
+    }
+}
+
+#[derive(Debug)]
+enum Failure {
+    /// The file is no index of this node's log.
+    Unusable(String),
+    Disk(String),
+    Node(CallError),
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Failure {
+        match error {
+            CallError::Refused(api::Error::UnknownCursor) => {
+                Failure::Unusable("another log".into())
+            }
+            error => Failure::Node(error),
+        }
+    }
+}
+
+impl From<tidewater_store::Error> for Failure {
+    fn from(error: tidewater_store::Error) -> Failure {
+        match error {
+            tidewater_store::Error::Damaged { detail, .. } => Failure::Unusable(detail),
+            error => Failure::Disk(error.to_string()),
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Failure {
+    fn from(error: rusqlite::Error) -> Failure {
+        if let Some(failure) = index::node_failure(&error) {
+            Failure::Node(failure)
+        } else if let Some(cause) = take_failed_read() {
+            Failure::Disk(cause.to_string())
+        } else if index::is_damage(&error) {
+            Failure::Unusable(error.to_string())
+        } else {
+            Failure::Disk(error.to_string())
+        }
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Problem {
+        match failure {
+            Failure::Node(error) => error.into(),
+            Failure::Unusable(reason) | Failure::Disk(reason) => {
+                let advice = format!("conversations can't be indexed ({reason}); check the disk");
+                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", advice)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        cell::Cell,
+        ffi::OsStr,
+        os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    };
+
+    use super::*;
+    use crate::app::index::tests::{GROUP, ME, lookup_in, message, shown};
+
+    /// A log whose cursors start at `first`, and a count of the events that were read from it.
+    struct Log {
+        events: Vec<Event>,
+        reads: Cell<usize>,
+    }
+
+    impl Log {
+        fn new(first: u64, length: u64) -> Log {
+            let event = |n| Event {
+                cursor: first + n,
+                group: GROUP,
+                at_unix_s: None,
+                what: shown(1, n + 1, "text"),
+            };
+            Log { events: (0..length).map(event).collect(), reads: Cell::new(0) }
+        }
+
+        fn after(&self, cursor: u64) -> Result<Vec<Event>, CallError> {
+            let known = self.events.iter().position(|event| event.cursor == cursor);
+            let start = if cursor == 0 { 0 } else { known.ok_or(api::Error::UnknownCursor)? + 1 };
+            let page: Vec<_> = self.events[start..].iter().take(EVENTS_PER_CALL).cloned().collect();
+            self.reads.set(self.reads.get() + page.len());
+            Ok(page)
+        }
+    }
+
+    fn file_in(folder: &tempfile::TempDir) -> IndexFile {
+        let path = folder.path().join("conversations.db");
+        let disk_mark = folder.path().metadata().unwrap().ino().to_le_bytes().repeat(2);
+        let disk_mark = disk_mark.try_into().unwrap();
+        IndexFile {
+            path,
+            key: Zeroizing::new([7; 32]),
+            me: ME,
+            disk_mark,
+            index: None,
+            stand_in: None,
+            is_suspect: false,
+            hindsight: None,
+        }
+    }
+
+    fn ask<T>(
+        file: &mut IndexFile,
+        log: &Log,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T>,
+    ) -> T {
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        file.ask(|cursor| log.after(cursor), lookup, work).unwrap()
+    }
+
+    /// Opens the file afresh, as a node that has just started does.
+    fn unread(folder: &tempfile::TempDir, log: &Log) -> u64 {
+        ask(&mut file_in(folder), log, |index| index.conversation(GROUP)).unread
+    }
+
+    #[test]
+    fn after_a_restart_only_new_events_are_read() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(unread(&folder, &Log::new(u64::MAX - 9000, 5000)), 5000);
+        let longer = Log::new(u64::MAX - 9000, 5003);
+        assert_eq!(unread(&folder, &longer), 5003);
+        assert_eq!(longer.reads.get(), 3);
+    }
+
+    #[test]
+    fn an_index_of_another_log_is_built_again() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(unread(&folder, &Log::new(1, 10)), 10);
+        assert_eq!(unread(&folder, &Log::new(1000, 4)), 4);
+    }
+
+    /// A copy of a running node's folder takes the file, and then its log as that is by then.
+    #[test]
+    fn a_copy_whose_file_is_older_than_its_log_lacks_nothing() {
+        for (copied, missed, logged) in [(9, 3, 0), (300, 3, 0), (9, 3, 1), (300, 300, 1)] {
+            let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
+            let (mut file, all) = (file_in(&folder), copied + missed + logged);
+            for length in [copied, copied + missed] {
+                ask(&mut file, &Log::new(1, length), |it| it.mark_read(GROUP, &[], 0));
+                if length == copied {
+                    take("conversations.db");
+                }
+            }
+            // This last event makes no entry, and so changes only the page that has the cursor.
+            let mut log = Log::new(1, all);
+            let what = api::Happening::Standing(api::Standing::Joining);
+            log.events.push(Event { cursor: all + 1, group: GROUP, at_unix_s: None, what });
+            ask(&mut file, &log, |_| Ok(()));
+            take("conversations.db-wal");
+            assert_eq!(unread(&copy, &log), all, "{copied}, {missed} and {logged}");
+        }
+    }
+
+    /// The same, but what falls between the two moves an entry, and makes none. The first bytes of the
+    /// file may be from after that.
+    fn assert_a_copy_misses_no_move(newer_bytes: usize, checkpoint: fn(&mut IndexFile, &Log)) {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let take = |name| fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
+        let (mut file, mut log) = (file_in(&folder), Log::new(1, 3));
+        let last = |it: &mut Index| Ok(it.conversation(GROUP)?.last.unwrap().place);
+        ask(&mut file, &log, |it| it.mark_read(GROUP, &[], 0));
+        take("conversations.db");
+
+        let api::Happening::Shown(first) = &log.events[0].what else { panic!() };
+        let dated = api::Dated { id: first.id, clock: 9, steady_unix_s: first.steady_unix_s };
+        log.events.push(Event {
+            cursor: 4,
+            group: GROUP,
+            at_unix_s: None,
+            what: api::Happening::Dated(dated),
+        });
+        ask(&mut file, &log, |_| Ok(()));
+        checkpoint(&mut file, &log);
+        let [old, new] = [&copy, &folder].map(|it| it.path().join("conversations.db"));
+        let mut mixed = fs::read(new).unwrap();
+        mixed.splice(newer_bytes.., fs::read(&old).unwrap().split_off(newer_bytes));
+        fs::write(old, mixed).unwrap();
+        let what = api::Happening::Standing(api::Standing::Joining);
+        log.events.push(Event { cursor: 5, group: GROUP, at_unix_s: None, what });
+        let right = ask(&mut file, &log, last);
+        take("conversations.db-wal");
+        assert!(ask(&mut file_in(&copy), &log, last) == right, "the copy has missed a change");
+    }
+
+    fn mark_read(file: &mut IndexFile, log: &Log) {
+        ask(file, log, |it| it.mark_read(GROUP, &[], 0));
+    }
+
+    #[test]
+    fn a_copy_whose_file_is_older_than_its_log_misses_no_change_to_an_entry() {
+        assert_a_copy_misses_no_move(0, mark_read);
+        assert_a_copy_misses_no_move(0, |file, _| file.index = None);
+    }
+
+    #[test]
+    fn nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
+        assert_a_copy_misses_no_move(3 * 4096, mark_read);
+    }
+
+    #[test]
+    fn a_copy_keeps_what_the_user_has_read_dismissed_and_written_even_if_its_building_is_cut_off() {
+        let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut log = Log::new(1, 5000);
+        // The group had been deleted once.
+        log.events[0].what = api::Happening::Deleted;
+        let mut urgent = |at: usize| {
+            let api::Happening::Shown(it) = &mut log.events[at].what else { panic!() };
+            it.content.urgent = true;
+            it.id
+        };
+        let [dismissed, _] = [urgent(10), urgent(20)];
+        let draft = api::Content { text: "A report".into(), ..Default::default() };
+        ask(&mut file_in(&folder), &log, |it| {
+            let place = it.after(GROUP, it.place_of(GROUP, dismissed)?.unwrap(), 90)?[89].place;
+            it.mark_read(GROUP, &[place], i64::MAX)?;
+            it.dismiss(GROUP, dismissed)?;
+            it.keep_draft(GROUP, &draft)
+        });
+        fs::copy(file_in(&folder).path, file_in(&copy).path).unwrap();
+
+        let cut_off = |cursor| match cursor {
+            3000..4000 => Err(CallError::Stopping),
+            cursor => log.after(cursor),
+        };
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        assert!(file_in(&copy).ask(cut_off, lookup, |_| Ok(())).is_err());
+        log.events.push(Event {
+            cursor: 5001,
+            group: GROUP,
+            at_unix_s: None,
+            what: shown(2, 5, "late"),
+        });
+        let seen = |folder| {
+            let it = ask(&mut file_in(folder), &log, |it| it.conversation(GROUP));
+            (it.unread, it.late, it.pinned_count, it.draft.map(|it| it.content))
+        };
+        assert_eq!(
+            [seen(&copy), seen(&folder)],
+            [(); 2].map(|()| (4901, 1, 1, Some(draft.clone())))
+        );
+    }
+
+    #[test]
+    fn so_does_an_index_of_the_last_layout() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 300));
+        let (mut file, draft) =
+            (file_in(&folder), api::Content { text: "A report".into(), ..Default::default() });
+        ask(&mut file, &log, |it| it.keep_draft(GROUP, &draft));
+        mark_read(&mut file, &log);
+        let unread = ask(&mut file, &log, |it| it.conversation(GROUP)).unread;
+        file.index = None;
+        let old = "DROP TABLE forebear; CREATE TABLE forebear (id BLOB); PRAGMA user_version = 10";
+        open_encrypted(&file.path, &file.key).unwrap().execute_batch(old).unwrap();
+        let it = ask(&mut file, &log, |it| it.conversation(GROUP));
+        assert_eq!((it.unread, it.draft.map(|it| it.content)), (unread, Some(draft)));
+    }
+
+    #[test]
+    fn nothing_is_late_because_the_index_was_first_built_after_the_users_answer() {
+        let (folder, mut log) = (tempfile::tempdir().unwrap(), Log::new(1, 6));
+        let what = api::Happening::Accepted(message(2, 7, "Understood"));
+        log.events.push(Event { cursor: 7, group: GROUP, at_unix_s: None, what });
+        let it = ask(&mut file_in(&folder), &log, |it| it.conversation(GROUP));
+        assert_eq!((it.unread, it.late), (6, 0));
+    }
+
+    #[test]
+    fn the_files_log_stays_short_though_the_user_does_nothing() {
+        // A folder's name need not be text.
+        let folder = tempfile::TempDir::with_prefix(OsStr::from_bytes(b"caf\xe9")).unwrap();
+        let (mut file, mut log) = (file_in(&folder), Log::new(1, 300));
+        for event in std::mem::take(&mut log.events) {
+            log.events.push(event);
+            ask(&mut file, &log, |_| Ok(()));
+            assert!(folder.path().join("conversations.db-wal").metadata().unwrap().len() < 600_000);
+        }
+    }
+
+    #[test]
+    fn a_sound_index_that_was_not_closed_keeps_its_drafts() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 300));
+        let (mut open, mut again) = (file_in(&folder), file_in(&folder));
+        let draft = api::Content { text: "A report".into(), ..Default::default() };
+        ask(&mut open, &Log::new(1, 200), |it| it.keep_draft(GROUP, &draft));
+        ask(&mut open, &log, |_| Ok(()));
+        assert!(ask(&mut again, &log, |it| it.conversation(GROUP)).draft.is_some());
+    }
+
+    #[test]
+    fn an_index_that_is_damaged_anywhere_is_built_again() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 200));
+        let path = folder.path().join("conversations.db");
+        unread(&folder, &log);
+        for page in 0..fs::read(&path).unwrap().len() / 4096 {
+            let sound = fs::read(&path).unwrap();
+            let mut damaged = sound.clone();
+            damaged[page * 4096 + 100] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(unread(&folder, &log), 200, "page {page}");
+            fs::write(&path, sound).unwrap();
+        }
+    }
+}

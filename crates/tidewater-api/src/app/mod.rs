@@ -1,0 +1,39 @@
+//! The routes that only a chat screen needs.
+//!
+//! The node has one event log, in order of arrival. A screen wants pages of one conversation in
+//! causal order, with unread counts and search, so an index of the log is kept for it.
+
+mod card;
+mod conversations;
+mod export;
+#[cfg(unix)]
+mod hindsight;
+mod index;
+#[cfg(unix)]
+pub mod keeper;
+
+use std::sync::mpsc;
+
+use index::Index;
+
+use crate::{Context, Problem, Routes};
+
+/// Something to do with the index.
+pub type IndexWork = Box<dyn Fn(&mut Index) -> rusqlite::Result<()> + Send>;
+
+pub(crate) fn routes() -> Routes {
+    card::routes().merge(conversations::routes()).merge(export::routes())
+}
+
+impl Context {
+    /// What `work` makes of an index that has every event which the node had when this was called.
+    async fn indexed<T: Send + 'static>(
+        &self,
+        work: impl Fn(&mut Index) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let (reply, answers) = mpsc::channel();
+        let work = move |index: &mut Index| work(index).map(|answer| drop(reply.send(answer)));
+        self.host.with_index(Box::new(work)).await?;
+        Ok(answers.try_iter().last().expect("the work was done"))
+    }
+}

@@ -1,0 +1,379 @@
+//! Routes about groups, their members and their epochs.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    GroupId, Node, Now, PersonId, UpdateId,
+    api::{Error, Group, TreeEpoch, UpdateReport},
+    ledger::settings::Setting,
+};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::routes;
+
+use super::{Api, Json, Path, Problem, Query, Reply, Routes, node::Name, retry::Retry};
+use crate::names;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .with(|| routes!(list_groups, create_group))
+        .with(|| routes!(show_group, delete_group))
+        .with(|| routes!(accept))
+        .with(|| routes!(rename_group))
+        .with(|| routes!(keep_messages))
+        .with(|| routes!(choose_admins))
+        .with(|| routes!(claim_admin))
+        .with(|| routes!(add_members))
+        .with(|| routes!(admit))
+        .with(|| routes!(remove_member))
+        .with(|| routes!(let_in))
+        .with(|| routes!(leave))
+        .with(|| routes!(refresh))
+        .with(|| routes!(withdraw))
+        .with(|| routes!(pass_over))
+        .with(|| routes!(pass_over_all))
+        .with(|| routes!(pass_over_everywhere))
+        .with(|| routes!(updates))
+        .with(|| routes!(epochs))
+}
+
+/// Those who are waited for no longer.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct PassedOver {
+    /// Each of them once.
+    pub people: Vec<PersonId>,
+}
+
+/// A new group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Created {
+    /// Its ID.
+    pub id: GroupId,
+}
+
+/// It is done, and on this node's disk.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Done {}
+
+/// People to add.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Cards {
+    /// Their contact cards. If one is bad, nobody is added.
+    pub cards: Vec<String>,
+}
+
+/// People to let in.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Guests {
+    /// Some or all of the group's `waiting_list`. If one neither waits nor is in, nobody is let in.
+    pub people: Vec<PersonId>,
+}
+
+/// Why someone is removed.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Why {
+    /// They can't be trusted, or their device is lost. None of their guests is then put on the `waiting_list`.
+    #[serde(default)]
+    #[param(required = false)]
+    for_cause: bool,
+}
+
+/// For how long to keep messages.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Keep {
+    /// In seconds. Null is for good.
+    #[schema(required, format = Int64, minimum = 60, maximum = 4294967295u32)]
+    // Without this, a body that left it out would turn expiry off.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub keep_s: Option<u32>,
+}
+
+/// Who alone may add and remove.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Admins {
+    /// Members. With none, anyone may.
+    pub admins: Vec<PersonId>,
+}
+
+/// An update that is on this node's disk. Events tell what becomes of it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Started {
+    /// Its ID.
+    pub update: UpdateId,
+}
+
+/// Joins that are on this node's disk. Events tell what becomes of them.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Joins {
+    /// One for each card, in order.
+    pub updates: Vec<UpdateId>,
+    /// Those whom this node knew already, and whose cards have told it of new addresses.
+    pub moved: Vec<PersonId>,
+}
+
+/// Those of a list who were new to a group.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Newcomers {
+    /// Their joins are on this node's disk. The rest of the list was passed over.
+    pub invited: Vec<PersonId>,
+}
+
+/// Every group of a node, as it sees them now.
+pub fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
+    node.groups().into_iter().map(|group| node.group(now, group)).collect()
+}
+
+/// A group of two by that name would pass for a private conversation, which offers no renaming.
+fn ensure_unreserved(name: &str) -> Result<(), Problem> {
+    let advice = "that name is kept for private conversations; choose another";
+    let refusal = || Problem::new(StatusCode::BAD_REQUEST, "reserved_name", advice);
+    (name != names::DIRECT).then_some(()).ok_or_else(refusal)
+}
+
+/// Every group that this node is or was in.
+#[utoipa::path(get, path = "/v1/groups", tag = "groups", responses((status = OK, body = [Group])))]
+async fn list_groups(api: Api) -> Reply<Vec<Group>> {
+    Ok(Json(api.node.view(all).await?))
+}
+
+/// Founds a group, with this node as its only member.
+#[utoipa::path(post, path = "/v1/groups", tag = "groups", params(Retry),
+    responses((status = OK, body = Created)))]
+async fn create_group(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Json(body): Json<Name>,
+) -> Reply<Created> {
+    ensure_unreserved(&body.name)?;
+    let request = ("create", body.name.clone());
+    let id = retry.once(&api, request, move |node, now| node.create_group(now, &body.name)).await?;
+    Ok(Json(Created { id }))
+}
+
+/// One group, with its members and its epoch's ID, hash, roster and key fingerprint.
+#[utoipa::path(get, path = "/v1/groups/{group}", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn show_group(api: Api, Path(group): Path<GroupId>) -> Reply<Group> {
+    Ok(Json(api.node.view(move |node, now| node.group(now, group)).await?))
+}
+
+/// Accepts a request, which lifts the bounds on what it may take up.
+#[utoipa::path(post, path = "/v1/groups/{group}/accept", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn accept(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.node.command(move |node, now| node.accept(now, group)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Declines a request, or deletes a group that this node is out of, with all its messages.
+#[utoipa::path(delete, path = "/v1/groups/{group}", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
+async fn delete_group(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
+    api.node.command(move |node, now| node.delete(now, group)).await?;
+    Ok(Json(Done {}))
+}
+
+/// Renames a group for all its members.
+#[utoipa::path(put, path = "/v1/groups/{group}/name", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn rename_group(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(body): Json<Name>,
+) -> Reply<Group> {
+    ensure_unreserved(&body.name)?;
+    let request = ("rename", group, body.name.clone());
+    retry.once(&api, request, move |node, now| node.rename(now, group, &body.name)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Sets for how long all members keep the messages that are written from now on.
+///
+/// Each erases them, and their keys, about a quarter of that time later, or a minute for the
+/// shortest times. Earlier messages keep the time that they were written with. A member who is away
+/// for longer never gets them.
+#[utoipa::path(put, path = "/v1/groups/{group}/keep", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn keep_messages(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Keep { keep_s }): Json<Keep>,
+) -> Reply<Group> {
+    let request = ("keep", group, keep_s);
+    retry.once(&api, request, move |node, now| node.set(now, group, Setting::Keep(keep_s))).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Has only these members add and remove, or with none, anyone. `authority` says who may choose.
+#[utoipa::path(put, path = "/v1/groups/{group}/admins", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn choose_admins(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Admins { admins }): Json<Admins>,
+) -> Reply<Group> {
+    let request = ("admins", group, admins.clone());
+    retry.once(&api, request, move |node, now| node.choose_admins(now, group, &admins)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Tells the group that its admins are gone. If none answers for an hour, this node becomes one.
+#[utoipa::path(post, path = "/v1/groups/{group}/admins/claim", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn claim_admin(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+) -> Reply<Group> {
+    retry.once(&api, ("claim", group), move |node, now| node.claim_admin(now, group)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Adds people by their cards, in one commit. They need not be in reach.
+#[utoipa::path(post, path = "/v1/groups/{group}/members", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Joins)))]
+async fn add_members(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(body): Json<Cards>,
+) -> Reply<Joins> {
+    let request = ("add", group, body.cards.clone());
+    let joins = retry.once(&api, request, move |node, now| {
+        let moved = node.moved(&body.cards);
+        Ok(Joins { updates: node.add(now, group, &body.cards)?, moved })
+    });
+    Ok(Json(joins.await?))
+}
+
+/// Adds those of these people who have never had a seat in the group, and are not lost.
+#[utoipa::path(post, path = "/v1/groups/{group}/newcomers", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Newcomers)))]
+async fn admit(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Cards { cards }): Json<Cards>,
+) -> Reply<Newcomers> {
+    let request = ("admit", group, cards.clone());
+    let invited = retry.once(&api, request, move |node, now| node.admit(now, group, &cards));
+    Ok(Json(Newcomers { invited: invited.await? }))
+}
+
+/// Lets in people from the `waiting_list`, in one commit. It answers for every member.
+#[utoipa::path(post, path = "/v1/groups/{group}/waiting-list", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Joins)))]
+async fn let_in(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(Guests { people }): Json<Guests>,
+) -> Reply<Joins> {
+    let request = ("let in", group, people.clone());
+    let updates = retry.once(&api, request, move |node, now| node.let_in(now, group, &people));
+    Ok(Json(Joins { updates: updates.await?, moved: Vec::new() }))
+}
+
+/// Removes a member, or someone from the `waiting_list`. This node seals nothing more that they can read.
+#[utoipa::path(delete, path = "/v1/groups/{group}/members/{person}", tag = "groups",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path), Why, Retry),
+    responses((status = OK, body = Started)))]
+async fn remove_member(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Query(Why { for_cause }): Query<Why>,
+    Path((group, person)): Path<(GroupId, PersonId)>,
+) -> Reply<Started> {
+    let request = (if for_cause { "remove for cause" } else { "remove" }, group, person);
+    let remove = if for_cause { Node::remove_for_cause } else { Node::remove };
+    let update =
+        retry.once(&api, request, move |node, now| remove(node, now, group, person)).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Leaves a group. What was sent until now can still be read.
+#[utoipa::path(post, path = "/v1/groups/{group}/leave", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Started)))]
+async fn leave(api: Api, Query(retry): Query<Retry>, Path(group): Path<GroupId>) -> Reply<Started> {
+    let request = ("leave", group);
+    let update =
+        retry.once(&api, request, move |node, now| node.remove(now, group, node.id())).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Replaces this node's key in a group.
+#[utoipa::path(post, path = "/v1/groups/{group}/refresh", tag = "groups",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Started)))]
+async fn refresh(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+) -> Reply<Started> {
+    let request = ("refresh", group);
+    let update = retry.once(&api, request, move |node, now| node.refresh(now, group)).await?;
+    Ok(Json(Started { update }))
+}
+
+/// Withdraws a removal that the group lacks. To repeat it instead, remove the member again.
+#[utoipa::path(delete, path = "/v1/groups/{group}/questions/{person}", tag = "groups",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    responses((status = OK, body = Group)))]
+async fn withdraw(api: Api, Path((group, person)): Path<(GroupId, PersonId)>) -> Reply<Group> {
+    api.node.command(move |node, now| node.withdraw(now, group, person)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// Stops waiting to hear someone who is `unheard`. After a wipe or a restore, they may be the only one
+/// who knows of a removal, and the removed person can then read what you send.
+#[utoipa::path(delete, path = "/v1/groups/{group}/unheard/{person}", tag = "groups",
+    params(("group" = GroupId, Path), ("person" = PersonId, Path)),
+    responses((status = OK, body = Group)))]
+async fn pass_over(api: Api, Path((group, person)): Path<(GroupId, PersonId)>) -> Reply<Group> {
+    api.node.command(move |node, now| node.pass_over(now, group, person)).await?;
+    show_group(api, Path(group)).await
+}
+
+/// The same for all who are `unheard` in this group just now.
+#[utoipa::path(delete, path = "/v1/groups/{group}/unheard", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = PassedOver)))]
+async fn pass_over_all(api: Api, Path(group): Path<GroupId>) -> Reply<PassedOver> {
+    let people = api.node.command(move |node, now| node.pass_over_all(now, group)).await?;
+    Ok(Json(PassedOver { people }))
+}
+
+/// The same in all of your groups.
+#[utoipa::path(delete, path = "/v1/unheard", tag = "groups",
+    responses((status = OK, body = PassedOver)))]
+async fn pass_over_everywhere(api: Api) -> Reply<PassedOver> {
+    let pass_over = |node: &mut Node, now| {
+        let mut people = BTreeSet::new();
+        for group in node.groups() {
+            people.extend(node.pass_over_all(now, group)?);
+        }
+        Ok(people.into_iter().collect())
+    };
+    Ok(Json(PassedOver { people: api.node.command(pass_over).await? }))
+}
+
+/// This node's latest updates, oldest first, each with its state and any reason for refusal.
+#[utoipa::path(get, path = "/v1/groups/{group}/updates", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = [UpdateReport])))]
+async fn updates(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<UpdateReport>> {
+    Ok(Json(api.node.view(move |node, _| node.updates(group)).await?))
+}
+
+/// The recent part of the epoch tree, with its forks.
+#[utoipa::path(get, path = "/v1/groups/{group}/epochs", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = [TreeEpoch])))]
+async fn epochs(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<TreeEpoch>> {
+    Ok(Json(api.node.read(move |node, _| node.epoch_tree(group)).await?))
+}

@@ -1,0 +1,74 @@
+//! What the API needs of the device that it runs on, apart from the node.
+
+use std::{net::SocketAddr, time::Duration};
+
+use futures_util::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use tidewater_core::{GroupId, IpNet, PersonId};
+use utoipa::ToSchema;
+
+use crate::{Problem, app::IndexWork, handle::CallError};
+
+/// A device's files, links, timers and threads. An error that is text is shown to the user.
+pub trait Host: Send + Sync {
+    /// Those who have been found on the local network.
+    fn nearby(&self) -> Vec<Nearby>;
+    /// Whether it looks for them, and lets them find it.
+    fn is_findable(&self) -> bool;
+    /// Switches that. An error says that a restart will undo it.
+    fn set_findable(&self, is_findable: bool) -> Result<(), String>;
+    /// The card that those nearby are shown is out of date.
+    fn card_changed(&self);
+    /// Gives others this address from now on.
+    fn choose_address(&self, address: SocketAddr) -> BoxFuture<'_, Result<(), CallError>>;
+    /// Goes by this subnet and site from now on. For one that is left out, it goes by its links.
+    fn place(
+        &self,
+        subnet: Option<IpNet>,
+        site: Option<String>,
+    ) -> BoxFuture<'_, Result<(), CallError>>;
+    /// The stores that were damaged.
+    fn stores_set_aside(&self) -> Vec<SetAside>;
+    /// The groups that it was provisioned for.
+    fn kit_groups(&self) -> Result<Vec<KitGroup>, String>;
+    /// Ends after this long.
+    fn sleep(&self, time: Duration) -> BoxFuture<'static, ()>;
+    /// Runs `work` where it does not hold up the node, if there is such a place.
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>);
+    /// Runs `work` on an index that has every event which the node had when this was called. If that
+    /// fails it may be run again, on an index that is built anew.
+    fn with_index(&self, work: IndexWork) -> BoxFuture<'_, Result<(), Problem>>;
+}
+
+/// Someone whose node is on the local network.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Nearby {
+    /// The person.
+    pub id: PersonId,
+    /// What they call themselves. Anyone can choose any name: compare safety numbers.
+    pub name: String,
+    /// Their contact card.
+    pub card: String,
+}
+
+/// A damaged store that was moved out of the way.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct SetAside {
+    /// Where its files are now.
+    pub folder: String,
+    /// When that was, by this device's wall clock.
+    pub at_unix_s: i64,
+    /// Whether the node lost only its latest writes. Otherwise it started empty.
+    pub is_only_journal: bool,
+}
+
+/// A group that a roster lists this node's user in.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct KitGroup {
+    /// Its name on the roster.
+    pub name: String,
+    /// Its ID, if the kit's maker knew that.
+    pub id: Option<GroupId>,
+    /// The name of the person whose node holds the invitation. None if a member has to add the user.
+    pub founder: Option<String>,
+}

@@ -1,0 +1,113 @@
+//! A node's HTTP API, with no socket. Each handler is one call on the [`NodeHandle`], and the OpenAPI
+//! document is built from the same routes, so the two can't drift apart. See `docs/api.md`.
+//!
+//! Whoever runs a node gives it a [`Host`], decides who may call, and brings it the requests.
+
+pub mod app;
+mod events;
+pub mod groups;
+pub mod handle;
+pub mod host;
+pub mod log;
+pub mod logbook;
+pub mod messages;
+pub mod names;
+pub mod node;
+pub mod organisation;
+pub mod people;
+mod problem;
+mod retry;
+mod routes;
+mod schema;
+pub mod search;
+mod stamps;
+mod strict;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::DefaultBodyLimit,
+    http::{StatusCode, header},
+    middleware,
+    routing::get,
+};
+use handle::{CallError, NodeHandle};
+use host::Host;
+pub use problem::{Json, Path, Problem, Query, Reply};
+pub use routes::Routes;
+use tidewater_core::Identity;
+use tokio::sync::oneshot;
+
+/// The longest request body: the cards of a full group, with room to spare.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+/// What handlers work with.
+pub struct Context {
+    /// The node.
+    pub node: NodeHandle,
+    /// Whose node it is.
+    pub identity: Identity,
+    /// The device that it runs on.
+    pub host: Box<dyn Host>,
+}
+
+impl Context {
+    /// For work that takes a while, since a handler's thread is the node's.
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let (reply, answer) = oneshot::channel();
+        self.host.run_aside(Box::new(move || drop(reply.send(work()))));
+        answer.await.map_err(|_| CallError::Stopping)
+    }
+}
+
+/// The extractor that gives a handler its [`Context`].
+pub type Api = axum::extract::State<Arc<Context>>;
+
+/// The routes that every kind of node has.
+pub fn routes() -> Routes {
+    Routes::new()
+        .merge(node::routes())
+        .merge(groups::routes())
+        .merge(messages::routes())
+        .merge(events::routes())
+        .merge(search::routes())
+        .merge(log::routes())
+        .merge(people::routes())
+        .merge(organisation::routes())
+        .merge(app::routes())
+}
+
+/// The description of `routes`.
+pub fn openapi(routes: Routes) -> serde_json::Value {
+    schema::complete(routes.describe())
+}
+
+/// Serves `routes` and their description, to anyone.
+pub fn router(routes: fn() -> Routes) -> Router<Arc<Context>> {
+    let describe = async move || {
+        let document = openapi(routes()).to_string();
+        ([(header::CONTENT_TYPE, "application/json")], Bytes::from(document))
+    };
+    let mut grammar = strict::Grammar::default();
+    routes()
+        .serve(|paths| grammar.learn(paths))
+        .route("/v1/openapi.json", get(describe))
+        .method_not_allowed_fallback(wrong_method)
+        .route_layer(middleware::from_fn_with_state(Arc::new(grammar), strict::refuse_extras))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+}
+
+/// The answer for a path that the server does not have.
+pub async fn no_such_route() -> Problem {
+    Problem::new(StatusCode::NOT_FOUND, "no_such_route", "/v1/openapi.json lists the routes")
+}
+
+async fn wrong_method() -> Problem {
+    let advice = "this route does not take that method; the Allow header lists those it does";
+    Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", advice)
+}
