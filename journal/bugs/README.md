@@ -20,8 +20,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
-| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
-| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 
 ## Partly fixed
 
@@ -293,6 +291,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The verdict held one side of a split to the seats of the other](bug-verdict-counted-seats-across-a-split.md) |
 | wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
+| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
+| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 
 ## No fix is possible
 

@@ -1,6 +1,6 @@
 # The verdict calls a group calm in the middle of a split
 
-**Open.** Wrong answer, of the checker. Found by a developer.
+**Fixed.** Wrong answer, of the checker. Found by a developer.
 
 ## How it showed
 
@@ -22,13 +22,15 @@ One was tried, and not kept: the list of someone who is dropped counted only for
 A member lists a wiped one who is in its reach, and leaves it without an epoch for 30 s. If only someone beyond the split lists that member, it was dropped too, and nobody was left to differ from.
 FORMAT.md counts such a member, since another lists it. So a cure has to keep it, or change that definition.
 
+The cure that was kept drops no member. It only spares a node that is in no epoch, and that no node in its reach lists, member or not (`has_no_way_in`). The wiped one of that story is listed in its reach, so it is still late.
+
 ## Cost
 
 None.
 
 ## Tests
 
-The verdict's `calm::known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late`.
+The verdict's `calm::a_guest_who_is_listed_only_beyond_a_split_is_not_late`.
 A cure must also pass `calm::a_member_who_is_listed_only_beyond_a_split_still_has_to_bring_in_those_whom_it_lists`, which that one failed.
 
 ## Attempts to break it

@@ -1,6 +1,6 @@
 # The verdict judges a removal by the one side whose address its starter must know
 
-**Open.** Wrong answer, of the checker. Found by the swarm.
+**Fixed.** Wrong answer, of the checker. Found by the swarm.
 
 ## How it showed
 
@@ -24,13 +24,15 @@ One was tried, and not kept: such a side counted whoever else was in reach. That
 The only node that took a removal has itself been removed, has not heard, and has lost the others' addresses. Its old epoch then made *applied* true, though no member on either side of a schism had that removal,
 and the starter had been in their reach for ten seconds. A cure may count only a side that has a member.
 
+The cure that was kept counts only the largest side, if it has a member, took the removal, and lacks the person.
+
 ## Cost
 
 None.
 
 ## Tests
 
-The verdict's `order::known_issue_a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses` and `order::known_issue_a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side`.
+The verdict's `order::a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses` and `order::a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side`.
 The same story holds while all addresses are known: `order::a_removal_that_the_larger_side_of_a_schism_has_carried_out_is_applied`.
 A cure must also pass `order::a_removed_node_whose_address_is_lost_does_not_make_a_removal_true`, which that one failed.
 

@@ -110,7 +110,11 @@ impl Task {
         };
         let Task { number: call, node, group, due, .. } = *self;
         let is_answer = matches!(self.intent, Intent::RemoveParted(_));
-        Some((Call { call, node, group, due, lag: None, is_answer, command }, request))
+        let named = match &self.intent {
+            Intent::Tap(people) => self.directory.nodes(people).ok()?,
+            _ => Vec::new(),
+        };
+        Some((Call { call, node, group, due, lag: None, is_answer, named, command }, request))
     }
 
     fn update(

@@ -185,7 +185,11 @@ impl Facts {
 
     fn call(&mut self, call: &Call) -> Result<(), String> {
         let facts = CallFacts::new(call, self.now, self.node(call.node).life());
-        self.group(call.group)?.call(facts);
+        let group = self.group(call.group)?;
+        group.call(facts);
+        if call.command == Command::Tap {
+            group.named.insert(call.call, call.named.iter().copied().collect());
+        }
         self.open_calls.insert(call.call, (call.group, facts));
         if let Command::Join(of) = call.command {
             let card = Card { handed: self.now, of, group: call.group };

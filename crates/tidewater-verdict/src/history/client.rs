@@ -25,6 +25,9 @@ pub struct Call {
     /// side of a schism. That is part of coming to agree, so it buys no time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_answer: bool,
+    /// The people whom a tap names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub named: Vec<Node>,
     /// What it asks for.
     pub command: Command,
 }

@@ -121,9 +121,10 @@ fn implied_seats(case: &Case, members: &[Node], is_heard: impl Fn(Node) -> bool)
             raise(seat, kind, Effect::Maybe);
         }
     }
-    // A tap names nobody, and the words on its joins may have gone with its node's disk.
+    // The words on a tap's joins may have gone with its node's disk.
     for tap in case.group.taps.iter().filter(|it| !case.run.node(it.node).kept_disk(it.life)) {
-        for (&person, reports) in &case.group.seat_reports {
+        for person in case.group.named[&tap.number].iter() {
+            let reports = case.group.reports_on(person);
             for report in reports.iter().filter(|it| it.by == tap.node && it.said > tap.made) {
                 let seat = seats.entry(person).or_default().entry(report.generation).or_default();
                 raise(seat, UpdateKind::Join(person), Effect::Maybe);

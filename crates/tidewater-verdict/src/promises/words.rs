@@ -192,7 +192,16 @@ fn ends_listed(
             && !has_met_the_rest(case, starter, case.group.view(taker, case.end).since)
     };
     match (&listing[..], &lacking[..]) {
-        ([_, ..], []) => true,
+        ([_, ..], []) => {
+            // The group itself may be out of reach only by the rule on addresses.
+            let is_true_of = |(index, camp): (usize, &Camp)| {
+                *camp.roster == case.seats.prevailing
+                    && !camp.roster.lists(person)
+                    && has_taken_it(&camp)
+                    && camps.members(index).any(|member| reach.may_join(member, starter))
+            };
+            !camps.camps.iter().enumerate().any(is_true_of)
+        }
         ([], [_, ..]) => false,
         ([], []) => {
             // Nodes often find each other sooner than they have to.

@@ -248,8 +248,7 @@ fn a_joiner_whom_only_a_removed_node_lists_is_no_member() {
 /// Node 5 invites node 3 back across a split. No member lists node 5, and nobody in node 3's reach
 /// can know of that.
 #[test]
-#[should_panic(expected = "after ten calm seconds")]
-fn known_issue_a_guest_who_is_listed_only_beyond_a_split_is_not_late() {
+fn a_guest_who_is_listed_only_beyond_a_split_is_not_late() {
     let mut story = Story::new();
     story.remove(1, 3, &[0, 2]);
     story.tell(3, Happening::Standing(Standing::Out));

@@ -29,18 +29,40 @@ fn a_disagreement_after_the_ten_seconds_counts_too() {
     story.breaks(&[Clause::DifferentEpochs]);
 }
 
+/// Long after the ten seconds, node 0 taps for these people.
+fn taps_late(people: &[Node]) -> Story {
+    let mut story = straggles(0);
+    story.wait(20_000);
+    story.tap(0, people);
+    story
+}
+
 #[test]
 fn a_taps_own_commit_has_ten_seconds_and_no_more() {
     for (ms, clauses) in [(9_000, &[][..]), (10_500, &[Clause::DifferentEpochs])] {
-        let mut story = straggles(0);
-        story.wait(20_000);
-        story.call(0, Command::Tap);
-        story.wait(1);
-        let epoch = story.commit(0, &MEMBERS);
-        story.enter(&[1, 2], epoch);
-        story.wait(ms);
-        story.enter(&[3], epoch);
-        story.breaks(clauses);
+        for (prompt, slow) in [(4, 3), (3, 4)] {
+            let mut story = taps_late(&[4]);
+            story.join(0, (4, 0), &[1, 2, prompt]);
+            story.wait(ms);
+            story.enter(&[slow], story.epoch(0));
+            story.breaks(clauses);
+        }
+    }
+}
+
+#[test]
+fn a_tap_gives_no_time_to_a_commit_that_does_anything_else() {
+    let deeds: [fn(&mut Story); 3] = [
+        |story| _ = story.commit(0, &MEMBERS),
+        |story| _ = story.join(0, (5, 0), &[5]),
+        |story| _ = (story.join(0, (4, 0), &[4]), story.remove(0, 3, &[4])),
+    ];
+    for deed in deeds {
+        let mut story = taps_late(&[4]);
+        deed(&mut story);
+        story.wait(1_000);
+        story.enter(&[1, 2, 3], story.epoch(0));
+        story.breaks(&[Clause::DifferentEpochs]);
     }
 }
 
@@ -54,9 +76,10 @@ fn a_tap_is_counted_and_excuses_no_straggler() {
         story.quiet();
         story.fault(Fault::Heal);
         story.wait(5_000);
-        story.call(tapper, Command::Tap);
+        story.tap(tapper, &[4]);
+        story.join(0, (4, 0), &[1, 2, 4]);
         story.wait(6_000);
-        story.enter(&[3], epoch);
+        story.enter(&[3], story.epoch(0));
         assert_eq!(story.breaks(&[Clause::DifferentEpochs]).taps, 1);
     }
 }

@@ -285,8 +285,7 @@ fn a_removal_that_the_larger_side_of_a_schism_has_carried_out_is_applied() {
 }
 
 #[test]
-#[should_panic(expected = "that epoch lists the member")]
-fn known_issue_a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses() {
+fn a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses() {
     let story = applied_before_a_schism(|story| {
         story.fault(Fault::Roam { nodes: vec![1, 2, 3], to: 0, new_address: true });
         [1, 2]
@@ -295,8 +294,7 @@ fn known_issue_a_removal_stays_applied_if_its_starter_and_its_side_have_new_addr
 }
 
 #[test]
-#[should_panic(expected = "that epoch lists the member")]
-fn known_issue_a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side() {
+fn a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side() {
     let story = applied_before_a_schism(|story| {
         story.join(1, (4, 0), &[2, 4]);
         story.join(1, (5, 0), &[2, 4, 5]);

@@ -159,8 +159,17 @@ impl Story {
     /// Calls, without an answer yet.
     pub fn call(&mut self, node: Node, command: Command) -> Started {
         let call = self.next();
-        let (due, is_answer) = (self.now, false);
-        self.write(Entry::Call(Call { call, node, group: 0, due, lag: None, is_answer, command }));
+        let (due, is_answer, named) = (self.now, false, Vec::new());
+        self.write(Entry::Call(Call {
+            call,
+            node,
+            group: 0,
+            due,
+            lag: None,
+            is_answer,
+            named,
+            command,
+        }));
         Started { id: Id(call), node, command, epoch: self.current.get(&node).copied() }
     }
 
@@ -172,6 +181,13 @@ impl Story {
         let started = self.call(node, command);
         self.reply(started, Outcome::Accepted(started.id));
         started
+    }
+
+    pub fn tap(&mut self, node: Node, people: &[Node]) {
+        let call = self.call(node, Command::Tap);
+        self.last_call().named = people.into();
+        self.reply(call, Outcome::Done);
+        self.wait(1);
     }
 
     pub fn pass_over(&mut self, node: Node, unheard: Node) {
