@@ -1,0 +1,104 @@
+//! How one split ended, by its history alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_verdict::{
+    Report,
+    history::{
+        Command, Entry, Event, Happening, Node, Outcome, Record, Refusal, Standing, UpdateKind,
+        UpdateState,
+    },
+};
+
+use crate::leaks::{self, Removal};
+
+#[derive(Default)]
+pub struct Ending {
+    /// Whether a user took a ledger that their node had refused.
+    pub was_taken: bool,
+    pub taps: usize,
+    /// The removals that were called applied, and then refused since their starter had lost its seat.
+    pub fallen: usize,
+    /// The rules that it breaks, each with its first case.
+    pub faults: BTreeMap<String, String>,
+}
+
+impl Ending {
+    /// The nodes below `half` were on one side.
+    pub fn of(records: &[Record], report: &Report, half: Node) -> Ending {
+        let mut faults = BTreeMap::new();
+        for violation in report.violations.iter().rev() {
+            faults.insert(violation.clause.to_string(), violation.detail.clone());
+        }
+        let (expected, removals) = last_words(records, half);
+        let rosters = last_rosters(records);
+        if rosters.len() > 1 {
+            faults.insert("two_groups".into(), format!("{rosters:?}"));
+        } else if rosters.first().unwrap_or(&BTreeSet::new()) != &expected {
+            faults.insert("other_members".into(), format!("{rosters:?}, and not {expected:?}"));
+        }
+        if let Some(leak) = removals.iter().find_map(|removal| leaks::first(records, removal)) {
+            faults.insert("written_to_unasked".into(), leak);
+        }
+        Ending { was_taken: false, taps: report.taps, fallen: fallen(records), faults }
+    }
+
+    pub fn unusable(why: anyhow::Error) -> Ending {
+        Ending { faults: [("unusable".into(), format!("{why:#}"))].into(), ..Ending::default() }
+    }
+}
+
+/// Those whose last word, on each side that spoke of them, was an invitation; and the removals that
+/// were a side's last word on someone.
+fn last_words(records: &[Record], half: Node) -> (BTreeSet<Node>, Vec<Removal>) {
+    let (mut people, mut calls, mut last) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
+    for (line, Record(_, entry)) in records.iter().enumerate() {
+        match entry {
+            Entry::Group { members, .. } => people.extend(members),
+            Entry::Call(call) => _ = calls.insert(call.call, (line, call.node, call.command)),
+            Entry::Reply(reply) if matches!(reply.outcome, Outcome::Accepted(_)) => {
+                match calls[&reply.call] {
+                    (_, by, Command::Join(person)) => {
+                        people.insert(person);
+                        last.remove(&(by < half, person));
+                    }
+                    (line, by, Command::Remove(person)) => {
+                        last.insert((by < half, person), Removal { line, by, person });
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+    people.retain(|&person| last.values().all(|removal| removal.person != person));
+    (people, last.into_values().collect())
+}
+
+/// One for each epoch that a node with a seat ends in.
+fn last_rosters(records: &[Record]) -> Vec<BTreeSet<Node>> {
+    let snapshots = records.iter().filter_map(|Record(_, entry)| match entry {
+        Entry::Snapshot(snapshot) => Some((snapshot.node, snapshot)),
+        _ => None,
+    });
+    let seated =
+        BTreeMap::from_iter(snapshots).into_values().filter(|it| it.standing != Standing::Out);
+    let epochs = seated.filter_map(|it| Some((it.epoch?, it.roster.iter().copied().collect())));
+    BTreeMap::from_iter(epochs).into_values().collect()
+}
+
+fn fallen(records: &[Record]) -> usize {
+    let (mut applied, mut fell) = (BTreeSet::new(), BTreeSet::new());
+    for Record(_, entry) in records {
+        let Entry::Event(Event { what, .. }) = entry else { continue };
+        let Happening::Update { id, kind: UpdateKind::Remove(_), state, .. } = what else {
+            continue;
+        };
+        match state {
+            UpdateState::Applied => _ = (applied.insert(id), fell.remove(id)),
+            UpdateState::Refused(Refusal::StarterLostSeat) => _ = fell.insert(id),
+            _ => {}
+        }
+    }
+    applied.intersection(&fell).count()
+}
