@@ -66,6 +66,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [model](model.md) | What stands in for the proofs that went with MLS? |
 | | [outside check](outside-check.md) | What does a checker find that knows only the documents? |
 | | [checks of the promises](promise-checks.md) | Which promises break on real processes, pass by pass? |
+| | [two judges](two-judges.md) | What did the third judge see that the others did not, and what may a tap or a schism excuse? |
 | | [peers](peers.md) | How to compare fairly with other systems? |
 
 These decisions have been overturned. Each file says at its top what replaced it, and keeps its figures and its mistakes.

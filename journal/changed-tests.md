@@ -743,3 +743,18 @@ The clause is now what its first reader had proposed. For ten seconds after a ta
 
 [Its reader](#when-the-drills-user-began-to-tap) found that a tapper who was behind excused itself, and that an early end went unjudged. Both are mended as proposed, the first with a story. No story has a guest yet.
 The fuzzer makes bulletins with nothing but notices again. The next layer's `watching_costs_…` keeps its raised limit, and the test of a peer who does not watch is not restored: both are owed before that layer takes over.
+
+## Three excuses, read again
+
+By someone who wrote none of them. Each let a real fault pass, and each is narrower now, with a story or a forgery for that fault.
+
+| excuse | what it let pass | now |
+|---|---|---|
+| The verdict's ten seconds for a tap | Any commit in those seconds, whatever its cause: the heal's own late one, a removal, a fork with no change of members. It did so even if the tap made no commit, or was out of reach. And any joiner in no epoch, whether the tap's guest or not. Its own story had a commit that added nobody | The history says whom a tap names. Two nodes may differ only by an epoch that is newer than the tap, adds such people, and changes nothing else, and only if they agreed before it |
+| *Ahead* behind a lost message | The first check's narrowed form is sound. But the check of the promises still had the wide one, in which one lost message excused every later *ahead* of its sender. There, so did any missing message of a group with expiry, though it had not expired | Only one that was sent since the last that the reader was shown in turn, and that every disk has lost or erased |
+| `false_doubt`, for a joiner | Any doubt, for the rest of the run, of a node whose removal had once been asked for, even in vain, and in a group too young for a summary | Some ledger must have ended the seat, the group must have had the 24 updates that a summary takes, and the node must have sealed nothing since it joined. A doubt that lasts to the end breaks `left_waiting` |
+
+A late relay also set aside `saved_too_early`, which is a wrong answer. It no longer does.
+
+Three stories of the verdict's [false](bugs/bug-verdict-calls-a-split-group-calm.md) [alarms](bugs/bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) are plain tests now, and the two that broke the earlier cures are unchanged.
+`a_taps_own_commit_has_ten_seconds_and_no_more` and `a_tap_is_counted_and_excuses_no_straggler` now have a guest, with the same times. The first outside check and its tests are [merged into the second](two-judges.md#what-moved).

@@ -1,7 +1,7 @@
 # Checking from outside
 
 **The problem.** The drill and its verdict were written beside the node, so they may share its blind spots.
-[outside/](../outside/PROMISES.md) was written from the documents alone, and sees only what a client sees.
+The first check, which has [since been merged into the second](two-judges.md), was written from the documents alone, and sees only what a client sees.
 
 **Choices.** No other design was built, so there are no rival numbers.
 
@@ -299,7 +299,7 @@ Checks 55 to 62 are for what is newly promised: an organisation, lost devices, r
 They were written from the documents. The code was read only afterwards, to find the causes of the two failures below.
 
 **The problem with the earlier real cuts** was that the drill recorded them and its own verdict judged them, and that its first machine can't lose its power.
-So [on_machines.py](../outside/PROMISES.md#on-real-machines) has no coordinator: the machines share a kit and a clock, and each writes down a request before it makes it.
+So `on_machines.py` has no coordinator: the machines share a kit and a clock, and each writes down a request before it makes it.
 Every run has 520 nodes on five machines of 8 cores, with 20 to 30 ms of delay between machines. It has two partitions of about 20 s, a disk that is full to the last block for 14 s under
 104 nodes, a power cut of one machine, and **a blackout of all five**. That makes 624 power losses of a node, beside 33 kills, 30 pauses, a restore, a wipe, a revocation and a replacement.
 A run ends either with the heal of a three-way split or with the blackout, each in a storm of 130 updates. Where it ends with the heal, the blackout is in the storm before.

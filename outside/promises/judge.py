@@ -11,11 +11,13 @@ import math
 import sys
 from collections import Counter, defaultdict
 
+import accounts
 from relay import is_linked, reached_from, resolve
 from world import PASS_OVER_S, SEATED, checksum
 
 CALM_S = 10
 SLACK_S = 0.25  # For events of two processes, and for the moment at which a fault is written down.
+SUMMARY_AFTER = 24  # The fewest updates after which a ledger is summarised.
 OFFERS = ("shown", "ahead", "late")
 CLAUSES = {
     "saved_too_early": 1, "never_shown": 2, "only_ahead": 2, "own_message_not_back": 2, "other_text": 3, "never_saved": 4,
@@ -31,12 +33,24 @@ CLAUSES = {
     "revocation_late": 29, "revoked_key_served": 29, "puppet_stays": 29, "heir_lacks_history": 30,
     "false_question": 42, "false_doubt": 45, "retry_key_after_lost_disk": 46,
     "removed_and_back": 53, "sealed_for_overturned": 53, "wrong_waiting_list": 54, "wrong_logbook": 56, "false_warning": 57,
+    # Those of accounts.py.
+    "saved_without_holders": 1, "other_content": 3, "two_names": 7, "refreshed_too_early": 14, "stream_ended": 22, "too_many_members": 32,
+    "saved_taken_back": 60, "wrong_clock": 61, "wrong_date": 62, "went_back": 63, "sealed_for_others": 64, "wrong_left_out": 64, "left_waiting": 65,
+    "answer_differs_from_log": 66, "wrong_conversation": 41, "wrong_safety_number": 67, "wrong_identity": 68, "wrong_error": 69, "datagram_too_large": 70,
 }
+# Each story is a clause. `slow_story` has the time limits of them all.
+STORIES = {
+    "troubled_members": 34, "disk_at_its_reserve": 27, "removal_from_a_backup": 71, "removal_in_a_backup": 71, "lone_start": 9, "message_in_a_backup": 12,
+    "death_in_a_trio": 4, "lost_device": 72, "bad_requests": 69, "strangers_requests": 48, "roll_call": 36, "gap": 36, "log_of_a_shift": 56,
+    "signed_names": 73, "theft": 51, "first_strike": 51, "admins": 35, "time_to_keep": 28, "slow_story": 7,
+}
+CLAUSES |= STORIES
 # These say only that something took too long, so a late relay makes them worthless.
-TIMED = {"saved_too_early", "agreed_late", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
+TIMED = {"slow_story", "agreed_late", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
-         "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back"}
+         "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
+         "two_names", "left_waiting"}
 # Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
 WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
 
@@ -76,7 +90,7 @@ class Judge:
         self.kinds = defaultdict(list)
         for entry in record:
             self.kinds[entry["k"]].append(entry)
-        self.zero = record[0]["t"]
+        self.zero, self.is_untimed = record[0]["t"], self.kinds["run"][0].get("untimed")
         self.end = self.kinds["end"][-1]["t"] if self.kinds["end"] else record[-1]["t"]
         self._index_lives()
         self._index_calls()
@@ -84,8 +98,13 @@ class Judge:
         self._index_passes()
         for check in (self.texts, self.saved, self.owed, self.senders, self.convergence, self.rosters, self.removal, self.order,
                       self.updates, self.answers, self.logs, self.health, self.catch_up, self.disks, self.expiry, self.revocation,
-                      self.questions, self.returns, self.overturned, self.waiting_lists, self.retries_after_loss, self.logbooks, self.harness):
+                      self.questions, self.returns, self.overturned, self.waiting_lists, self.retries_after_loss, self.logbooks, self.own_accounts, self.harness):
             check()
+
+    def own_accounts(self):
+        for check in accounts.CHECKS:
+            for finding in check(self):
+                self.breaks(*finding)
 
     def breaks(self, clause, group, words):
         assert clause in CLAUSES
@@ -225,6 +244,8 @@ class Judge:
         self.revoked = {call["people"][0]: call for call in self.calls if call["op"] == "revoke" and call["status"] == 200}
         self.heirs = {(call["g"], call["people"][0]): call for call in self.calls if call["op"] == "confirm" and call["status"] == 200}
         self.groups = {entry["g"]: entry for entry in self.kinds["group"]}
+        for entry in self.kinds["formed"]:
+            self.groups[entry["g"]]["formed"] = entry["t"]
         self.winners = {}  # For each group, the view of one node in the epoch that most are in at the end.
         for group in self.groups:
             seated = [view for view in self.final[group].values() if view["ep"] and view["standing"] in SEATED]
@@ -358,7 +379,7 @@ class Judge:
                 elif not holders:
                     self.excused["every disk that held it was taken"] += 1
                 elif has:
-                    before = [other for t, other in by_sender[group, call["n"]] if t < call["t"]]
+                    before = [other for t, other in sorted(by_sender[group, call["n"]]) if t < call["t"]]
                     if self._follows_a_lost_one(before, last, group):
                         self.excused["offered ahead only, behind one that expired or whose every disk was taken"] += 1
                     else:
@@ -371,11 +392,14 @@ class Judge:
                     self.breaks("never_shown", group, f"{last} was never shown {what}" + ("; an earlier disk had it" if earlier else ""))
 
     def _follows_a_lost_one(self, before, reader, group):
-        for name in before:
+        """Whether, since the last that it was shown in turn, it lacks a message of its own epochs that no disk has any more."""
+        for name in reversed(before):
             message = self.messages[name]
-            if "shown" not in reader.offers.get(name, ()) and any(reader.n in self.rosters_of.get((group, epoch), [reader.n]) for epoch in message["sealed"]):
-                if self.is_expiring(message) or not any(life.end == math.inf for life, _ in message["has"]):
-                    return True
+            if "shown" in reader.offers.get(name, ()):
+                break
+            is_for_it = any(reader.n in self.rosters_of.get((group, epoch), [reader.n]) for epoch in message["sealed"])
+            if is_for_it and all(life.end < math.inf or any((group, epoch) in life.expired for epoch in message["sealed"]) for life, _ in message["has"]):
+                return True
         return False
 
     def _was_away_until_expiry(self, message, life):
@@ -513,7 +537,7 @@ class Judge:
                     self.breaks("storm_of_commits", group, f"{made} commits followed {self.at(begin)}, with no new update")
                 starved = sum(entry.get("starved", 0) for entry in self.kinds["relay"] if begin < entry["t"] < min(settled, end) + 1)
                 self.figures["most wait for a core in a heal, s"] = max(round(starved, 1), self.figures.get("most wait for a core in a heal, s", 0))
-                if evidence and starved > 1 and min(settled, end) - begin - starved <= CALM_S:
+                if evidence and not self.is_untimed and starved > 1 and min(settled, end) - begin - starved <= CALM_S:
                     self.unusable.append(f"the machine was too busy to judge a heal of {min(settled, end) - begin:.1f} s, in which nodes waited {starved:.1f} s for cores")
                 elif evidence:
                     took = f"they agreed after {settled - begin:.1f} s" if settled < end else f"they still differed after {end - begin:.1f} s"
@@ -793,10 +817,19 @@ class Judge:
                         self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about node {person}, whom nobody had removed")
                 if not view.get("is_in_doubt") or life.l:
                     continue
-                if self._removals(view["g"], life.n, max((t for t, x in life.standings[view["g"]] if x == "joining" and t <= entry["t"]), default=0)):
+                if self._may_have_a_hidden_seat(life, view["g"], entry["asked"], entry["t"]):
                     self.excused["a joiner with an earlier seat was in doubt"] += 1
                 else:
                     self.breaks("false_doubt", view["g"], f"{life} says at {self.at(entry['t'])} that it has lost its disk")
+
+    def _may_have_a_hidden_seat(self, life, group, asked, moment):
+        """Whether it last joined after an earlier seat had ended, and after enough updates for a summary, and has sealed nothing since."""
+        joined = max((t for t, x in life.standings[group] if x == "joining" and t <= moment), default=0)
+        updates = sum(len(call.get("people") or [0]) for call in self.calls if call["g"] == group and call["op"] not in ("send", "refresh") and call["t"] <= joined)
+        return (updates >= SUMMARY_AFTER
+                and any(x["st"] != "standing" and t <= joined + SLACK_S for other in self.all_lives for t, x in other.seats.get((group, life.n), ()))
+                and not any(message["call"]["n"] == life.n and message["call"]["g"] == group and joined < t < asked
+                            for message in self.messages.values() for t in message["sealed"].values()))
 
     def returns(self):
         for (group, op, person), calls in list(self.asked.items()):
@@ -889,6 +922,8 @@ class Judge:
                     self.breaks("wrong_logbook", None, f"the log of {life} ({entry['status']}) has {name} {counts[name]} times")
             for name, sender, text, arrived in entry["lines"]:
                 call = self.sends.get(text)
+                if call and any(life.expired.get((call["g"], epoch), math.inf) < entry["asked"] - 2 for epoch in self.messages.get(name, {}).get("sealed", ())):
+                    self.breaks("wrong_logbook", None, f"the log of {life} has {name}, which it has called expired")
                 if not call or call["n"] != sender or self.messages.get(name, {"call": call})["call"] is not call:
                     self.breaks("wrong_logbook", None, f"the log of {life} has {name} as {text} from node {sender}, which nobody sent so")
                 elif not call["t"] - 1 <= (arrived or 0) <= given.get(name, math.inf) + 1:
@@ -983,10 +1018,10 @@ class Judge:
             if entry["stats"] and entry["stats"]["old_states_max"] > 8:
                 self.breaks("old_keys_pile_up", None, f"node {entry['n']} has held {entry['stats']['old_states_max']} old keys for one group")
         if count := sum(entry["clear_text"] for entry in self.kinds["relay"]):
-            self.breaks("clear_text", None, f"{count} datagrams showed a text or a name")
+            self.breaks("clear_text", None, f"{count} datagrams showed a text, a name or an ID")
         for entry in self.kinds["files"]:
             if entry["clear"]:
-                self.breaks("clear_text", None, f"node {entry['n']} has a text or a name in {entry['clear']}")
+                self.breaks("clear_text", None, f"node {entry['n']} has a text, a name or its token in {entry['clear']}")
 
     def catch_up(self):
         for entry in self.kinds["return"]:
@@ -1079,15 +1114,16 @@ class Judge:
         self.checked.update({"datagrams": sum(entry["seen"] for entry in self.kinds["relay"]), "messages": len(self.messages), "epochs": len(self.rosters_of)})
         self.checked.update("fault: " + entry["how"] for entry in self.kinds["down"] + self.kinds["life"])
         self.checked["fault: change of links"] += len(self.kinds["net"])
-        if p99 > 25 or max(late, default=0) > 200 or overflows > total / 100:
+        if is_late := not self.is_untimed and (p99 > 25 or max(late, default=0) > 200 or overflows > total / 100):
             self.unusable.append("the relay was late")
-            self.broken = {clause: found for clause, found in self.broken.items() if clause not in TIMED}
+        if is_late or self.is_untimed:
+            self.set_aside = {clause: self.broken.pop(clause) for clause in sorted(TIMED & set(self.broken))}
         quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else self.end
         starved = sum(entry.get("starved", 0) for entry in self.kinds["relay"] if quiet < entry["t"] < self.end)
         self.debts = sorted(DEBTS & set(self.broken))
         if (missing := [clause for clause in self.debts if clause not in WRONG]) and starved > 0.2 * (self.end - quiet):
             self.unusable.append(f"nodes waited {starved:.0f} s for cores after the last fault, so it is too soon to say {', '.join(missing)}")
-            self.set_aside = {clause: self.broken.pop(clause) for clause in missing}
+            self.set_aside |= {clause: self.broken.pop(clause) for clause in missing}
         moving = tuple(words.split(":")[0] for words in self.broken.get("never_settled", ()))  # Their last words are not yet last.
         for clause in {"wrong_roster", "untrue_word", "view_differs_from_log", "update_unaccounted"} & set(self.broken):
             self.broken[clause] = [words for words in self.broken[clause] if not words.startswith(moving)]

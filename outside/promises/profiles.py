@@ -6,14 +6,19 @@ import subprocess
 import time
 from asyncio import sleep
 
+import stage
+import stories_of_authority
+import stories_of_clients
+import stories_of_faults
+from relay import MARK
 from world import Node, Unusable
 
 PROFILES = {}
 
 
-def profile(nodes, lanes=1, cores=1, mounts=False):
+def profile(nodes, lanes=1, cores=1, mounts=False, actors=0):
     def register(function):
-        PROFILES[function.__name__.replace("_", "-")] = {"run": function, "nodes": nodes, "lanes": lanes, "cores": cores, "mounts": mounts}
+        PROFILES[function.__name__.replace("_", "-")] = {"run": function, "nodes": nodes, "lanes": lanes, "cores": cores, "mounts": mounts, "actors": actors}
         return function
     return register
 
@@ -61,6 +66,43 @@ async def chaos(w, seconds, faults, storm):
         await asyncio.gather(*work)
         await w.mend()
         await w.calm()
+
+
+@profile(14, cores=2, actors=70)
+async def quick(w):
+    """Six groups of 2 to 14 go through three splits with storms, kills, pauses, a restore and a wipe. Beside them play the stories of faults and of clients."""
+    rng, loss = w.rng, w.plan.choice([0.02, 0.05, 0.1])
+    groups = [await w.found(rng.sample(w.everyone, size), w.everyone) for size in (14, 9, 7, 5, 3, 2)][:-1]  # The pair stays one.
+    w.relay.overhear(map(bytes.fromhex, [*w.people, *w.groups.values()]))
+    w.link(loss=loss)
+    stories = w.spawn(stage.play(w, stories_of_faults.STORIES + stories_of_clients.STORIES, loss))
+    talk, churn = w.talk(11), w.churn(1, groups, mix=(8, 6, 5))
+    restored, wiped, *others = w.plan.sample(w.nodes, len(w.nodes))
+    await sleep(3)
+    await restored.back_up()
+    for sides, loses in zip(w.plan.sample([2, 3, None], 3), ([], [(restored, "restore")], [(wiped, "wipe")])):
+        work = [] if sides else [w.spawn(w.hold(rng.sample(w.everyone, 4), 12))]
+        if sides:
+            w.partition(deal(rng, w.everyone, sides))
+        for node, how in [*loses, *zip(rng.sample(others, 3), ("kill", "kill", "pause"))]:
+            work.append(w.spawn(outage(w, node, how, rng.uniform(0, 5))))
+            await sleep(2)
+        await w.storm(groups[0], 8, 1)
+        for node in rng.sample(members := w.members(groups[0]), min(2, len(members))):
+            work.append(w.spawn(w.call(node, groups[0], "rename", "PUT", f"/v1/groups/{w.groups[groups[0]]}/name", {"name": f"{MARK} {rng.random()}"})))
+        await asyncio.gather(*work)
+        await w.mend()
+        await sleep(3)
+    churn.cancel()
+    await w.calm()
+    talk.cancel()
+    await stories
+
+
+@profile(8, actors=30)
+async def authority(w):
+    """The stories of an organisation, a theft, a thief who strikes first, admins and expiry."""
+    await stage.play(w, stories_of_authority.STORIES, w.plan.choice([0.02, 0.05, 0.1]))
 
 
 @profile(30)

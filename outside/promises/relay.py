@@ -99,10 +99,15 @@ class Relay:
         """Returns once they hold in every lane."""
         self._ask([{**rule, "a": frozenset(rule["a"]), "b": frozenset(rule["b"])} for rule in rules])
 
+    def overhear(self, secrets):
+        """From now on these bytes count as clear text too."""
+        self._ask(tuple(secrets))
+
     def figures(self):
         """Counts since the last call. `late` maps tens of milliseconds of lateness to datagrams."""
-        total = {"late": {}, "seen": 0, "bytes": 0, "queue_drops": 0, "clear_text": 0}
+        total = {"late": {}, "seen": 0, "bytes": 0, "queue_drops": 0, "clear_text": 0, "largest": 0}
         for answer in self._ask("figures"):
+            total["largest"] = max(total["largest"], answer.pop("largest"))
             for tens, count in answer.pop("late").items():
                 total["late"][tens] = total["late"].get(tens, 0) + count
             for key, value in answer.items():
@@ -132,8 +137,8 @@ def _lane(fronts, homes, targets, pipe, inherited, free_at, lock, seed):
     poll = select.epoll()
     for fd in [*by_fd, pipe.fileno()]:
         poll.register(fd, select.EPOLLIN)
-    rules, links, queue, late, mark = [], {}, [], {}, MARK.encode()
-    serial = seen = volume = queue_drops = clear_text = 0
+    rules, links, queue, late, secrets = [], {}, [], {}, (MARK.encode(),)
+    serial = seen = volume = queue_drops = clear_text = largest = 0
     try:
         while True:
             for fd, _ in poll.poll(max(queue[0][0] - now(), 0) if queue else 1):
@@ -141,8 +146,10 @@ def _lane(fronts, homes, targets, pipe, inherited, free_at, lock, seed):
                 if target is None:
                     question, answer = pipe.recv(), None
                     if question == "figures":
-                        answer = {"late": late, "seen": seen, "bytes": volume, "queue_drops": queue_drops, "clear_text": clear_text}
+                        answer = {"late": late, "seen": seen, "bytes": volume, "queue_drops": queue_drops, "clear_text": clear_text, "largest": largest}
                         late, seen, volume, queue_drops, clear_text = {}, 0, 0, 0, 0
+                    elif isinstance(question, tuple):
+                        secrets += question
                     else:
                         rules, links = question, {}
                     pipe.send(answer)
@@ -154,7 +161,9 @@ def _lane(fronts, homes, targets, pipe, inherited, free_at, lock, seed):
                 source = sources.get(origin)
                 if source is None:
                     continue
-                seen, volume, clear_text = seen + 1, volume + len(data) + 28, clear_text + (mark in data)
+                seen, volume, largest = seen + 1, volume + len(data) + 28, max(largest, len(data))
+                for secret in secrets:
+                    clear_text += secret in data
                 link = links.get((source, target))
                 if link is None:
                     link = links[source, target] = tuple(resolve(rules, source, target).values())

@@ -2,7 +2,10 @@
 
 from collections import Counter
 
-from judge import CLAUSES, Judge
+import stories_of_authority
+import stories_of_clients
+import stories_of_faults
+from judge import CLAUSES, STORIES, Judge
 from world import checksum
 
 G, E1, E2, E3 = "g", "1:aa", "2:bb", "3:cc"
@@ -18,12 +21,14 @@ class Record:
         self.net(0)
         for n in range(6):
             self.add(0.1, "up", n=n, how="start")
+            self.started(0.2, n)
         self.add(1, "group", g=G, founder=0)
         self.call(1, 0, "join", ["j1", "j2", "j3", "j4"], people=[1, 2, 3, 4], key="joins")
         for n in ALL:
             self.enter(1.5, n)
         for n in ALL[1:]:
             self.word(2, 0, f"j{n}", "join", n)
+        self.add(2, "formed", g=G)
         self.message(5, 0, "a", E1, ALL)
         self.message(6, 0, "b", E1, ALL)
         self.call(20, 0, "remove", ["r"], people=[4], gen=0, key="removal")
@@ -45,6 +50,9 @@ class Record:
     def add(self, t, kind, **fields):
         self.entries.append({"t": t, "k": kind, **({"l": self.life[fields["n"]]} if "n" in fields else {}), **fields})
         return self.entries[-1]
+
+    def started(self, t, n, **changes):
+        self.add(t, "started", n=n, **{"person": f"p{n}", "token": f"t{n}", "mode": 0o600, **changes})
 
     def net(self, t, **rules):
         self.add(t, "net", changed=list(rules) or ["link"], touched=ALL, rules=rules)
@@ -68,11 +76,11 @@ class Record:
         self.event(t, n, "update", id=name, op=op, p=person, st=state, settled=True)
 
     def offer(self, t, n, name, by, epoch, kind="shown"):
-        self.event(t, n, kind, id=name, by=by, ep=epoch, tx=name)
+        self.event(t, n, kind, id=name, by=by, ep=epoch, tx=name, clock=ord(name), steady=0, left_out=0)
 
     def message(self, t, n, name, epoch, readers, states=("sent", "saved")):
         self.call(t, n, "send", [name], key=name, tx=name)
-        self.event(t + 0.01, n, "accepted", id=name, by=n, ep=None, tx=name)
+        self.event(t + 0.01, n, "accepted", id=name, by=n, ep=None, tx=name, clock=ord(name), steady=0)
         for step, state in enumerate(states):
             self.event(t + 0.02 + step / 5, n, "delivery", id=name, st=state, ep=epoch, holders=[r for r in readers if r != n][:2 * step])
         for reader in set(readers) - {n}:
@@ -254,6 +262,56 @@ def starved(r, *clauses):
     r.add(250, "relay", late={}, seen=0, clear_text=0, starved=30)
 
 
+def inquires(r, n=0, **changes):
+    answers = {"states": {"a": "saved", "r": "applied"}, "conversations": {G: ["a", "b", "c"]}, "safety_numbers": [[1 - n, "12"]]}
+    r.add(301, "inquiry", n=n, since=10 ** 12, **{**answers, **changes})
+
+
+def refreshes_early(r):
+    r.word(50, 2, "f", "refresh", None, "pending")
+    r.event(51, 2, "update", id="f", op="refresh", p=None, st="applied", settled=True, ep=E2)
+
+
+def ahead_of_a_lost_one(r, shown_since=False, holder=None, epoch=E2):
+    """Node 2 seals `d`, which reaches nobody, and is wiped. Node 3 is only ever offered its last message ahead."""
+    r.message(45, 2, "d", epoch, [2] if holder is None else [2, holder], ["sent"])
+    r.wipe(50, 2)
+    if shown_since:
+        r.message(70, 2, "e", E2, REST)
+    r.message(80, 2, "f", E2, REST)
+    r.find(3, "shown", id="f").update(w="ahead")
+
+
+def ahead_of_an_expiring_one(r, has_expired):
+    keeps(r)
+    ahead_of_a_lost_one(r, holder=1)
+    if has_expired:
+        r.event(140, 1, "expired", epoch=E2)
+
+
+def doubts_as_a_joiner(r, updates=24, has_ended=True, has_sealed=False):
+    """Node 1 joins again at 60 s, and ends in doubt."""
+    for step in range(updates):
+        r.call(45 + step / 10, 0, "rename")
+    r.call(50, 0, "remove", status=None, people=[1], gen=0, key="early")
+    if has_ended:
+        r.event(50.1, 0, "seat", p=1, gen=0, st="removed", by=0, undone=False)
+    r.event(60, 1, "standing", "joining")
+    if has_sealed:
+        r.message(70, 1, "d", E2, REST)
+    r.views[1].update(is_in_doubt=True)
+
+
+def untimed(r, clause):
+    FORGERIES[clause](r)
+    r.entries[0]["untimed"] = True
+
+
+def behind_a_late_relay(r, clause):
+    FORGERIES[clause](r)
+    r.relay.update(late={"0": 900, "40": 100})
+
+
 FORGERIES = {
     "saved_too_early": lambda r: [r.delay(7 + n, n, "shown", id="b") for n in (1, 2, 3)],
     "never_shown": lambda r: r.drop(4, "shown", id="b"),
@@ -318,6 +376,26 @@ FORGERIES = {
     "wrong_waiting_list": lambda r: waits(r, for_cause=True),
     "wrong_logbook": lambda r: prints(r, lambda lines: lines[1:]),
     "false_warning": lambda r: r.add(301, "warnings", n=2, warnings={"is_on_two_devices": True, "wrong_clocks": []}),
+    "saved_without_holders": lambda r: r.find(0, "delivery", id="c", st="saved")["x"].update(holders=[1, 4]),
+    "saved_taken_back": lambda r: r.event(50, 0, "delivery", id="c", st="sent", ep=E2, holders=[1]),
+    "other_content": lambda r: r.find(3, "shown", id="a")["x"].update(extras={"urgent": True}),
+    "wrong_clock": lambda r: r.find(3, "shown", id="a")["x"].update(clock=1),
+    "wrong_date": lambda r: r.find(3, "shown", id="a").update(d=4.9),
+    "went_back": lambda r: r.epoch(50, 2, E1, add=[4]),
+    "too_many_members": lambda r: r.view(50, 2, E3, list(range(501)), None),
+    "refreshed_too_early": refreshes_early,
+    "sealed_for_others": lambda r: (r.epoch(50, 2, E3, rem=[3]), r.message(51, 2, "d", E3, [0, 1, 2])),
+    "wrong_left_out": lambda r: r.find(3, "shown", id="a")["x"].update(left_out=1),
+    "two_names": lambda r: r.views[2].update(name=7),
+    "left_waiting": lambda r: r.views[2].update(to_go=1),
+    "answer_differs_from_log": lambda r: inquires(r, states={"a": "sent"}),
+    "wrong_conversation": lambda r: inquires(r, conversations={G: ["b", "a", "c"]}),
+    "wrong_safety_number": lambda r: (inquires(r), inquires(r, 1, safety_numbers=[[0, "13"]])),
+    "wrong_identity": lambda r: r.started(41, 1, person="another"),
+    "stream_ended": lambda r: r.add(50, "stream_ended", n=2),
+    "wrong_error": lambda r: r.call(50, 2, "refresh", status=409, error="group_full", people=[], key="f"),
+    "datagram_too_large": lambda r: r.relay.update(largest=1201),
+    **{story: lambda r, story=story: r.add(50, "fact", clause=story, fact="it is so", seen=False, promised=True) for story in STORIES},
 }
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
@@ -327,8 +405,31 @@ EDGES = {
     "a fallen removal that was made": ("false_question", False, lambda r: r.event(50, 2, "removal_fell", person=4, by=0)),
     "a fallen removal with another author": ("false_question", True, lambda r: r.event(50, 2, "removal_fell", person=4, by=1)),
     "doubt after a wipe": ("false_doubt", False, lambda r: (r.wipe(50, 0), r.views[0].update(is_in_doubt=True))),
-    "doubt of a joiner with an earlier seat": ("false_doubt", False, lambda r: (
-        r.call(1.2, 0, "remove", status=None, people=[1], gen=0, key="early"), r.event(1.4, 1, "standing", "joining"), FORGERIES["false_doubt"](r))),
+    "doubt of a joiner with an earlier seat": ("false_doubt", False, doubts_as_a_joiner),
+    "such doubt where there can be no summary": ("false_doubt", True, lambda r: doubts_as_a_joiner(r, updates=3)),
+    "such doubt after a removal that came to nothing": ("false_doubt", True, lambda r: doubts_as_a_joiner(r, has_ended=False)),
+    "such doubt that comes back after it had ended": ("false_doubt", True, lambda r: doubts_as_a_joiner(r, has_sealed=True)),
+    "a message ahead of one that every disk has lost": ("only_ahead", False, ahead_of_a_lost_one),
+    "one that is ahead though another was shown since": ("only_ahead", True, lambda r: ahead_of_a_lost_one(r, shown_since=True)),
+    "one that is ahead of one that a disk still has": ("only_ahead", True, lambda r: ahead_of_a_lost_one(r, holder=1)),
+    "one that is ahead of one that was not for its reader": ("only_ahead", True, lambda r: (r.epoch(44, 2, E3, rem=[3]), ahead_of_a_lost_one(r, epoch=E3))),
+    "one that is ahead of one that has expired": ("only_ahead", False, lambda r: ahead_of_an_expiring_one(r, True)),
+    "one that is ahead of one that has yet to expire": ("only_ahead", True, lambda r: ahead_of_an_expiring_one(r, False)),
+    "slow agreement in an untimed run": ("agreed_late", False, lambda r: untimed(r, "agreed_late")),
+    "no agreement in an untimed run": ("never_agreed", True, lambda r: untimed(r, "never_agreed")),
+    "an early `saved` behind a late relay": ("saved_too_early", True, lambda r: behind_a_late_relay(r, "saved_too_early")),
+    "a message under another epoch than its sender's": ("other_content", True, lambda r: r.find(3, "shown", id="c")["x"].update(ep=E1)),
+    "a clock below one that its sender had seen": ("wrong_clock", True, lambda r: r.message(50, 2, "A", E2, REST)),
+    "an event that is dated in the future": ("wrong_date", True, lambda r: r.find(3, "shown", id="a").update(d=6)),
+    "a message for someone with no seat": ("sealed_for_others", True, FORGERIES["sealed_for_removed"]),
+    "a two-faced honest member": ("false_accusation", True, lambda r: r.views[2].update(two_faced=[0])),
+    "another answer on an update": ("answer_differs_from_log", True, lambda r: inquires(r, states={"r": {"refused": "already_done"}})),
+    "a conversation that lacks a message": ("wrong_conversation", True, lambda r: inquires(r, conversations={G: ["a", "b"]})),
+    "one safety number for two pairs": ("wrong_safety_number", True, lambda r: inquires(r, safety_numbers=[[1, "12"], [2, "12"]])),
+    "a new token after a restart": ("wrong_identity", True, lambda r: r.started(41, 1, token="another")),
+    "the old token after a wipe": ("wrong_identity", True, lambda r: (r.wipe(50, 0), r.started(51, 0))),
+    "a token that others can read": ("wrong_identity", True, lambda r: r.started(41, 1, mode=0o644)),
+    "a file with a secret": ("clear_text", True, lambda r: r.add(301, "files", n=2, clear=["log"])),
     "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),
     "a retry after a wipe": ("retry_key_after_lost_disk", False, repeats),
     "a retry that is refused": ("retry_key_after_lost_disk", True, lambda r: repeats(r, [], status=400, error="bad_retry_key")),
@@ -348,6 +449,7 @@ EDGES = {
     "a true log": ("wrong_logbook", False, prints),
     "a log with a line twice": ("wrong_logbook", True, lambda r: prints(r, lambda lines: lines + lines[:1])),
     "a log with another sender": ("wrong_logbook", True, lambda r: prints(r, lambda lines: [["a", 1, "a", 5], *lines[1:]])),
+    "a log with a message that has expired": ("wrong_logbook", True, lambda r: (keeps(r), r.event(100, 2, "expired", epoch=E2), prints(r))),
     "a log with a late time": ("wrong_logbook", True, lambda r: prints(r, lambda lines: [["a", 0, "a", 9], *lines[1:]])),
     "a retried refresh that changed the key": ("untrue_word", False, lambda r: retried_refresh(r, 1)),
     "a retried refresh that did not": ("untrue_word", True, lambda r: retried_refresh(r, 0)),
@@ -396,7 +498,10 @@ def faults_with_passes():
 
 def main():
     failures = [f"no forgery for {clause}" for clause in CLAUSES if clause not in FORGERIES]
+    failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_faults)
+                 for story in file.STORIES if story.__name__ not in STORIES]
     honest, wiped, late = Record(), Record(), Record()
+    inquires(honest), inquires(honest, 1)
     wiped.wipe(50, 0)
     FORGERIES["agreed_late"](late)
     late.relay.update(late={"0": 900, "40": 100})

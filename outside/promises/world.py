@@ -6,6 +6,7 @@ serial number with a digest. A *life* (`l`) is one disk: a wipe or a restore beg
 """
 
 import asyncio
+import contextlib
 import hashlib
 import itertools
 import json
@@ -20,12 +21,13 @@ import time
 import zlib
 from collections import defaultdict
 
+from inquiry import inquire, inquire_without_index
 from relay import MARK, reached_from
 
 HANG_S = 30
 PASS_OVER_S = 40  # How long the quiet lasts before a user gives up on a member who is out of reach.
 SEATED = ("member", "schism", "stranded")
-WORDS = "water bridge medic north convoy fuel shelter radio road closed open need send boat camp clear".split()
+WORDS = "water bridge medic north convoy fuel shelter radio road closed open need send boat camp clear 橋 köprü мост <b> \"out\" \\ 🚤 \n".split(" ")
 
 
 class Unusable(Exception):
@@ -36,6 +38,10 @@ def digest(text):
     return text.split(" ", 1)[0] + "#" + hashlib.sha256(text.encode()).hexdigest()[:8]
 
 
+def extras(content):
+    return {key: content[key][:16] if key == "reply_to" else content[key] for key in ("urgent", "position", "reply_to") if content.get(key)} or None
+
+
 def checksum(group, kind, data):
     return zlib.crc32(json.dumps([group, kind, data]).encode())
 
@@ -44,22 +50,23 @@ def epoch_name(epoch):
     return epoch and f"{epoch['height']}:{epoch['hash'][:20]}"
 
 
-async def open_request(api, method, path, body=None):
+async def open_request(api, method, path, body=None, headers=None):
     host, port, token = api
     reader, writer = await asyncio.open_connection(host, port, limit=1 << 22)
-    head, data = f"{method} {path} HTTP/1.0\r\nHost: {host}:{port}\r\nAuthorization: Bearer {token}\r\n", b""
+    fields, data = {"Host": f"{host}:{port}", "Authorization": f"Bearer {token}"}, b""
     if body is not None:
-        data = json.dumps(body).encode()
-        head += f"Content-Type: application/json\r\nContent-Length: {len(data)}\r\n"
-    writer.write(head.encode() + b"\r\n" + data)
+        data = body if isinstance(body, bytes) else json.dumps(body).encode()
+        fields.update({"Content-Type": "application/json", "Content-Length": len(data)})
+    head = "".join(f"{name}: {value}\r\n" for name, value in {**fields, **(headers or {})}.items())
+    writer.write(f"{method} {path} HTTP/1.0\r\n{head}\r\n".encode() + data)
     return reader, writer
 
 
-async def request(api, method, path, body=None):
+async def request(api, method, path, body=None, headers=None):
     """The status and the body, or (None, None) if no whole answer came."""
     writer = None
     try:
-        reader, writer = await open_request(api, method, path, body)
+        reader, writer = await open_request(api, method, path, body, headers)
         head, _, text = (await reader.read()).partition(b"\r\n\r\n")
         return int(head.split()[1]), json.loads(text)
     except (OSError, ValueError, IndexError):
@@ -77,7 +84,7 @@ class Node:
         self.folder = world.folder / f"n{index}"
         self.folder.mkdir(exist_ok=True)
         self.data, self.flags = self.folder / "data", []
-        self.process = self.api = self.person = self.card = self._follower = self.backup_life = None
+        self.process = self.api = self.person = self.card = self._follower = self.backup_life = self._token = None
         self.paused, self.life, self.cursor, self._paused_at, self.stale_cursors = False, 0, 0, 0, []
         self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
         self.turns, self.waiting = defaultdict(asyncio.Lock), defaultdict(int)
@@ -125,8 +132,9 @@ class Node:
             if not api:
                 self.note("no_start", status=process.returncode, log=self._last_words(), expected=may_fail)
                 return
-            self.process, self.api = process, api
+            self.process, self.api, self._token = process, api, api[2]
             self.note("up", how="start")
+            self.world.spawn(self._introduce(api, self.life, (self.data / "api.json").stat().st_mode & 0o777))
             self._follower = self.world.spawn(self._follow(api))
         if self.person:
             self.world.spawn(self.look(why="start"))
@@ -134,6 +142,21 @@ class Node:
         if self._last_saved and self._last_saved[0] < self.life:
             self.world.spawn(self.world.repeat_after_loss(*self._last_saved[1:]))
             self._last_saved = None
+
+    async def _introduce(self, api, life, mode):
+        status, me = await request(api, "GET", "/v1/me")
+        if status == 200 and life == self.life:
+            self.note("started", person=me["id"], token=hashlib.sha256(api[2].encode()).hexdigest()[:16], mode=mode)
+
+    def search_files(self):
+        """Records which of its files show a text, a name, or the token where that does not belong."""
+        files, clear = [file for file in self.folder.rglob("*") if file.is_file() and file.name != "filler"], []
+        for file in files:
+            with contextlib.suppress(FileNotFoundError):
+                content = file.read_bytes()
+                if MARK.encode() in content or self._token.encode() in content and file.name not in ("api.json", "api-token"):
+                    clear.append(file.name)
+        self.note("files", count=len(files), clear=clear)
 
     async def try_stale_cursors(self):
         """Asks as a client would that has not noticed the loss of a disk."""
@@ -162,6 +185,7 @@ class Node:
                 shutil.copytree(self.data, copy)
                 self.world.examinations.append(self.world.spawn(self._examine(copy, self.life, self.cursor, time.time())))
             if then:
+                self.search_files()
                 shutil.rmtree(self.data, ignore_errors=True)
                 if then == "restore":
                     shutil.copytree(self.folder / "backup", self.data)
@@ -285,7 +309,8 @@ class Node:
                           "roster": sorted(map(who, epoch.get("roster", []))), "key": epoch.get("key_fingerprint"),
                           "members": [[who(m["id"]), m["generation"]] for m in seen["members"]],
                           "former": [[who(m["id"]), m["generation"], m["seat"], m["is_removed"]] for m in seen["former"]],
-                          **{key: [who(p) for p in seen[key]] for key in ("questions", "suspects", "waiting_list", "wronged", "unheard", "two_faced")},
+                          **{key: [who(p) for p in seen[key]] for key in ("questions", "suspects", "waiting_list", "wronged", "unheard", "two_faced", "flooding")},
+                          "name": zlib.crc32(seen["name"].encode()),
                           **{key: seen[key] for key in ("waiting", "old_states", "shortage", "to_go", "is_in_doubt")},
                           "replacements": [who(r["new"]) for r in seen["replacements"]]})
         self.note("views", asked=asked, why=why, views=views)
@@ -312,6 +337,9 @@ class Node:
                     writer.close()
             if self.api is api:
                 await asyncio.sleep(0.1)
+                self.check_alive()
+            if self.api is api:
+                self.note("stream_ended")
 
     def _take(self, event, durable):
         group, kind, data = self.world.compact(event)
@@ -339,12 +367,12 @@ class Node:
 class World:
     """All the nodes of one run, and what can be done to them."""
 
-    def __init__(self, binary, folder, relay, record, seed, process_group, log):
+    def __init__(self, binary, folder, relay, record, seed, process_group, log, count):
         self.binary, self.folder, self.relay, self.process_group, self.log = binary, folder, relay, process_group, log
         self.record, self.rng, self.serials = record, random.Random(seed), itertools.count(1)
         self.plan = random.Random(f"plan {seed}")  # For a run's main choices. What `rng` draws next depends on timing.
-        self.nodes = [Node(self, index) for index in range(relay.count)]
-        self.everyone = range(relay.count)
+        self.nodes = [Node(self, index) for index in range(count)]
+        self.everyone, self.full_ids = range(count), {}
         self.people, self.groups, self.pools, self.rules, self._slots = {}, {}, {}, {}, {}
         self.tasks, self.loads, self.examinations, self.examiners = set(), [], [], asyncio.Semaphore(3)
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
@@ -372,7 +400,10 @@ class World:
         kind, x = (what, None) if isinstance(what, str) else next(iter(what.items()))
         if kind in ("shown", "ahead", "late", "accepted"):
             x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": digest(x["content"]["text"]),
+                 "clock": x["clock"], "steady": x["steady_unix_s"], "left_out": x["left_out"], "extras": extras(x["content"]),
                  **({"marked": True} if x["after_removal"] else {})}
+        elif kind == "dated":
+            x = {"id": x["id"][:16], "clock": x["clock"], "steady": x["steady_unix_s"]}
         elif kind == "delivery":
             state = x["state"] if isinstance(x["state"], str) else "waiting:" + x["state"]["waiting"]
             x = {"id": x["id"][:16], "st": state, "ep": epoch_name(x["epoch"]), "holders": list(map(who, x["holders"]))}
@@ -397,13 +428,13 @@ class World:
         """Adds or replaces one rule. See relay.py. `unfair` links are too slow for any time limit."""
         if "kbit_s" in fields:
             fields["channel"] = [self._slots.setdefault(name, len(self._slots)), fields.pop("kbit_s"), fields.pop("queue_s", 0.5)]
-        self._change({**self.rules, name: {"a": sorted(a), "b": sorted(b), **fields}})
+        self.change_rules({**self.rules, name: {"a": sorted(a), "b": sorted(b), **fields}})
 
     def lift(self, prefix):
         """Ends the rules whose names begin so."""
-        self._change({name: rule for name, rule in self.rules.items() if not name.startswith(prefix)})
+        self.change_rules({name: rule for name, rule in self.rules.items() if not name.startswith(prefix)})
 
-    def _change(self, rules):
+    def change_rules(self, rules):
         if changed := [name for name in {*rules, *self.rules} if rules.get(name) != self.rules.get(name)]:
             touched = {n for name in changed for rule in (rules.get(name), self.rules.get(name)) if rule for n in rule["a"] + rule["b"]}
             self.rules = rules
@@ -415,7 +446,7 @@ class World:
 
     def partition(self, sides, name="fault/split", one_way=False):
         sides = [sorted(side) for side in sides]
-        self._change({**self.rules, **{f"{name}/{i}": {"a": side, "b": sorted(itertools.chain(*sides[i + 1:])), "cut": True, "one_way": one_way}
+        self.change_rules({**self.rules, **{f"{name}/{i}": {"a": side, "b": sorted(itertools.chain(*sides[i + 1:])), "cut": True, "one_way": one_way}
                                        for i, side in enumerate(sides[:-1])}})
 
     async def hold(self, nodes, seconds=30, name="fault/hold"):
@@ -466,6 +497,7 @@ class World:
         if status == 200:
             ids = reply.get("updates") or [reply.get("update") or reply.get("id")] if op in ("send", "join", "remove", "refresh", "confirm") else []
             short = [each[:16] for each in ids if each]
+            self.full_ids.update(zip(short, ids))
         self.note("reply", i=serial, n=node.n, l=life, status=status, ids=short, error=reply.get("error") if status and status != 200 else None)
         return status, short
 
@@ -493,6 +525,7 @@ class World:
         await self.update(founder, group, "join", members[1:])
         if not await self.until(lambda: len({self.nodes[n].epoch.get(group) for n in members}) == 1 and len(founder.roster[group]) == len(members), 60):
             raise Unusable("a group did not form in a minute")
+        self.note("formed", g=group)
         return group
 
     async def until(self, condition, seconds):
@@ -516,7 +549,11 @@ class World:
                 text = (f"{key} {MARK} é " + " ".join(self.rng.choices(WORDS, k=size // 4)))[:max(size, 24)]
                 arguments = (node, group, "send", "POST", f"/v1/groups/{self.groups[group]}/messages")
                 body = {"text": text, "retry_key": key, "urgent": self.rng.random() < 0.05}
-                ids = await self.insist(*arguments, body, also=(404, 409) if eager else (), key=key, tx=digest(text))
+                if size % 10 == 0:
+                    body["position"] = {"lat_e7": -size * 7919, "lon_e7": size}
+                if size % 3 == 0 and (last := next(reversed(node.sent), None)) and node.sent[last][0][1] == group:
+                    body["reply_to"] = self.full_ids[last]
+                ids = await self.insist(*arguments, body, also=(404, 409) if eager else (), key=key, tx=digest(text), extras=extras(body))
         finally:
             node.waiting[group] -= 1
         if ids and node.life == life:
@@ -722,8 +759,12 @@ class World:
                 node.note("warnings", warnings=(await node.get("/v1/warnings"))[1])
                 peers = (await node.get("/v1/peers"))[1] or []
                 node.note("peers", around=[p["address"] for p in peers if p["address"] and int(p["address"].split(".")[2]) < 100])
-        for node in self.rng.sample(self.nodes, min(8, len(self.nodes))):
-            await node.read_logbook()
-            files = [file for file in node.folder.rglob("*") if file.is_file() and file.name not in ("filler", "api.json")]
-            node.note("files", count=len(files), clear=[file.name for file in files if file.exists() and MARK.encode() in file.read_bytes()])
+        asked = self.rng.sample(self.nodes, min(14, len(self.nodes)))
+        for node in asked:
+            node.search_files()
+            if node.running:
+                await node.read_logbook()
+                await inquire(node)
+        if forgetful := next((node for node in asked if node.running and node.sent), None):
+            await inquire_without_index(forgetful)
         self.note("done", overflows=self.relay.overflows())
