@@ -94,10 +94,19 @@ pub enum Class {
     Request,
     /// Answers that can wait.
     Backlog,
+    /// Pieces of files.
+    Bulk,
 }
 
-const CLASSES: [Class; 6] =
-    [Class::Fetch, Class::Keys, Class::Urgent, Class::Live, Class::Request, Class::Backlog];
+const CLASSES: [Class; 7] = [
+    Class::Fetch,
+    Class::Keys,
+    Class::Urgent,
+    Class::Live,
+    Class::Request,
+    Class::Backlog,
+    Class::Bulk,
+];
 
 impl Class {
     /// Only a push is repaired as soon as its way allows. The rest comes in crowds, after a heal.

@@ -236,7 +236,7 @@ impl Booking {
             timer: peer.deadline(),
             totals: Totals {
                 held: bytes(Class::Fetch),
-                backlog: if is_moving { bytes(Class::Backlog) } else { 0 },
+                backlog: if is_moving { bytes(Class::Backlog) - bytes(Class::Bulk) } else { 0 },
                 reassembly: peer.reassembly.bytes(),
             },
         }

@@ -157,7 +157,7 @@ impl<T: Clone> Outbox<T> {
         let (mut taken, mut room) = (Vec::new(), capacity);
         let (own, others): (Vec<_>, Vec<_>) =
             self.frames.iter_mut().partition(|it| it.outgoing.class == class);
-        let riders = others.into_iter().filter(|it| it.outgoing.class != Class::Backlog);
+        let riders = others.into_iter().filter(|it| it.outgoing.class < Class::Backlog);
         for frame in own.into_iter().chain(riders) {
             while let Some(mut piece) = frame.unsent.pop() {
                 let is_whole = piece.range.len() == frame.len();

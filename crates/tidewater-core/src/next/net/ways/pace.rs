@@ -75,10 +75,11 @@ impl Ways {
             Class::Fetch => 0.2,
             Class::Urgent | Class::Live => 2.5 * gravity / (2.0 + waiting),
             Class::Request => 3.0 * gravity / (1.0 + waiting / 8.0),
-            Class::Backlog => 7.0 * gravity / (1.0 + waiting / 8.0),
+            Class::Backlog | Class::Bulk => 7.0 * gravity / (1.0 + waiting / 8.0),
         };
-        let is_carried = matches!(class, Class::Urgent | Class::Live | Class::Backlog)
-            || class == Class::Request && bytes > crate::net::tuning::SAFE_BYTES;
+        let is_carried =
+            matches!(class, Class::Urgent | Class::Live | Class::Backlog | Class::Bulk)
+                || class == Class::Request && bytes > crate::net::tuning::SAFE_BYTES;
         let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
         let rest = (now, now + span((pause * size * factor * 1.0).min(LONGEST_REST)));
         match class {
