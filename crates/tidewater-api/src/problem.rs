@@ -91,6 +91,14 @@ impl From<Error> for Problem {
             Error::MessageTooLong(_) | Error::ExtensionsTooLong(_) => {
                 (StatusCode::PAYLOAD_TOO_LARGE, "message_too_long")
             }
+            Error::FileTooLong | Error::PreviewTooLong(_) => {
+                (StatusCode::PAYLOAD_TOO_LARGE, "file_too_long")
+            }
+            Error::BadFileName => (StatusCode::BAD_REQUEST, "bad_file_name"),
+            Error::FilesFull => (StatusCode::CONFLICT, "files_full"),
+            Error::UnknownFile => (StatusCode::NOT_FOUND, "unknown_file"),
+            Error::FileNotHere => (StatusCode::CONFLICT, "file_not_here"),
+            Error::FileUnreadable => (StatusCode::CONFLICT, "file_unreadable"),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         };

@@ -115,6 +115,14 @@ id!(
     /// the author can't make two updates with one ID.
     UpdateId, 20, "^[0-9a-fA-F]{40}$"
 );
+id!(
+    /// A file's ciphertext, with its group and sender.
+    FileHash, 32, "^[0-9a-fA-F]{64}$"
+);
+id!(
+    /// A file, as nodes call it among themselves: all that a message claims of its ciphertext.
+    FileId, 32, "^[0-9a-fA-F]{64}$"
+);
 
 /// One start of a node. It is random, so a restored disk never numbers two messages alike.
 pub type Run = [u8; 5];

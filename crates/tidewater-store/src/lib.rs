@@ -16,6 +16,7 @@
 //!   and removes that journal. It runs on its own thread, about once a minute on a busy node.
 //! - A **read** looks through the *layers* of changes that are not folded yet, and then into the
 //!   database. It never waits for a sync or a fold.
+//! - The **files** that messages name lie apart, in `DIR/files/`, as their senders sealed them.
 //!
 //! Opening folds whatever journals are left. A copy of the folder of a node that is stopped, killed
 //! or frozen is therefore a good backup. One of a running node may mix two states, so any copy is
@@ -32,6 +33,7 @@
 //! ```
 
 mod alarm;
+mod blobs;
 mod block;
 mod changes;
 mod cipher;

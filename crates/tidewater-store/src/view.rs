@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewater_core::{Disk, Row};
+use tidewater_core::{Blobs, Disk, Row};
 
+use crate::blobs::BlobFolder;
 use crate::changes::Change;
 use crate::database::Database;
 use crate::error::{At, Error};
@@ -22,7 +23,7 @@ struct Inner {
     database: Database,
     mark: [u8; 16],
     failure: Option<Error>,
-    _folder: Folder,
+    folder: Folder,
 }
 
 impl View {
@@ -43,13 +44,7 @@ impl View {
         }
         let mut layers = Layers::default();
         layers.open = replay.changes;
-        Ok(View(Arc::new(Mutex::new(Inner {
-            layers,
-            database,
-            mark,
-            failure: None,
-            _folder: folder,
-        }))))
+        Ok(View(Arc::new(Mutex::new(Inner { layers, database, mark, failure: None, folder }))))
     }
 
     /// As [`Store::mark`](crate::Store::mark).
@@ -74,6 +69,10 @@ impl View {
 }
 
 impl Disk for View {
+    fn blobs(&self) -> Option<Box<dyn Blobs>> {
+        Some(Box::new(BlobFolder::beside(&self.lock().folder.store())))
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.read(|layers, database| layers.get_over(database, key))
     }

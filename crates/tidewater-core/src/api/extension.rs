@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use data_encoding::BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::Error;
+use super::{Error, File};
 use crate::codec;
 
 /// The longest that a message's extensions may be together, as they are encoded.
@@ -23,6 +23,8 @@ pub const MAX_EXTENSION_BYTES: usize = 12 * 1024;
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Extension {
+    /// A photo, a voice note or any other file.
+    File(File),
     /// Its kind is not known to this release, is repeated in the message, or is malformed.
     Unknown(Part),
 }
@@ -47,14 +49,23 @@ impl Extension {
         read_by(parts, Extension::known, Extension::Unknown)
     }
 
+    /// The file among a message's extensions.
+    pub fn file(all: &[Extension]) -> Option<&File> {
+        all.iter().find_map(|it| if let Extension::File(file) = it { Some(file) } else { None })
+    }
+
     /// What a part means, if it is of a known kind and well formed.
-    fn known(_: &Part) -> Option<Extension> {
-        None
+    fn known(part: &Part) -> Option<Extension> {
+        match part.kind {
+            1 => File::from_bytes(&part.bytes).map(Extension::File),
+            _ => None,
+        }
     }
 
     /// The reverse.
     pub fn part(&self) -> Part {
         match self {
+            Extension::File(file) => Part { kind: 1, bytes: file.to_bytes() },
             Extension::Unknown(part) => part.clone(),
         }
     }
@@ -85,7 +96,7 @@ impl Serialize for Tail<'_> {
     }
 }
 
-fn write_bytes<S: Serializer>(bytes: &[u8], s: S) -> Result<S::Ok, S::Error> {
+pub(super) fn write_bytes<S: Serializer>(bytes: &[u8], s: S) -> Result<S::Ok, S::Error> {
     if s.is_human_readable() {
         s.serialize_str(&BASE64.encode(bytes))
     } else {
@@ -93,7 +104,7 @@ fn write_bytes<S: Serializer>(bytes: &[u8], s: S) -> Result<S::Ok, S::Error> {
     }
 }
 
-fn read_bytes<'de, D: Deserializer<'de>>(d: D) -> Result<Vec<u8>, D::Error> {
+pub(super) fn read_bytes<'de, D: Deserializer<'de>>(d: D) -> Result<Vec<u8>, D::Error> {
     if d.is_human_readable() {
         let text = String::deserialize(d)?;
         BASE64.decode(text.as_bytes()).map_err(|_| de::Error::custom("expected base64"))

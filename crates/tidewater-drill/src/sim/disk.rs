@@ -4,7 +4,9 @@ use std::{borrow::Borrow, cmp::Ordering, collections::BTreeSet, mem, ops::Bound,
 
 use internment::ArcIntern;
 use parking_lot::Mutex;
-use tidewater_core::{Disk, Row};
+use tidewater_core::{Blobs, Disk, Row};
+
+use super::blobs::SimBlobs;
 
 /// For each write, oldest first: a row with its key, and the row that it replaced.
 type Undo = Vec<(Stored, Option<Stored>)>;
@@ -14,7 +16,7 @@ type Undo = Vec<(Stored, Option<Stored>)>;
 /// A write is *open* until a sync begins, *flushing* until that sync ends, and then durable. A
 /// kill takes what is open, and a power loss also what is flushing.
 #[derive(Clone, Default)]
-pub struct SimDisk(Arc<Mutex<Platter>>);
+pub struct SimDisk(Arc<Mutex<Platter>>, SimBlobs);
 
 #[derive(Clone, Default)]
 struct Platter {
@@ -79,7 +81,7 @@ impl Eq for Stored {}
 impl SimDisk {
     /// Another disk, with all that is on this one.
     pub fn copy(&self) -> SimDisk {
-        SimDisk(Arc::new(Mutex::new(self.0.lock().clone())))
+        SimDisk(Arc::new(Mutex::new(self.0.lock().clone())), self.1.copy())
     }
 
     /// Another disk, with what a power loss would leave of this one.
@@ -108,19 +110,26 @@ impl SimDisk {
     pub(super) fn begin_sync(&self) {
         let platter = &mut *self.0.lock();
         platter.flushing = mem::take(&mut platter.open);
+        self.1.begin_sync();
     }
 
     pub(super) fn end_sync(&self) {
         self.0.lock().flushing = Undo::new();
+        self.1.end_sync();
     }
 
     /// The OS outlives the process, and finishes the flush.
     pub(super) fn lose_process(&self) {
         self.end_sync();
-        self.lose_power();
+        self.undo_rows();
     }
 
     pub(super) fn lose_power(&self) {
+        self.undo_rows();
+        self.1.lose_power();
+    }
+
+    fn undo_rows(&self) {
         let Platter { rows, open, flushing } = &mut *self.0.lock();
         for (written, replaced) in flushing.drain(..).chain(open.drain(..)).rev() {
             match replaced {
@@ -132,6 +141,10 @@ impl SimDisk {
 }
 
 impl Disk for SimDisk {
+    fn blobs(&self) -> Option<Box<dyn Blobs>> {
+        Some(Box::new(self.1.clone()))
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.lock().rows.get(key).map(|row| row.split().1.to_vec())
     }

@@ -3,6 +3,7 @@
 //! A seed gives the same history byte for byte, on any number of threads. [`run`] plays a
 //! scenario; [`Script`] is for tests that move a mesh by hand.
 
+mod blobs;
 mod disk;
 mod errands;
 mod host;

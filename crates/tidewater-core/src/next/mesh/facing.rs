@@ -29,6 +29,10 @@ impl GroupView for Mesh {
         false
     }
 
+    fn are_together(&self, one: PersonId, other: PersonId) -> bool {
+        self.places.are_together(one, other)
+    }
+
     fn has_surveyed(&self) -> bool {
         false
     }

@@ -164,6 +164,12 @@ impl<T: Clone> Net<T> {
         self.table.totals.backlog
     }
 
+    /// Whether more of [`Class::Bulk`] may be queued for a peer.
+    pub fn has_room_for_bulk(&self, person: PersonId) -> bool {
+        self.table.lines.bytes(self.lane(person), Class::Bulk) < super::tuning::BULK_QUEUES.0
+            && self.queued_bytes() < super::tuning::BULK_QUEUES.1
+    }
+
     /// Every peer, for people to look at.
     pub fn peers(&self, now: Instant) -> Vec<api::Peer> {
         let known = self.table.iter().filter(|it| it.is_wanted || it.heard_at.is_some());

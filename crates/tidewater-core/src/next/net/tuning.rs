@@ -139,6 +139,9 @@ pub const MOST_FRAME_BYTES: usize = 1 << 20;
 pub const MOST_FRAMES: usize = 1024;
 /// The most that waits for all peers.
 pub const MOST_QUEUED_BYTES: usize = 8 << 20;
+/// Files get more only while less than this waits for one place, and for all. The first keeps a way busy
+/// for a round trip, and the second leaves most of the queues to messages.
+pub const BULK_QUEUES: (usize, usize) = (128 << 10, 768 << 10);
 /// The most in half-finished frames from all peers.
 pub const MOST_REASSEMBLY_BYTES: usize = 8 << 20;
 /// Finished frames whose repeats are recognised.

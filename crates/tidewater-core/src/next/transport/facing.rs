@@ -66,6 +66,10 @@ impl View for Window<'_> {
         self.0.net.heard_at(peer)
     }
 
+    fn fed_at(&self, peer: PersonId) -> Option<Instant> {
+        self.0.net.fed_at(peer)
+    }
+
     fn is_congested(&self) -> bool {
         self.0.net.may_be_congested(self.0.now)
     }
@@ -82,6 +86,7 @@ impl View for Window<'_> {
         match demand {
             Demand::Message(class) => !self.0.is_overloaded(class),
             Demand::Answer(class) => self.0.net.wait_in(class) <= tuning::LONGEST_QUEUE,
+            Demand::Pieces(peer) => self.0.net.has_room_for_bulk(peer),
             Demand::Deferrable => self.0.yields_until().is_none(),
             Demand::Unseated => self.0.has_room_to_spare(),
             Demand::Request => !self.0.is_crowded(),

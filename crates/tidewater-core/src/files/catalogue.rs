@@ -1,0 +1,137 @@
+//! Which messages name each file. The rows have no key and no name: those are only in the messages.
+
+use serde::{Deserialize, Serialize};
+
+use super::Label;
+use crate::{
+    api::{Extension, File},
+    epochs::keyring,
+    ids::{FileId, GroupId, MessageId},
+    messages::{Attached, Origin, archive, log},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// One file that some message on this disk names.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub label: Label,
+    /// An honest sender's file has one, unless a restored disk has sealed its message again.
+    pub messages: Vec<(MessageId, Origin)>,
+    /// Whether the user has asked for it, and it has yet to come.
+    pub is_wanted: bool,
+}
+
+impl Entry {
+    pub fn load(records: &Records, group: GroupId, id: FileId) -> Option<Entry> {
+        records.get(&Key::of(Table::File, group).and(id.0))
+    }
+
+    pub fn of_message(records: &Records, group: GroupId, message: MessageId) -> Option<Entry> {
+        Entry::load(records, group, file_of(records, group, message)?)
+    }
+
+    /// The first few of a group's after this one.
+    pub fn page(
+        records: &Records,
+        group: GroupId,
+        after: Option<FileId>,
+        limit: usize,
+    ) -> Vec<Entry> {
+        let all = Key::of(Table::File, group);
+        let first = after.map_or(all.clone(), |id| all.clone().and(id.0).and([0]));
+        records.scan_from(&all, &first, limit)
+    }
+
+    /// Notes that a message names a file.
+    pub fn note(records: &mut Records, group: GroupId, new: &Attached) -> Entry {
+        let label = Label::of(group, new.sender, &new.file);
+        let none = || Entry { label, messages: Vec::new(), is_wanted: false };
+        let mut entry = Entry::load(records, group, label.id()).unwrap_or_else(none);
+        entry.messages.retain(|it| !matches!(*it, (id, Origin::Draft(_)) if id == new.message));
+        if entry.messages.len() < tuning::MOST_MESSAGES_OF_A_FILE {
+            entry.messages.push((new.message, new.origin));
+            records.put(&message_key(group, new.message), &label.id());
+            records.put(&group_key(label.id()), &group);
+            entry.save(records);
+        }
+        entry
+    }
+
+    pub fn save(&self, records: &mut Records) {
+        records.put(&self.key(), self);
+    }
+
+    /// Forgets the messages that are gone, and itself with the last. Says whether it is left.
+    pub fn prune(
+        &mut self,
+        records: &mut Records,
+        is_gone: impl Fn(&Records, Origin) -> bool,
+    ) -> bool {
+        let gone = Vec::from_iter(self.messages.extract_if(.., |it| is_gone(records, it.1)));
+        for (message, _) in &gone {
+            if self.messages.iter().all(|(it, _)| it != message) {
+                records.erase_all(&message_key(self.label.group, *message));
+            }
+        }
+        if self.messages.is_empty() {
+            records.erase_all(&self.key());
+            records.erase_all(&group_key(self.label.id()));
+        } else if !gone.is_empty() {
+            self.save(records);
+        }
+        !self.messages.is_empty()
+    }
+
+    /// What one of its messages says of it, with the key.
+    pub fn file(&self, records: &Records, message: MessageId) -> Option<File> {
+        let group = self.label.group;
+        let extensions = |origin| match origin {
+            Origin::Draft(cursor) => {
+                Some(log::Reader::new(records).event(cursor)?.what.message()?.extensions.clone())
+            }
+            Origin::Shelf(place) => {
+                let key = keyring::load_key(records, group, place.0)?;
+                let sealed = archive::first_to_come(records, group, place, Some(&key))?;
+                Some(Extension::read_all(&sealed.open(&key)?.extensions))
+            }
+        };
+        let mut origins = self.messages.iter().filter(|it| it.0 == message);
+        origins.find_map(|it| Extension::file(&extensions(it.1)?).cloned())
+    }
+
+    fn key(&self) -> Key {
+        Key::of(Table::File, self.label.group).and(self.label.id().0)
+    }
+}
+
+/// The file that a message names.
+pub fn file_of(records: &Records, group: GroupId, message: MessageId) -> Option<FileId> {
+    records.get(&message_key(group, message))
+}
+
+/// The label of a file of any group.
+pub fn label(records: &Records, id: FileId) -> Option<Label> {
+    Some(Entry::load(records, records.get(&group_key(id))?, id)?.label)
+}
+
+/// Erases what the node's own rows say of a group's files, and returns those.
+pub fn forget_group(records: &mut Records, group: GroupId) -> Vec<FileId> {
+    let mut ids = Vec::new();
+    loop {
+        let page = Entry::page(records, group, ids.last().copied(), tuning::ROWS_PER_VISIT);
+        if page.is_empty() {
+            ids.iter().for_each(|&id| records.erase_all(&group_key(id)));
+            return ids;
+        }
+        ids.extend(page.iter().map(|it| it.label.id()));
+    }
+}
+
+fn message_key(group: GroupId, message: MessageId) -> Key {
+    Key::of(Table::FileOf, group).and(message.0)
+}
+
+fn group_key(id: FileId) -> Key {
+    Key::own(Table::FileOf).and(id.0)
+}

@@ -1,0 +1,206 @@
+//! A file's ciphertext, and how each piece of it is checked without the key.
+//!
+//! ```text
+//! key  = hash("file key", (the sender's secret for this message, the plain bytes' hash))
+//! list = the key's hash, and then that of each sealed block
+//! hash = hash("file", (group, sender, size, list))
+//! blob = the list, and then the sealed blocks
+//! ```
+
+use std::ops::Range;
+
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+use zeroize::Zeroizing;
+
+use crate::{
+    api::{Error, File, FileKey},
+    codec,
+    ids::{FileHash, FileId, GroupId, PersonId},
+};
+
+/// The plain bytes of one block.
+pub const BLOCK_BYTES: usize = 32 * 1024;
+const TAG_BYTES: usize = 16;
+const HASH_BYTES: usize = 32;
+
+/// A part of a blob that is fetched and checked by itself. 0 is the list, and the blocks follow.
+pub type Piece = u16;
+
+/// All that a message claims of a file's ciphertext. It has no secret.
+///
+/// Its [ID](Label::id) covers all of that. So whoever names a true hash with another key, size, sender
+/// or group has named another file, for which no list exists.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    /// The message's group,
+    pub group: GroupId,
+    /// and its sender.
+    pub sender: PersonId,
+    hash: FileHash,
+    size: u32,
+    key_hash: [u8; HASH_BYTES],
+}
+
+impl Label {
+    /// That of a file in a message of this group and sender.
+    pub fn of(group: GroupId, sender: PersonId, file: &File) -> Label {
+        Label { group, sender, hash: file.hash, size: file.size, key_hash: key_hash(&file.key) }
+    }
+
+    /// What the file is called on the wire and on the disk.
+    pub fn id(&self) -> FileId {
+        FileId(codec::hash("file id", self))
+    }
+
+    /// How many pieces it has.
+    pub fn pieces(&self) -> Piece {
+        1 + (self.size as usize).div_ceil(BLOCK_BYTES) as Piece
+    }
+
+    /// The length of its whole blob.
+    pub fn blob_bytes(&self) -> usize {
+        self.size as usize + usize::from(self.pieces()) * (HASH_BYTES + TAG_BYTES) - TAG_BYTES
+    }
+
+    /// Where a piece is in that.
+    pub fn span(&self, piece: Piece) -> Range<usize> {
+        let end = |piece: Piece| {
+            let blocks = usize::from(piece) * (BLOCK_BYTES + TAG_BYTES);
+            (usize::from(self.pieces()) * HASH_BYTES + blocks).min(self.blob_bytes())
+        };
+        piece.checked_sub(1).map_or(0, end)..end(piece)
+    }
+
+    /// How many plain bytes are in so many of the first pieces.
+    pub(crate) fn plain_bytes(&self, pieces: Piece) -> u32 {
+        (u32::from(pieces.saturating_sub(1)) * BLOCK_BYTES as u32).min(self.size)
+    }
+
+    /// Whether these bytes are its list.
+    pub(crate) fn is_list(&self, list: &[u8]) -> bool {
+        list.len() == self.span(0).len()
+            && list.starts_with(&self.key_hash)
+            && file_hash(self.group, self.sender, self.size, list) == self.hash
+    }
+
+    /// Whether these bytes are a later piece, by a list that is true. A sender may list any bytes, so
+    /// the length is checked too.
+    pub(crate) fn is_block(&self, list: &[u8], piece: Piece, bytes: &[u8]) -> bool {
+        bytes.len() == self.span(piece).len()
+            && list.chunks(HASH_BYTES).nth(piece.into()) == Some(blake3::hash(bytes).as_bytes())
+    }
+}
+
+/// Seals the file of one message. That takes a while, so it needs no node.
+pub struct Sealer {
+    pub(crate) group: GroupId,
+    pub(crate) sender: PersonId,
+    /// The same for each retry of the message, and for no other.
+    pub(crate) secret: Zeroizing<[u8; 32]>,
+}
+
+/// A file that is ready to be sent.
+pub struct SealedFile {
+    pub(crate) file: File,
+    pub(crate) label: Label,
+    pub(crate) blob: Vec<u8>,
+}
+
+impl Sealer {
+    /// The key follows from the bytes, so a retry with others reuses no nonce.
+    pub fn seal(self, name: &str, preview: &[u8], bytes: &[u8]) -> Result<SealedFile, Error> {
+        File::check(name, preview, bytes.len())?;
+        let key = FileKey(codec::hash("file key", &(*self.secret, blake3::hash(bytes).as_bytes())));
+        let (cipher, mut list) = (cipher(&key), key_hash(&key).to_vec());
+        let mut blob = vec![0; (1 + bytes.len().div_ceil(BLOCK_BYTES)) * HASH_BYTES];
+        blob.reserve(bytes.len() + blob.len());
+        for (piece, block) in (1..).zip(bytes.chunks(BLOCK_BYTES)) {
+            let sealed = cipher.encrypt(&nonce(piece), block).expect("a block is short enough");
+            list.extend(blake3::hash(&sealed).as_bytes());
+            blob.extend_from_slice(&sealed);
+        }
+        blob[..list.len()].copy_from_slice(&list);
+        let size = bytes.len() as u32;
+        let hash = file_hash(self.group, self.sender, size, &list);
+        let file = File { hash, size, name: name.to_owned(), preview: preview.to_vec(), key };
+        Ok(SealedFile { label: Label::of(self.group, self.sender, &file), file, blob })
+    }
+}
+
+impl FileKey {
+    /// The plain bytes of a block.
+    pub fn open(&self, piece: Piece, sealed: &[u8]) -> Option<Vec<u8>> {
+        cipher(self).decrypt(&nonce(piece), sealed).ok()
+    }
+}
+
+fn cipher(key: &FileKey) -> ChaCha20Poly1305 {
+    ChaCha20Poly1305::new(&key.0.into())
+}
+
+fn nonce(piece: Piece) -> Nonce {
+    codec::prefix::<12>(&u128::from(piece).to_le_bytes()).into()
+}
+
+fn key_hash(key: &FileKey) -> [u8; HASH_BYTES] {
+    codec::hash("file key hash", &key.0)
+}
+
+fn file_hash(group: GroupId, sender: PersonId, size: u32, list: &[u8]) -> FileHash {
+    FileHash(codec::hash("file", &(group, sender, size, Bytes::new(list))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sealed(secret: u8, bytes: &[u8]) -> SealedFile {
+        let (group, sender) = (GroupId([1; 20]), PersonId([2; 32]));
+        Sealer { group, sender, secret: [secret; 32].into() }.seal("a", &[], bytes).unwrap()
+    }
+
+    #[test]
+    fn the_pieces_of_any_size_fill_the_blob_and_open_to_the_file() {
+        for size in [0, 1, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, 3 * BLOCK_BYTES] {
+            let plain = Vec::from_iter((0..size).map(|it| (it % 251) as u8));
+            let SealedFile { file, label, blob } = sealed(7, &plain);
+            assert_eq!(label.span(label.pieces() - 1).end, blob.len());
+            let list = &blob[label.span(0)];
+            assert!(label.is_list(list));
+            let open = |piece| {
+                assert!(label.is_block(list, piece, &blob[label.span(piece)]));
+                file.key.open(piece, &blob[label.span(piece)]).unwrap()
+            };
+            assert_eq!(Vec::from_iter((1..label.pieces()).flat_map(open)), plain);
+        }
+    }
+
+    #[test]
+    fn a_list_fits_only_its_own_group_sender_size_and_key() {
+        let SealedFile { label, blob, .. } = sealed(7, b"north ramp");
+        for other in [
+            Label { group: GroupId([9; 20]), ..label },
+            Label { sender: PersonId([9; 32]), ..label },
+            Label { size: 9, ..label },
+            Label { key_hash: [9; 32], ..label },
+        ] {
+            assert!(other.id() != label.id() && !other.is_list(&blob[label.span(0)]));
+        }
+    }
+
+    #[test]
+    fn equal_blocks_are_sealed_apart_and_fit_only_their_own_places() {
+        let SealedFile { label, blob, .. } = sealed(7, &[0; 2 * BLOCK_BYTES]);
+        assert!(!label.is_block(&blob[label.span(0)], 1, &blob[label.span(2)]));
+    }
+
+    #[test]
+    fn a_key_is_used_again_only_for_the_same_bytes_in_the_same_message() {
+        let key = |secret, bytes| sealed(secret, bytes).file.key;
+        assert_eq!(key(7, b"one"), key(7, b"one"));
+        assert_ne!(key(7, b"one"), key(7, b"two"));
+        assert_ne!(key(7, b"one"), key(8, b"one"));
+    }
+}

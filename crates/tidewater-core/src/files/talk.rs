@@ -1,0 +1,71 @@
+//! What two members say about a file.
+
+use serde::{Deserialize, Serialize};
+
+use super::Piece;
+use crate::codec::Bytes;
+
+/// One frame about one file. None has a key, or a byte that opens without one.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum FileTalk {
+    /// "Send me these pieces."
+    Want {
+        /// In ascending order.
+        pieces: Vec<Piece>,
+        /// "You are before me in our place, so fetch what you lack."
+        is_for_place: bool,
+        /// "I have asked before. Say so if they are in your queue."
+        is_repeat: bool,
+    },
+    /// One of them.
+    Piece(Piece, Bytes),
+    /// Why this one has not come, nor those after it.
+    Excuse(Piece, Excuse),
+    /// "Keep this file", under a random number.
+    Keep(u64),
+    /// The answer, under that number. `Filed` may follow another.
+    Holding(u64, Holding),
+}
+
+/// Why a piece has not come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Excuse {
+    /// "It is in my queue."
+    Queued,
+    /// "I have it. Ask again soon."
+    Busy,
+    /// "I am fetching it, and will send it on."
+    Coming,
+    /// "I lack it."
+    Lacking,
+    /// "I have looked for it in vain."
+    Nowhere,
+    /// "I know of no such file for you."
+    Unknown,
+}
+
+/// What a member says when it is asked to keep a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// "All of it is synced, and I have checked it since I started."
+    Filed,
+    /// "I will. I have so many pieces."
+    Fetching(Piece),
+    /// "I have no room, or keep nothing for this group."
+    Refused,
+    /// "I know of no such file for you."
+    Unknown,
+}
+
+impl FileTalk {
+    /// What it is, in a word.
+    pub fn name(&self) -> &'static str {
+        match self {
+            FileTalk::Want { .. } => "want",
+            FileTalk::Piece(..) => "piece",
+            FileTalk::Excuse(..) => "excuse",
+            FileTalk::Keep(_) => "keep",
+            FileTalk::Holding(..) => "holding",
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! Finding a file's holders.
+//!
+//! A *canvass* goes down a list of readers and asks each to keep the file, until enough have a
+//! *seat*: they hold it, or may be about to. Whoever refuses, or stays silent, gives theirs to the next.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+
+use super::{ranks, rest::Rest, serving::say};
+use crate::{
+    context::Context,
+    files::{FileTalk, Holding, catalogue::Entry},
+    group::common::Common,
+    ids::{FileId, PersonId},
+    seam::{Class, GroupView, Output, Reach, View},
+    time::{Instant, earliest},
+    tuning,
+    wire::Talk,
+};
+
+/// What a canvass is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aim {
+    /// Two near readers are to hold this node's own file, so that its message can be saved.
+    Save,
+    /// The first three by rank who can are to hold it.
+    Audit,
+    /// The same, and if all three rank before this node and have filed it, this copy goes.
+    Evict,
+    /// This copy goes once two members have filed it, or all of its readers.
+    Leave,
+}
+
+#[derive(Default)]
+pub struct Canvasses {
+    all: BTreeMap<(Aim, FileId), Canvass>,
+    due_at: Option<Instant>,
+    /// When the first began. Whoever has not been heard since the start is missing from then.
+    since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Canvass {
+    questions: BTreeMap<PersonId, Question>,
+    due_at: Instant,
+    /// Only one for saving rests, and begins again. The others end.
+    rest: Rest,
+    is_resting: bool,
+}
+
+/// What one reader has been asked, and has said.
+struct Question {
+    nonce: u64,
+    /// When that was drawn. No answer to it is older.
+    drawn_at: Instant,
+    asked_at: Instant,
+    /// Their last word, with the time of the nonce that it answers.
+    word: Option<(Holding, Instant)>,
+    /// When they last answered, and last got further. At first, when they were asked.
+    heard_at: Instant,
+    gained_at: Instant,
+}
+
+/// How a reader stands, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Filed,
+    Fetching,
+    Awaited,
+    Unasked,
+    Silent,
+    Unable,
+}
+
+impl Canvasses {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// Whether a review should wait before it begins more.
+    pub fn is_busy(&self) -> bool {
+        self.all.range((Aim::Audit, FileId::default())..).count() >= tuning::AUDITS_AT_ONCE
+    }
+
+    pub fn begin(&mut self, now: Instant, id: FileId, aim: Aim) {
+        self.since.get_or_insert(now);
+        self.all.entry((aim, id)).or_insert_with(|| {
+            self.due_at = Some(now);
+            Canvass::default()
+        });
+    }
+
+    /// A reader has the message of this node's own file. Says whether they have lately filed that too.
+    pub fn on_receipt(&mut self, now: Instant, id: FileId, holder: PersonId) -> bool {
+        self.begin(now, id, Aim::Save);
+        self.all[&(Aim::Save, id)].questions.get(&holder).is_some_and(|it| it.is_filed(now))
+    }
+
+    pub fn on_word(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        (peer, id): (PersonId, FileId),
+        nonce: u64,
+        word: Holding,
+    ) {
+        for aim in [Aim::Save, Aim::Audit, Aim::Evict, Aim::Leave] {
+            let Some(canvass) = self.all.get_mut(&(aim, id)) else { continue };
+            let question = canvass.questions.get_mut(&peer).filter(|it| it.nonce == nonce);
+            let Some(question) = question else { continue };
+            let has_gained = question.take(cx.now, word);
+            if !canvass.is_resting || has_gained {
+                (canvass.due_at, self.due_at) = (cx.now, Some(cx.now));
+            }
+            // Its receipt did not count before.
+            if aim == Aim::Save && word == Holding::Filed {
+                let entry = Entry::load(&cx.records, common.id, id);
+                for (epoch, _, number) in entry.iter().flat_map(ranks::places) {
+                    let query = Talk::QueryShelf(number.run, epoch);
+                    cx.emit(Output::Say(peer, Class::Request, common.id, query));
+                }
+            }
+        }
+    }
+
+    /// Someone has come into reach.
+    pub fn hurry(&mut self, now: Instant) {
+        for canvass in self.all.values_mut().filter(|it| it.is_resting) {
+            canvass.rest.hurry();
+            canvass.due_at = canvass.due_at.min(canvass.rest.until);
+            self.due_at = Some(now);
+        }
+    }
+
+    /// Voids all that a peer has said.
+    pub fn forget(&mut self, peer: PersonId) {
+        self.all.values_mut().for_each(|it| _ = it.questions.remove(&peer));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, common: &Common) {
+        if self.due_at.is_some_and(|at| at <= cx.now) {
+            let since = self.since.unwrap_or(cx.now);
+            let is_over = |&subject: &_, it: &mut Canvass| {
+                it.due_at <= cx.now && it.poll(cx, common, subject, since).is_none()
+            };
+            for ((aim, id), _) in Vec::from_iter(self.all.extract_if(.., is_over)) {
+                // Only a holder's question passes over the keepers who are full.
+                if aim == Aim::Save && cx.vault.is_keeper(id) {
+                    self.begin(cx.now, id, Aim::Audit);
+                }
+            }
+            self.due_at = earliest(self.all.values().map(|it| Some(it.due_at)));
+        }
+    }
+}
+
+impl Canvass {
+    /// Takes the next step. None once it is over.
+    fn poll(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        (aim, id): (Aim, FileId),
+        since: Instant,
+    ) -> Option<()> {
+        let entry = Entry::load(&cx.records, common.id, id)?;
+        let is_unsaved = || entry.messages.iter().any(|it| common.mail.outbox.seeks_holders(it.0));
+        (aim != Aim::Save || is_unsaved()).then_some(())?;
+        if std::mem::take(&mut self.is_resting) {
+            self.questions.retain(|_, it| it.is_filed(cx.now));
+        }
+        let readers = self.order(cx, common, &entry, aim);
+        let wanted = match aim {
+            Aim::Save | Aim::Leave => readers.len().min(tuning::KEEPERS - 1),
+            Aim::Audit | Aim::Evict => tuning::KEEPERS,
+        };
+        let (mut seats, mut is_keeper) = (Vec::new(), false);
+        self.due_at = cx.now + tuning::FILE_REPEAT / 4;
+        for peer in readers {
+            if seats.len() + usize::from(is_keeper) == wanted || is_keeper && aim == Aim::Evict {
+                break;
+            } else if peer == cx.me {
+                is_keeper = true;
+                continue;
+            }
+            let standing = self.ask(cx, &entry, peer);
+            let missed_for = cx.now - cx.view().heard_at(peer).unwrap_or(since);
+            let is_excused = aim == Aim::Audit && missed_for < tuning::KEEPER_PATIENCE;
+            if standing <= Standing::Awaited || standing == Standing::Silent && is_excused {
+                seats.push(standing);
+            }
+        }
+        let is_met = seats.iter().filter(|&&it| it == Standing::Filed).count() == wanted;
+        let is_open = seats.contains(&Standing::Awaited)
+            || aim != Aim::Audit && seats.contains(&Standing::Fetching);
+        match aim {
+            _ if is_open => return Some(()),
+            Aim::Save => {
+                self.rest.begin(cx.now);
+                (self.is_resting, self.due_at) = (true, self.rest.until);
+                return Some(());
+            }
+            Aim::Audit => cx.vault.set_keeper(id, is_keeper),
+            Aim::Evict | Aim::Leave if is_met => cx.vault.remove(id),
+            Aim::Evict | Aim::Leave => {}
+        }
+        None
+    }
+
+    /// Whom to ask, in order.
+    fn order(&self, cx: &Context, common: &Common, entry: &Entry, aim: Aim) -> Vec<PersonId> {
+        let mut readers = ranks::readers(cx, common, entry);
+        if matches!(aim, Aim::Audit | Aim::Evict) {
+            readers.truncate(tuning::MOST_AUDITED);
+            // Whoever is out, or far down, has the last rank.
+            readers.extend((!readers.contains(&cx.me)).then_some(cx.me));
+            return readers;
+        }
+        readers.retain(|&it| it != cx.me);
+        // If the near ones are cut off, only those who are known to answer are worth the wait.
+        let silent = self.questions.keys().filter(|&&it| self.standing(cx, it) == Standing::Silent);
+        let trusts_map = silent.count() < tuning::SOURCES_TRIED;
+        readers.sort_by_cached_key(|&peer| {
+            let is_far = trusts_map && !common.mesh.are_together(cx.me, peer);
+            let reach = cx.view().reach(peer);
+            (
+                self.standing(cx, peer),
+                reach >= Reach::Suspect,
+                is_far,
+                !trusts_map && reach != Reach::Up,
+            )
+        });
+        readers
+    }
+
+    /// Asks a reader, or asks again if that is due and they still have a seat.
+    fn ask(&mut self, cx: &mut Context, Entry { label, .. }: &Entry, peer: PersonId) -> Standing {
+        let (now, standing) = (cx.now, self.standing(cx, peer));
+        if standing > Standing::Unasked {
+            return standing;
+        }
+        let question = self.questions.entry(peer).or_insert_with(|| Question::new(cx));
+        if standing == Standing::Unasked || question.repeat_at() <= now {
+            // An answer may take longer than the wait for it, and must then still fit.
+            if question.word.is_some_and(|(_, to)| to == question.drawn_at) {
+                (question.nonce, question.drawn_at) = (cx.rng.random(), now);
+            }
+            question.asked_at = now;
+            say(cx, peer, label.group, label.id(), FileTalk::Keep(question.nonce));
+        }
+        self.due_at = self.due_at.min(question.repeat_at());
+        self.standing(cx, peer)
+    }
+
+    fn standing(&self, cx: &Context, peer: PersonId) -> Standing {
+        let Some(question) = self.questions.get(&peer) else { return Standing::Unasked };
+        let (silence, stall) = (cx.now - question.heard_at, cx.now - question.gained_at);
+        // One who was down long ago gets a moment to show that they are back.
+        let is_down = cx.view().reach(peer) == Reach::Down && silence >= tuning::FILE_REPEAT / 4;
+        match question.word.map(|(word, _)| word) {
+            _ if question.is_filed(cx.now) => Standing::Filed,
+            Some(Holding::Refused) => Standing::Unable,
+            _ if is_down || silence >= tuning::FILE_PATIENCE => Standing::Silent,
+            Some(Holding::Fetching(_)) if stall >= tuning::HOLDER_PATIENCE => Standing::Unable,
+            Some(Holding::Fetching(_)) => Standing::Fetching,
+            Some(Holding::Unknown) if stall >= tuning::FILE_PATIENCE => Standing::Unable,
+            Some(Holding::Unknown | Holding::Filed) | None => Standing::Awaited,
+        }
+    }
+}
+
+impl Question {
+    fn new(cx: &mut Context) -> Question {
+        let (nonce, now) = (cx.rng.random(), cx.now);
+        Question { nonce, drawn_at: now, asked_at: now, word: None, heard_at: now, gained_at: now }
+    }
+
+    /// As with a receipt, the holder may have lost its disk since an older word.
+    fn is_filed(&self, now: Instant) -> bool {
+        matches!(self.word, Some((Holding::Filed, at)) if now - at < tuning::RECEIPT_LIFE)
+    }
+
+    /// Takes an answer, and says whether it shows progress.
+    fn take(&mut self, now: Instant, word: Holding) -> bool {
+        let pieces = |word| match word {
+            Holding::Filed => u32::MAX,
+            Holding::Fetching(pieces) => u32::from(pieces),
+            Holding::Refused | Holding::Unknown => 0,
+        };
+        let last = self.word.replace((word, self.drawn_at));
+        let has_gained = pieces(word) > last.map_or(0, |it| pieces(it.0));
+        (self.heard_at, self.gained_at) = (now, if has_gained { now } else { self.gained_at });
+        has_gained
+    }
+
+    /// One who lacks the message is probably about to get it.
+    fn repeat_at(&self) -> Instant {
+        let soon = (self.asked_at - self.gained_at).max(tuning::LEAST_FILE_WAIT);
+        let is_unknown = self.word == Some((Holding::Unknown, self.drawn_at));
+        self.asked_at + if is_unknown { soon.min(tuning::FILE_REPEAT) } else { tuning::FILE_REPEAT }
+    }
+}

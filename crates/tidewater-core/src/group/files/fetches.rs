@@ -1,0 +1,257 @@
+//! The files that one group wants: whose turn it is, and who else waits for their pieces.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{ranks, rest::Rest, search::Search, serving};
+use crate::{
+    api::FileState,
+    context::Context,
+    files::{Excuse, FileTalk, Label, Piece, catalogue::Entry},
+    group::common::Common,
+    ids::{FileId, PersonId},
+    seam::{Output, Reach, View},
+    time::{Instant, earliest},
+    tuning,
+};
+
+/// Why a file is fetched, weakest first. Each has turns of its own, so none waits for another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reason {
+    /// It is small.
+    Small,
+    /// Someone in this place has asked for it.
+    Place,
+    /// This node is to hold it.
+    Keeping,
+    User,
+}
+
+#[derive(Default)]
+pub struct Fetches {
+    all: BTreeMap<FileId, Fetch>,
+    due_at: Option<Instant>,
+}
+
+struct Fetch {
+    label: Label,
+    reason: Reason,
+    added_at: Instant,
+    /// Someone who has seemed to hold it.
+    tip: Option<PersonId>,
+    search: Option<Search>,
+    rest: Rest,
+    /// Those who have been told that these pieces are coming.
+    waiters: BTreeMap<PersonId, BTreeSet<Piece>>,
+}
+
+impl Fetches {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.due_at
+    }
+
+    /// That of a file which is not whole.
+    pub fn state(&self, id: FileId) -> FileState {
+        match self.all.get(&id) {
+            Some(fetch) if fetch.rest.failures > 0 => FileState::Sought,
+            Some(_) => FileState::Fetching,
+            None => FileState::Absent,
+        }
+    }
+
+    /// Says whether the file is being fetched now. Only the user's word always finds room here.
+    pub fn add(
+        &mut self,
+        now: Instant,
+        &label: &Label,
+        reason: Reason,
+        tip: Option<PersonId>,
+    ) -> bool {
+        let rivals = || self.all.values().filter(|it| it.reason >= reason);
+        let is_crowded = || {
+            rivals().count() >= tuning::MOST_FETCHES
+                || rivals().filter(|it| it.label.sender == label.sender).count()
+                    >= tuning::MOST_FETCHES / 4
+        };
+        if !self.all.contains_key(&label.id()) && reason != Reason::User && is_crowded() {
+            return false;
+        }
+        let (search, rest, waiters) = Default::default();
+        let new = Fetch { label, reason, added_at: now, tip, search, rest, waiters };
+        let fetch = self.all.entry(label.id()).or_insert(new);
+        (fetch.reason, fetch.tip) = (fetch.reason.max(reason), tip.or(fetch.tip));
+        if reason == Reason::User {
+            fetch.rest.until = now;
+        } else if reason == Reason::Place || tip.is_some() {
+            fetch.rest.hurry();
+        }
+        self.due_at = Some(now);
+        true
+    }
+
+    /// Fetches a file for someone in this place, who lacks these pieces. Returns what to tell them.
+    pub fn add_for(
+        &mut self,
+        now: Instant,
+        label: &Label,
+        peer: PersonId,
+        pieces: &[Piece],
+    ) -> Excuse {
+        self.add(now, label, Reason::Place, None);
+        let Some(fetch) = self.all.get_mut(&label.id()) else { return Excuse::Lacking };
+        if fetch.waiters.len() < tuning::MOST_FILE_WAITERS || fetch.waiters.contains_key(&peer) {
+            fetch.waiters.entry(peer).or_default().extend(pieces);
+        }
+        let is_resting = fetch.search.is_none() && now < fetch.rest.until;
+        if is_resting { Excuse::Nowhere } else { Excuse::Coming }
+    }
+
+    /// Someone has come into reach.
+    pub fn hurry(&mut self, now: Instant) {
+        self.all.values_mut().for_each(|it| it.rest.hurry());
+        self.due_at = self.due_at.map(|_| now);
+    }
+
+    /// The next piece is taken from anyone, since it can be checked at once.
+    pub fn on_piece(
+        &mut self,
+        cx: &mut Context,
+        (peer, id): (PersonId, FileId),
+        piece: Piece,
+        bytes: Vec<u8>,
+    ) {
+        let Some(fetch) = self.all.get_mut(&id) else { return };
+        let (label, next) = (fetch.label, cx.vault.held(id));
+        let mut search = fetch.search.as_mut().filter(|it| it.is_at(peer));
+        let is_ahead = (next + 1..next + tuning::PIECES_AHEAD).contains(&piece);
+        if is_ahead && bytes.len() == label.span(piece).len() {
+            return search.into_iter().next().map_or((), |it| it.on_early(cx.now, piece, bytes));
+        }
+        let mut bytes = (piece == next).then_some(bytes);
+        while let Some(piece) = bytes.take() {
+            self.due_at = Some(cx.now);
+            if cx.vault.append(&mut cx.records, cx.now, &label, &piece) {
+                fetch.rest = Rest::default();
+                bytes = search.as_mut().and_then(|it| it.on_gain(cx.now, cx.vault.held(id)));
+            } else if let Some(search) = &mut search {
+                search.pass(cx.now);
+            }
+        }
+        fetch.pass_on(cx);
+    }
+
+    pub fn on_excuse(
+        &mut self,
+        cx: &mut Context,
+        (peer, id): (PersonId, FileId),
+        piece: Piece,
+        excuse: Excuse,
+    ) {
+        let Some(fetch) = self.all.get_mut(&id) else { return };
+        let Some(search) = fetch.search.as_mut().filter(|it| it.is_at(peer)) else { return };
+        // Hundreds must not each repeat a search that was made for them.
+        if excuse == Excuse::Nowhere && fetch.reason <= Reason::Place {
+            fetch.give_up(cx, Excuse::Nowhere);
+        } else {
+            search.on_excuse(cx.now, (piece, cx.vault.held(id)), excuse);
+        }
+        self.due_at = Some(cx.now);
+    }
+
+    /// Takes each fetch a step on. Returns the files that have become whole.
+    pub fn poll(&mut self, cx: &mut Context, common: &Common) -> Vec<FileId> {
+        if self.due_at.take_if(|at| *at <= cx.now).is_none() {
+            return Vec::new();
+        }
+        let (mut ended, mut running) = (Vec::new(), BTreeMap::<Reason, usize>::new());
+        let mut all = Vec::from_iter(&mut self.all);
+        // The newest goes first, since someone may be looking at it.
+        all.sort_by_key(|(_, it)| (it.search.is_none(), std::cmp::Reverse(it.added_at)));
+        for (&id, fetch) in all {
+            let running = running.entry(fetch.reason).or_default();
+            if fetch.search.is_some() || *running < tuning::FETCHES_AT_ONCE {
+                let due_at = fetch.poll(cx, common);
+                ended.extend(due_at.is_none().then_some(id));
+                self.due_at = earliest([self.due_at, due_at]);
+                // Two members who each wait for the other's turn would wait for ever.
+                let takes_turn = |it: &Search| !it.is_waiting || fetch.reason == Reason::Small;
+                *running +=
+                    usize::from(due_at.is_some() && fetch.search.as_ref().is_some_and(takes_turn));
+            }
+        }
+        for id in &ended {
+            self.all.remove(id);
+            if let Some(entry) = Entry::load(&cx.records, common.id, *id).filter(|it| it.is_wanted)
+            {
+                Entry { is_wanted: false, ..entry }.save(&mut cx.records);
+            }
+        }
+        ended
+    }
+
+    /// No message names this file any more.
+    pub fn forget(&mut self, id: FileId) {
+        self.all.remove(&id);
+    }
+}
+
+impl Fetch {
+    /// Says when it is next due, unless it is over.
+    fn poll(&mut self, cx: &mut Context, common: &Common) -> Option<Instant> {
+        if self.search.is_none() && cx.now < self.rest.until {
+            return Some(self.rest.until);
+        }
+        let (label, id) = (self.label, self.label.id());
+        // What an earlier run has left may not have been synced.
+        if !cx.vault.check_some(id) {
+            return Some(cx.now + tuning::FILE_PAUSE);
+        }
+        (!cx.vault.is_whole(id)).then_some(())?;
+        if !cx.vault.ask_for_room(&cx.records, cx.now, &label) {
+            self.give_up(cx, Excuse::Lacking);
+            self.rest.hurry();
+            return (self.reason == Reason::User).then_some(self.rest.until);
+        }
+        if self.search.is_none() {
+            let entry = Entry::load(&cx.records, common.id, id)?;
+            (self.reason == Reason::User || ranks::is_welcome(cx, common, &entry)).then_some(())?;
+            let sources = ranks::sources(cx, common, &entry, (self.tip, self.rest.failures));
+            self.search = Some(Search::new(cx.now, sources));
+        }
+        self.search.as_mut()?.poll(cx, &label).or_else(|| {
+            let entry = Entry::load(&cx.records, common.id, id)?;
+            let keepers = ranks::readers(cx, common, &entry).into_iter().take(tuning::KEEPERS);
+            for person in keepers.chain([label.sender]) {
+                if cx.view().reach(person) == Reach::Down {
+                    cx.emit(Output::Seek { person, is_eager: self.reason == Reason::User });
+                }
+            }
+            self.give_up(cx, Excuse::Nowhere);
+            Some(self.rest.until)
+        })
+    }
+
+    /// Ends a search. The waiters stay, so that the first piece to come wakes them.
+    fn give_up(&mut self, cx: &mut Context, excuse: Excuse) {
+        self.search = None;
+        self.rest.begin(cx.now);
+        if self.reason == Reason::User {
+            self.rest.until = self.rest.until.min(cx.now + tuning::FILE_PATIENCE);
+        }
+        for &peer in self.waiters.keys() {
+            serving::say(cx, peer, self.label.group, self.label.id(), FileTalk::Excuse(0, excuse));
+        }
+    }
+
+    /// Sends the waiters what has come for them.
+    fn pass_on(&mut self, cx: &mut Context) {
+        let (id, held) = (self.label.id(), cx.vault.held(self.label.id()));
+        self.waiters.retain(|&peer, pieces| {
+            let here = Vec::from_iter(pieces.extract_if(..held, |_| true));
+            if let Err((piece, excuse)) = serving::give(cx, peer, &self.label, &here) {
+                serving::say(cx, peer, self.label.group, id, FileTalk::Excuse(piece, excuse));
+                pieces.clear();
+            }
+            !pieces.is_empty()
+        });
+    }
+}

@@ -1,0 +1,202 @@
+//! How one group's [files](crate::files) reach their readers, and stay within reach.
+//!
+//! | part | its one job |
+//! |---|---|
+//! | [`ranks`] | Who may have a file, who keeps it, and whom to ask for it |
+//! | [`fetches`] | Which files to fetch now. A [`search`] gets one, from one source after another |
+//! | [`serving`] | Answers for pieces, and says who holds what |
+//! | [`canvass`] | Finds holders: for *saved*, for an audit, and before a copy is erased |
+//! | [`review`] | Goes through all files, since no duty is stored |
+//!
+//! It uses the network only through the seam. In a group without files it says nothing, draws no
+//! randomness and has no deadline.
+
+mod canvass;
+mod fetches;
+mod ranks;
+mod rest;
+mod review;
+mod search;
+mod serving;
+
+use canvass::{Aim, Canvasses};
+use fetches::{Fetches, Reason};
+use review::Review;
+use serving::Debts;
+
+use super::common::Common;
+use crate::{
+    api::{Error, File, FileProgress, FileState},
+    context::Context,
+    files::{
+        BLOCK_BYTES, FileTalk, Label, Piece,
+        catalogue::{self, Entry},
+    },
+    ids::{FileId, GroupId, MessageId, PersonId},
+    time::{Instant, earliest},
+    tuning,
+};
+
+/// One group's.
+#[derive(Default)]
+pub struct Files {
+    /// None until some message has named a file.
+    review: Option<Review>,
+    fetches: Fetches,
+    debts: Debts,
+    canvasses: Canvasses,
+}
+
+impl Files {
+    pub fn load(cx: &Context, group: GroupId) -> Files {
+        let any = Entry::page(&cx.records, group, None, 1).pop();
+        Files { review: any.map(|_| Review::new(cx.now)), ..Files::default() }
+    }
+
+    /// Acts on what has happened, and says when that is next needed.
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common) -> Option<Instant> {
+        let Files { review, fetches, debts, canvasses } = self;
+        for attached in std::mem::take(&mut common.mail.attached) {
+            let entry = Entry::note(&mut cx.records, common.id, &attached);
+            cx.vault.adopt(cx.now, &entry.label);
+            review.get_or_insert_with(|| Review::new(cx.now));
+            review::fetch_if_due(cx, common, fetches, &entry, true);
+        }
+        let has_erased = std::mem::take(&mut common.mail.expiry.has_erased);
+        let review = review.as_mut()?;
+        canvasses.poll(cx, common);
+        review.poll(cx, common, (fetches, canvasses), has_erased);
+        // A check may find damage, which is then to be fetched.
+        debts.poll(cx, common, fetches);
+        for id in fetches.poll(cx, common) {
+            debts.on_whole(cx.now, id);
+        }
+        earliest([
+            review.deadline(canvasses),
+            fetches.deadline(),
+            debts.deadline(),
+            canvasses.deadline(),
+        ])
+    }
+
+    pub fn on_talk(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        peer: PersonId,
+        id: FileId,
+        talk: FileTalk,
+    ) {
+        let Files { fetches, debts, canvasses, .. } = self;
+        match talk {
+            FileTalk::Want { pieces, is_for_place, is_repeat } => {
+                let fetches = is_for_place.then_some(fetches);
+                serving::on_want(cx, common, fetches, (peer, id), &pieces, is_repeat);
+            }
+            FileTalk::Piece(piece, bytes) => {
+                fetches.on_piece(cx, (peer, id), piece, bytes.into_vec())
+            }
+            FileTalk::Excuse(piece, excuse) => fetches.on_excuse(cx, (peer, id), piece, excuse),
+            FileTalk::Keep(nonce) => debts.on_keep(cx, common, fetches, (peer, id), nonce),
+            FileTalk::Holding(nonce, word) => {
+                canvasses.on_word(cx, common, (peer, id), nonce, word)
+            }
+        }
+    }
+
+    /// Whether this holder's receipt counts for a message. If its file stands in the way, holders are sought.
+    pub fn counts(
+        &mut self,
+        cx: &Context,
+        group: GroupId,
+        message: MessageId,
+        holder: PersonId,
+    ) -> bool {
+        let file =
+            self.review.as_ref().and_then(|_| catalogue::file_of(&cx.records, group, message));
+        file.is_none_or(|id| self.canvasses.on_receipt(cx.now, id, holder))
+    }
+
+    pub fn on_up(&mut self, now: Instant) {
+        self.fetches.hurry(now);
+        self.canvasses.hurry(now);
+    }
+
+    /// This peer may have lost its disk.
+    pub fn on_restarted(&mut self, peer: PersonId) {
+        self.canvasses.forget(peer);
+    }
+
+    /// Erases this node's copy, if three who rank before it hold theirs.
+    pub fn evict(&mut self, now: Instant, id: FileId) {
+        self.canvasses.begin(now, id, Aim::Evict);
+    }
+
+    /// The user has deleted the group. Erases each copy that two members hold, or all of its readers.
+    pub fn hand_over(&mut self, now: Instant) {
+        self.review.iter_mut().for_each(|it| it.hand_over(now));
+    }
+}
+
+/// What the client asks.
+impl Files {
+    pub fn progress(
+        &self,
+        cx: &Context,
+        group: GroupId,
+        message: MessageId,
+    ) -> Result<FileProgress, Error> {
+        let (Entry { label, .. }, File { name, size, .. }) = named_by(cx, group, message)?;
+        let state = match self.fetches.state(label.id()) {
+            _ if cx.vault.is_whole(label.id()) => FileState::Whole,
+            _ if !cx.vault.fits(&cx.records, &label) => FileState::NoRoom,
+            state => state,
+        };
+        Ok(FileProgress { name, size, held: label.plain_bytes(cx.vault.held(label.id())), state })
+    }
+
+    /// Has a file fetched, in this run or a later one.
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        message: MessageId,
+    ) -> Result<(), Error> {
+        let (entry, _) = named_by(cx, group, message)?;
+        if !cx.vault.is_whole(entry.label.id()) {
+            self.fetches.add(cx.now, &entry.label, Reason::User, None);
+            Entry { is_wanted: true, ..entry }.save(&mut cx.records);
+        }
+        Ok(())
+    }
+
+    /// Some plain bytes of a whole file, from an offset on.
+    pub fn read(
+        &mut self,
+        cx: &mut Context,
+        group: GroupId,
+        message: MessageId,
+        offset: u32,
+    ) -> Result<Vec<u8>, Error> {
+        let (Entry { label, .. }, file) = named_by(cx, group, message)?;
+        let (id, offset) = (label.id(), offset.min(file.size) as usize);
+        cx.vault.is_whole(id).then_some(()).ok_or(Error::FileNotHere)?;
+        cx.vault.touch(cx.now, id);
+        let (first, mut plain) = (1 + (offset / BLOCK_BYTES) as Piece, Vec::new());
+        for piece in first..label.pieces().min(first + tuning::PIECES_AT_ONCE) {
+            let Some(sealed) = cx.vault.read(id, piece) else {
+                return self.fetch(cx, group, message).and(Err(Error::FileNotHere));
+            };
+            plain.extend(file.key.open(piece, &sealed).ok_or(Error::FileUnreadable)?);
+        }
+        plain.drain(..offset % BLOCK_BYTES);
+        Ok(plain)
+    }
+}
+
+fn named_by(cx: &Context, group: GroupId, message: MessageId) -> Result<(Entry, File), Error> {
+    let entry = Entry::of_message(&cx.records, group, message).ok_or(Error::UnknownFile)?;
+    let file = entry.file(&cx.records, message).ok_or(Error::UnknownFile)?;
+    debug_assert_eq!(Label::of(group, entry.label.sender, &file), entry.label);
+    Ok((entry, file))
+}

@@ -1,0 +1,135 @@
+//! Who may have a file, who keeps it, and whom to ask for it. Nothing here is stored or agreed.
+//!
+//! A file's readers are *ranked* by a hash of it and them. Two members may differ on who is a reader,
+//! but never on which of two comes first.
+
+use std::collections::VecDeque;
+
+use crate::{
+    codec,
+    context::Context,
+    epochs::roster::Roster,
+    files::{catalogue::Entry, vault},
+    group::common::Common,
+    ids::PersonId,
+    messages::{Origin, twins::Place},
+    room::Footing,
+    seam::{GroupView, Reach, View},
+    tuning,
+};
+
+/// Someone to ask for pieces.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub peer: PersonId,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    /// It is asked only for what it has.
+    Holder,
+    /// It is before this node in their place, and so fetches what it lacks.
+    Elder,
+    /// The same, but if it is busy then the next source gets the file from it anyway.
+    Forebear,
+}
+
+/// The members who are cleared and may read a file, by rank.
+pub fn readers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
+    let (id, rosters) = (entry.label.id(), Vec::from_iter(rosters(cx, common, entry)));
+    let mut readers = common.keys.book.seats().standing().to_vec();
+    readers.retain(|&person| {
+        rosters.iter().any(|it| common.keys.keyring.is_reader(it, person))
+            && common.clears(person)
+            && !is_revoked(cx, common, person)
+    });
+    readers.sort_by_cached_key(|person| codec::hash::<16, _>("file rank", &(id, person)));
+    readers
+}
+
+/// Whether a peer may be given its ciphertext, or told anything of it. Nobody may while its message is a draft.
+pub fn is_served(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -> bool {
+    let may_read = |it: Roster| common.clears(peer) || common.keys.keyring.is_reader(&it, peer);
+    !is_revoked(cx, common, peer) && rosters(cx, common, entry).any(may_read)
+}
+
+/// Whether this node fetches it without its user's word: for a group that they have touched, and a
+/// message that is not marked as after a removal.
+pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
+    let Common { keys, mail, .. } = common;
+    let is_unmarked =
+        |place| mail.is_marked(&cx.records, keys, entry.label.sender, place) == Some(false);
+    common.quota.footing() == Footing::Touched
+        && common.clears(cx.me)
+        && places(entry).any(is_unmarked)
+}
+
+/// Whom to ask, in order, in a search after so many `failures`. `tip` has seemed to hold it.
+///
+/// The readers in a place form a tree, whose root is the sender or else the first by rank. Each asks
+/// only those before it to fetch. So only the root fetches from outside, and nobody waits in a circle.
+pub fn sources(
+    cx: &Context,
+    common: &Common,
+    entry: &Entry,
+    (tip, failures): (Option<PersonId>, u32),
+) -> VecDeque<Source> {
+    let (sender, mut readers) = (entry.label.sender, readers(cx, common, entry));
+    readers.sort_by_key(|&it| it != sender);
+    let together = |one, other| common.mesh.are_together(one, other);
+    let near = Vec::from_iter(readers.iter().copied().filter(|&it| together(cx.me, it)));
+    let at = near.iter().position(|&it| it == cx.me).unwrap_or(0);
+    let parent = |&at: &usize| Some(at.checked_sub(1)? / tuning::FILE_FAN_OUT);
+    let line = Vec::from_iter(std::iter::successors(parent(&at), parent).map(|at| near[at]));
+    // All fetch a small file. A large one should pass through as few as can serve it.
+    let (father, forebears) = line.split_at(line.len().min(1));
+    let forebears = forebears.iter().rev().filter(|_| !vault::is_small(&entry.label));
+
+    let mut sources = VecDeque::<Source>::new();
+    let mut add = |role, people: &mut dyn Iterator<Item = &PersonId>| {
+        let is_new = |&&peer: &&PersonId| {
+            peer != cx.me
+                && cx.view().reach(peer) != Reach::Down
+                && sources.iter().all(|it| it.peer != peer)
+        };
+        let people = Vec::from_iter(people.filter(is_new).take(tuning::SOURCES_TRIED));
+        sources.extend(people.into_iter().map(|&peer| Source { peer, role }));
+    };
+    add(Role::Holder, &mut tip.iter().filter(|&&it| together(cx.me, it)));
+    add(Role::Forebear, &mut { forebears });
+    add(Role::Elder, &mut father.iter());
+    add(Role::Elder, &mut near[..at].iter());
+    add(Role::Holder, &mut near.iter());
+    add(Role::Holder, &mut tip.iter());
+    add(Role::Holder, &mut [sender].iter().filter(|&&it| !is_revoked(cx, common, it)));
+    add(Role::Holder, &mut readers.iter());
+    add(Role::Holder, &mut readers.iter().filter(|&&it| together(sender, it)));
+    // Any reader may have the last copy, and so may one who has left.
+    let mut rest =
+        Vec::from_iter(rosters(cx, common, entry).flat_map(|it| it.to_vec()).chain(readers));
+    rest.sort();
+    rest.dedup();
+    rest.retain(|&it| !is_revoked(cx, common, it));
+    let turn = (failures as usize * 2 * tuning::SOURCES_TRIED) % rest.len().max(1);
+    rest.rotate_left(turn);
+    (0..2).for_each(|_| add(Role::Holder, &mut rest.iter()));
+    sources
+}
+
+/// Where its messages are in the archive.
+pub fn places(entry: &Entry) -> impl Iterator<Item = Place> {
+    entry.messages.iter().filter_map(|&(_, origin)| match origin {
+        Origin::Shelf(place) => Some(place),
+        Origin::Draft(_) => None,
+    })
+}
+
+fn rosters(cx: &Context, common: &Common, entry: &Entry) -> impl Iterator<Item = Roster> {
+    let shelves = places(entry).filter_map(|it| common.mail.archive.shelf(&cx.records, it.0));
+    shelves.filter_map(|it| it.roster(&cx.records, &common.keys.keyring))
+}
+
+fn is_revoked(cx: &Context, common: &Common, person: PersonId) -> bool {
+    cx.organisation.is_revoked(person) || common.keys.book.is_revoked(person)
+}

@@ -1,0 +1,133 @@
+//! Three copies at rest, while holders are lost and disks fill.
+
+use tidewater_core::{api::Happening, ledger::settings::Setting};
+use tidewater_drill::scenario::NodeFault;
+
+use super::*;
+
+fn cap(mesh: &mut Script, node: NodeIndex, bytes_of_one_sender: usize) {
+    mesh.call(node, |node, _| node.set_file_cap(8 * bytes_of_one_sender as u64));
+}
+
+#[test]
+fn a_file_is_read_after_its_holders_are_wiped_restored_and_removed_one_by_one_while_disks_fill() {
+    const SHARE: usize = 4 * PLAN + 50_000;
+    let (mut mesh, group) = accepted(12, 12);
+    mesh.run_for(secs(5));
+    (0..12).for_each(|node| mesh.inflict(node, NodeFault::Backup));
+    (1..12).for_each(|node| cap(&mut mesh, node, SHARE));
+    let mut files = vec![save(&mut mesh, 1, group, PLAN), save(&mut mesh, 0, group, PLAN)];
+    let mut members = Vec::from_iter(1..12);
+    for turn in 0..9 {
+        let holders = files[turn % 2].holders(&mesh);
+        let victim = *holders.iter().filter(|it| members.contains(it)).cycle().nth(turn).unwrap();
+        if turn % 3 == 2 {
+            mesh.remove(0, group, victim);
+            mesh.inflict(victim, NodeFault::Destroy);
+            members.retain(|&it| it != victim);
+        } else {
+            mesh.restart(victim, [NodeFault::Wipe, NodeFault::Restore][turn % 3]);
+            cap(&mut mesh, victim, SHARE);
+            mesh.wait_for(secs(30), |mesh| mesh.group(victim, group).is_some());
+            mesh.command(victim, |node, now| node.accept(now, group));
+        }
+        files.extend([0; 2].map(|_| save(&mut mesh, 0, group, PHOTO)));
+        mesh.run_for(secs(120));
+        assert!(files.iter().all(|it| it.holders(&mesh).len() >= 3), "in turn {turn}");
+    }
+    assert!(
+        members.iter().all(|&node| blobs(&mesh, node) < files.len() - 2),
+        "nothing was evicted"
+    );
+    mesh.inflict(0, NodeFault::Destroy);
+    cap(&mut mesh, members[0], 100 * PLAN);
+    files.iter().for_each(|it| _ = it.open(&mut mesh, members[0]));
+}
+
+#[test]
+fn keepers_who_are_destroyed_and_never_removed_are_replaced_after_an_hour() {
+    let (mut mesh, group) = accepted(9, 9);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    for holder in sent.holders(&mesh) {
+        mesh.inflict(holder, NodeFault::Destroy);
+        mesh.run_for(secs(5500));
+        assert_eq!(sent.holders(&mesh).len(), 3);
+    }
+    let reader = (0..9).find(|&it| sent.state(&mesh, it) == Some(FileState::Absent)).unwrap();
+    sent.open(&mut mesh, reader);
+}
+
+#[test]
+fn members_who_are_full_are_passed_over() {
+    let (mut mesh, group) = accepted(12, 12);
+    (1..9).for_each(|node| cap(&mut mesh, node, PHOTO));
+    let sent = save(&mut mesh, 0, group, PLAN);
+    assert!(sent.holders(&mesh).len() >= 3 && (1..9).all(|node| blobs(&mesh, node) == 0));
+    sent.ask(&mut mesh, 1);
+    assert_eq!(sent.state(&mesh, 1), Some(FileState::NoRoom));
+}
+
+#[test]
+fn members_who_all_evict_at_once_leave_three_copies_and_so_does_each_side_of_a_split() {
+    let (mut mesh, group) = accepted(10, 10);
+    let files = [0; 6].map(|_| save(&mut mesh, 0, group, PHOTO));
+    mesh.partition([0..8, 8..10]);
+    (0..10).for_each(|node| cap(&mut mesh, node, 1));
+    mesh.run_for(secs(2000));
+    for file in &files {
+        assert!(file.holders(&mesh).len() == 5 && file.is_at(&mesh, 8..10));
+    }
+    mesh.heal();
+    mesh.run_for(secs(2000));
+    files.iter().for_each(|it| assert_eq!(it.holders(&mesh).len(), 3));
+}
+
+#[test]
+fn one_sender_fills_only_an_eighth_of_the_cap() {
+    let (mut mesh, group) = accepted(3, 3);
+    cap(&mut mesh, 2, 3 * PHOTO + 10_000);
+    let flood = [0; 10].map(|_| send(&mut mesh, 0, group, PHOTO));
+    mesh.run_for(secs(300));
+    assert_eq!(blobs(&mesh, 2), 3);
+    assert_eq!(flood.iter().filter(|it| it.is_saved(&mesh)).count(), 3);
+    assert!(save(&mut mesh, 1, group, PHOTO).is_at(&mesh, [2]));
+}
+
+#[test]
+fn a_deleted_group_stays_on_the_disk_until_two_members_hold_its_file() {
+    let (mut mesh, group) = accepted(4, 4);
+    (2..4).for_each(|node| cap(&mut mesh, node, 1));
+    let sent = send(&mut mesh, 0, group, PHOTO);
+    mesh.wait_for(secs(10), |mesh| sent.is_at(mesh, [1]));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(10));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.run_for(secs(1800));
+    assert_eq!(blobs(&mesh, 1), 1);
+
+    mesh.inflict(0, NodeFault::Destroy);
+    (2..4).for_each(|node| cap(&mut mesh, node, PLAN));
+    mesh.run_for(secs(1800));
+    assert_eq!(mesh.events(1, group), [Happening::Deleted]);
+    assert_eq!((blobs(&mesh, 1), sent.holders(&mesh)), (0, vec![2, 3]));
+}
+
+#[test]
+fn a_file_expires_with_its_message() {
+    let (mut mesh, group) = accepted(4, 4);
+    let lasting = save(&mut mesh, 0, group, PHOTO);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(60))));
+    mesh.run_for(secs(5));
+    let fleeting = save(&mut mesh, 0, group, PHOTO);
+    assert!(fleeting.is_at(&mesh, 0..4));
+    mesh.restart(3, NodeFault::Kill);
+    mesh.wait_for(secs(300), |mesh| (0..4).all(|node| crate::held(mesh, node, group) == 1));
+    for node in 0..4 {
+        assert_eq!(
+            (blobs(&mesh, node), forensics::file_labels(mesh.disk(node), group).len()),
+            (1, 1)
+        );
+        assert_eq!(fleeting.read(&mut mesh, node), Err(Error::UnknownFile));
+        lasting.open(&mut mesh, node);
+    }
+}
