@@ -5,6 +5,7 @@
 
 pub mod app;
 mod events;
+pub mod files;
 pub mod groups;
 pub mod handle;
 pub mod host;
@@ -74,6 +75,7 @@ pub fn routes() -> Routes {
         .merge(node::routes())
         .merge(groups::routes())
         .merge(messages::routes())
+        .merge(files::routes())
         .merge(events::routes())
         .merge(search::routes())
         .merge(log::routes())

@@ -20,7 +20,7 @@ pub(super) fn routes() -> Routes {
 
 /// A message to send.
 // It repeats the fields of `Content`, since serde can't refuse unknown ones beside a flattened type.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Draft {
     /// At most 16,384 bytes of UTF-8. It may be blank only beside a position or an extension.
@@ -48,6 +48,35 @@ pub struct Draft {
     pub retry_key: Option<String>,
 }
 
+impl Draft {
+    /// Its content, its extensions and its retry key.
+    pub(crate) fn into_parts(
+        self,
+    ) -> Result<(Content, Vec<Extension>, Option<String>), super::Problem> {
+        let Draft {
+            text,
+            reply_to,
+            position,
+            urgent,
+            mentions,
+            acknowledge,
+            extensions,
+            retry_key,
+        } = self;
+        if extensions.iter().any(|it| it.part().kind == Extension::FILE) {
+            let advice =
+                "a file can't be named by an extension; post its bytes to the group's /files";
+            let status = axum::http::StatusCode::BAD_REQUEST;
+            return Err(super::Problem::new(status, "bad_extension", advice));
+        }
+        Ok((
+            Content { text, reply_to, position, urgent, mentions, acknowledge },
+            extensions,
+            retry_key,
+        ))
+    }
+}
+
 /// A message that is on this node's disk. Events tell when it is sent and saved.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
@@ -59,9 +88,9 @@ pub struct Accepted {
 #[utoipa::path(post, path = "/v1/groups/{group}/messages", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
-    let Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key } =
-        draft;
-    if position.is_none() && extensions.is_empty() && tidewater_core::api::is_blank(&text) {
+    let (content, extensions, retry_key) = draft.into_parts()?;
+    let Content { text, position, .. } = &content;
+    if position.is_none() && extensions.is_empty() && tidewater_core::api::is_blank(text) {
         let advice = "the message is empty; give a text or a position";
         return Err(super::Problem::new(
             axum::http::StatusCode::BAD_REQUEST,
@@ -69,7 +98,6 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
             advice,
         ));
     }
-    let content = Content { text, reply_to, position, urgent, mentions, acknowledge };
     let id = api.node.command(move |node, now| {
         if people::is_deserted(node, now, group)? {
             return Ok(None);

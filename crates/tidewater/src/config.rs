@@ -64,6 +64,9 @@ pub struct Settings {
     /// The free space that messages never take, so that keys and removals go on [default: 128]
     #[arg(long, value_name = "MB")]
     pub reserve_mb: Option<u32>,
+    /// The most that photos, voice notes and files take. One sender's get an eighth [default: 2000]
+    #[arg(long, value_name = "MB")]
+    pub files_mb: Option<u32>,
     /// What to log: a level, or a list such as `warn,tidewater_core=debug` [default: info]
     #[arg(long, value_name = "FILTER", env = "TIDEWATER_LOG")]
     pub log: Option<String>,
@@ -105,6 +108,7 @@ impl Settings {
             no_discovery: self.no_discovery || file.no_discovery,
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
             reserve_mb: self.reserve_mb.or(file.reserve_mb),
+            files_mb: self.files_mb.or(file.files_mb),
             log: self.log.or(file.log),
             log_json: self.log_json || file.log_json,
         })
@@ -124,6 +128,7 @@ impl Settings {
     pub fn for_core(&self, addresses: Vec<SocketAddr>) -> tidewater_core::Config {
         let site = site_name(self.site.as_deref());
         let mut config = tidewater_core::Config { addresses, site, ..Default::default() };
+        self.files_mb.inspect(|&it| config.file_cap_bytes = u64::from(it) * 1_000_000);
         if let Some(hours) = self.refresh_hours {
             config.refresh_every = (hours > 0).then(|| Duration::from_hours(hours.into()));
         }

@@ -160,6 +160,7 @@ impl Style<'_> {
         let sent = message.sent_at_unix_s;
         let far = event.at_unix_s.filter(|&it| is_remarkable(it, message) && !has_returned);
         let filled = [
+            Extension::file(&message.extensions).map(|it| fill(words.file, &[&isolated(&it.name)])),
             about(words.mentions, if is_for_everyone { &content.mentions } else { &[] }),
             about(words.awaited, answers.awaited.as_deref().unwrap_or_default()),
             content.reply_to.map(|id| fill(words.reply_to, &[&format!("{id:?}")])),

@@ -44,6 +44,9 @@ pub struct Part {
 }
 
 impl Extension {
+    /// The kind of [`Extension::File`].
+    pub const FILE: u16 = 1;
+
     /// What each of a message's parts means, in their order.
     pub fn read_all(parts: &[Part]) -> Vec<Extension> {
         read_by(parts, Extension::known, Extension::Unknown)
@@ -57,7 +60,7 @@ impl Extension {
     /// What a part means, if it is of a known kind and well formed.
     fn known(part: &Part) -> Option<Extension> {
         match part.kind {
-            1 => File::from_bytes(&part.bytes).map(Extension::File),
+            Extension::FILE => File::from_bytes(&part.bytes).map(Extension::File),
             _ => None,
         }
     }
@@ -65,7 +68,7 @@ impl Extension {
     /// The reverse.
     pub fn part(&self) -> Part {
         match self {
-            Extension::File(file) => Part { kind: 1, bytes: file.to_bytes() },
+            Extension::File(file) => Part { kind: Extension::FILE, bytes: file.to_bytes() },
             Extension::Unknown(part) => part.clone(),
         }
     }

@@ -4,7 +4,7 @@
 //! believed until a piece fails its check. Nothing is cut off then, since a read may fail only once:
 //! the piece is fetched again, and those after it are checked in turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry::Vacant};
 
 use super::{Label, Piece, catalogue};
 use crate::{
@@ -72,8 +72,7 @@ impl Vault {
         let strays = BTreeMap::from_iter(store.iter().flat_map(|it| it.list()));
         let labels = Vec::from_iter(strays.keys().filter_map(|&id| catalogue::label(records, id)));
         let tidy_at = (!strays.is_empty()).then_some(now + tuning::FILE_GRACE);
-        let (blobs, taken, refused) = Default::default();
-        let cap_bytes = tuning::FILE_CAP_BYTES;
+        let (blobs, taken, refused, cap_bytes) = Default::default();
         let mut vault =
             Vault { store, cap_bytes, blobs, strays, opened_at: now, taken, refused, tidy_at };
         labels.iter().for_each(|label| vault.adopt(now, label));
@@ -220,12 +219,12 @@ impl Vault {
     }
 
     fn enter(&mut self, now: Instant, &label: &Label, bytes: usize) {
-        if !self.blobs.contains_key(&label.id()) {
+        if let Vacant(entry) = self.blobs.entry(label.id()) {
             let (checked, is_damaged, flushed, offered_at) = Default::default();
             let (used_at, is_keeper) = (now, !is_small(&label));
             let blob =
                 Blob { label, bytes, checked, is_damaged, flushed, used_at, offered_at, is_keeper };
-            self.blobs.insert(label.id(), blob);
+            entry.insert(blob);
             for payer in [None, Some(label.sender)] {
                 *self.taken.entry(payer).or_default() += price(&label);
             }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 impl Node {
-    /// Says how much of the disk files may take. One sender's get an eighth of that.
+    /// Changes [`Config::file_cap_bytes`](crate::Config::file_cap_bytes) for this run.
     pub fn set_file_cap(&mut self, bytes: u64) {
         self.cx.vault.set_cap(bytes);
     }

@@ -7,7 +7,7 @@ use super::{ms, s};
 // Room.
 
 /// What files may take of a disk, unless the driver says otherwise: some 10,000 photos.
-pub const FILE_CAP_BYTES: u64 = 2 << 30;
+pub const FILE_CAP_BYTES: u64 = 2_000_000_000;
 /// One sender's files get one part in so many of that.
 pub const FILE_SHARES: u64 = 8;
 /// A shorter file counts as this long, which bounds how many there are.

@@ -115,6 +115,8 @@ pub enum Remote {
     },
     /// Send a message
     Send(SendArgs),
+    /// Save a message's file, once it has been fetched from whoever has it
+    Fetch(super::files::FetchArgs),
     /// Show whether one of your messages is saved, and who has confirmed it
     Delivery { group: String, message: MessageId },
     /// Ask whom one of your messages has reached, and who has acknowledged it
@@ -396,8 +398,11 @@ impl Retry {
 #[derive(Args)]
 pub struct SendArgs {
     pub group: String,
-    /// The text [default: all of stdin]
+    /// The text [default: all of stdin, or none beside a file]
     pub text: Option<String>,
+    /// A file to send with it, of up to 10 MB. It goes as it is, with any metadata
+    #[arg(long, value_name = "PATH")]
+    pub file: Option<PathBuf>,
     /// Go ahead of other traffic, and alert the readers
     #[arg(long)]
     pub urgent: bool,

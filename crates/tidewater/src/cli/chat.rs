@@ -24,12 +24,13 @@ use crate::{
 };
 
 pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
-    let SendArgs { group, text, urgent, mention, acknowledge, reply_to, position, retry_key } =
+    let SendArgs { group, text, file, urgent, mention, acknowledge, reply_to, position, retry_key } =
         args;
     let mentions = mention.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
     let group = format!("/v1/groups/{}", lookup::group_to_write_in(client, &group)?);
     let text = match text {
         Some(text) => text,
+        None if file.is_some() => String::new(),
         None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
     };
     let extensions = Vec::new();
@@ -39,7 +40,12 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     if let Some(warning) = revocation_warning(client)? {
         writeln!(io::stderr(), "WARNING  {warning}").ok();
     }
-    let accepted = client.post(&format!("{group}/messages"), draft)?;
+    let accepted = match file {
+        Some(path) => {
+            client.post(&format!("{group}/files"), super::files::upload(&path, draft)?)?
+        }
+        None => client.post(&format!("{group}/messages"), draft)?,
+    };
     // It has been taken, so a failure here must not have it sent again.
     let waiting = client.get::<Group>(&group).ok().filter(|it| it.waiting.is_some());
     let labelled = waiting.and_then(|it| Some(lookup::lookalikes(client).ok()?.label(it)));

@@ -5,6 +5,7 @@ mod charter;
 mod chat;
 mod disk;
 mod doctor;
+mod files;
 mod groups;
 mod handout;
 mod identity;

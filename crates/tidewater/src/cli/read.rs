@@ -254,6 +254,7 @@ fn describe(message: &Message) -> String {
     parts.extend(position.map(|at| {
         format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
     }));
+    parts.extend(Extension::file(&message.extensions).map(super::files::describe));
     let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
     parts.extend(has_unknown.then(|| "(WITH SOMETHING THAT THIS VERSION CAN'T SHOW)".to_owned()));
     // Indented, so that a line of the text can't pass for someone else's message.

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     context::Context,
     files::{Excuse, FileTalk, Holding, Label, Piece, catalogue::Entry},
-    group::common::Common,
+    group::{common::Common, post::has_left},
     ids::{FileId, GroupId, PersonId},
     seam::{Class, Demand, Output, View},
     time::Instant,
@@ -92,7 +92,7 @@ impl Debts {
         self.due_at
     }
 
-    /// Someone who is out may ask after any file that they can read, and have only their own fetched.
+    /// Someone who was removed may ask after any file that they can read, and have only their own fetched.
     pub fn on_keep(
         &mut self,
         cx: &mut Context,
@@ -113,7 +113,7 @@ impl Debts {
             cx.vault.set_keeper(id, true);
             self.due_at = Some(cx.now);
             None
-        } else if (common.clears(peer) || peer == label.sender)
+        } else if (common.clears(peer) || peer == label.sender || has_left(cx, common, peer))
             && will_fetch(cx, common, &entry)
             && fetches.add(cx.now, &label, Reason::Keeping, Some(peer))
         {

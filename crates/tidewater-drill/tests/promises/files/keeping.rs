@@ -108,8 +108,8 @@ fn a_deleted_group_stays_on_the_disk_until_two_members_hold_its_file() {
     mesh.inflict(0, NodeFault::Destroy);
     (2..4).for_each(|node| cap(&mut mesh, node, PLAN));
     mesh.run_for(secs(1800));
-    assert_eq!(mesh.events(1, group), [Happening::Deleted]);
     assert_eq!((blobs(&mesh, 1), sent.holders(&mesh)), (0, vec![2, 3]));
+    assert_eq!(mesh.events(1, group), [Happening::Deleted]);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Files: read whole and right or not at all, by those who may, for as long as their messages last.
 
 mod keeping;
-mod links;
 mod secrecy;
 mod sending;
 

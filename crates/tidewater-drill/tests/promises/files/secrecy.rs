@@ -93,17 +93,18 @@ fn a_revoked_thief_is_served_neither_in_the_files_group_nor_in_a_new_one() {
     let (mut mesh, group) = accepted_on(mesh, 5);
     mesh.call(4, |node, _| node.set_file_cap(0));
     let sent = save(&mut mesh, 0, group, PHOTO);
+    let lure = mesh.command(4, |node, now| node.create_group(now, "lure"));
+    mesh.add(4, lure, 1);
+    mesh.run_for(secs(10));
+    let file = loot(&mesh, 4, 4, group).remove(0);
+    let claim = name(&mut mesh, 4, lure, &file);
+    mesh.run_for(secs(5));
     mesh.revoke(5, 4, 0);
     mesh.run_for(secs(60));
     assert_eq!(mesh.roster(1, group), (0..4).into());
 
     mesh.call(4, |node, _| node.set_file_cap(1 << 30));
     let frames = tap(&mut mesh, 4);
-    let lure = mesh.command(4, |node, now| node.create_group(now, "lure"));
-    mesh.add(4, lure, 1);
-    mesh.run_for(secs(10));
-    let file = loot(&mesh, 4, 4, group).remove(0);
-    let claim = name(&mut mesh, 4, lure, &file);
     [(&claim, 1), (&claim, 4), (&sent, 4)].iter().for_each(|(it, node)| it.ask(&mut mesh, *node));
     mesh.run_for(secs(120));
     let frames = Vec::from_iter(frames.try_iter());
