@@ -140,7 +140,8 @@ def seats_in(judge: "Judge", life: "Life", group: str, events: list[Any]) -> Fin
         elif kind not in ("shown", "delivery") or not (roster := judge.rosters_of.get((group, x["ep"]))):
             continue
         elif kind == "shown" and "left_out" in x:
-            least, most = len(sure - roster), len(possible - roster)
+            heirs = {heir for (at, heir), call in judge.heirs.items() if at == group and call["old"] in roster}
+            least, most = len(sure - roster - heirs), len(possible - roster)
             if not least <= x["left_out"] <= most:
                 yield "wrong_left_out", group, (f"{life} says at {judge.at(moment)} that {x['id']} left out "
                                                 f"{x['left_out']}, and not {least} to {most}")
@@ -217,13 +218,14 @@ def safety_numbers(judge: "Judge") -> Findings:
 
 def processes(judge: "Judge") -> Findings:
     people: dict[int, str] = {}
-    tokens: dict[tuple[int, int], str] = {}
+    tokens: dict[tuple[int, int, int], str] = {}
     for entry in judge.kinds["started"]:
         n, person, token = entry["n"], entry["person"], entry["token"]
-        is_old = (n, entry["l"]) not in tokens and token in tokens.values()
+        disk = n, entry["l"], sum(copy["n"] == n and copy["t"] < entry["t"] for copy in judge.kinds["copied"])
+        is_old = disk not in tokens and token in tokens.values()
         faults = {"is someone else": people.setdefault(n, person) != person,
-                  "has another token": tokens.setdefault((n, entry["l"]), token) != token,
-                  "has the token of a lost disk": is_old,
+                  "has another token": tokens.setdefault(disk, token) != token,
+                  "has the token of another folder": is_old,
                   "lets others read `api.json`": entry["mode"] != 0o600}
         for fault in filter(faults.get, faults):
             yield "wrong_identity", None, f"node {n} started at {judge.at(entry['t'])}, and {fault}"

@@ -608,6 +608,7 @@ async def disk(w):
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "none", node.data.parent]).returncode:
             raise Unusable("a small file system could not be mounted")
         subprocess.run(["cp", "-a", node.folder / "data", node.data], check=True)
+        node.note("copied")
         await node.start()
     groups = [await w.found(members, w.everyone) for members in (range(10), range(4), (0, 1, 10))]
     w.link()

@@ -428,6 +428,8 @@ EDGES = {
     "one safety number for two pairs": ("wrong_safety_number", True, lambda r: inquires(r, safety_numbers=[[1, "12"], [2, "12"]])),
     "a new token after a restart": ("wrong_identity", True, lambda r: r.started(41, 1, token="another")),
     "the old token after a wipe": ("wrong_identity", True, lambda r: (r.wipe(50, 0), r.started(51, 0))),
+    "a new token in a copied folder": ("wrong_identity", False, lambda r: (r.add(40.5, "copied", n=1), r.started(41, 1, token="another"))),
+    "the old token in a copied folder": ("wrong_identity", True, lambda r: (r.add(40.5, "copied", n=1), r.started(41, 1))),
     "a token that others can read": ("wrong_identity", True, lambda r: r.started(41, 1, mode=0o644)),
     "a file with a secret": ("clear_text", True, lambda r: r.add(301, "files", n=2, clear=["log"])),
     "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),
