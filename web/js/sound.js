@@ -22,7 +22,8 @@ export function keepSoundReady() {
 
 async function start() {
   // Any other kind of sound is muted by an iPhone's silent switch.
-  if ("audioSession" in navigator) Object(navigator.audioSession).type = "playback";
+  const session = "audioSession" in navigator ? Object(navigator.audioSession) : {};
+  if (session.type !== "play-and-record") session.type = "playback";
   audio ??= new AudioContext();
   if (audio.state !== "running") await audio.resume().catch(() => {});
 }

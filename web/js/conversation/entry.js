@@ -2,6 +2,7 @@
 
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
+import { MessageFile } from "../files/view.js";
 import { settle } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
 import { useCommand } from "../node/hooks.js";
@@ -13,7 +14,7 @@ import { Seal } from "../widgets/credentials.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { UserText } from "../widgets/user-text.js";
-import { asksMe, gist, messageOf, notice, owesAnswer, placeName } from "../words/entries.js";
+import { asksMe, gistOf, messageOf, notice, owesAnswer, placeName } from "../words/entries.js";
 import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
@@ -114,6 +115,7 @@ function Message({ group, entry, message, continues, onShow }) {
                   ${content.mentions.length > 0 && html`<b class="flag">${t.to(listOf(group, content.mentions))}</b>`}
                 </p>
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
+                <${MessageFile} group=${group} message=${message} />
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
                 ${message.extensions?.some((it) => it.unknown) && html`<p class="quote">${t.unknownPart}</p>`}
@@ -153,7 +155,7 @@ function Quote({ group, quoted, onShow }) {
   return html`
     <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
       <b>${who(group, quoted.sender)}</b>
-      <span>${quoted.after_removal ? t.fromFormerMember : gist(quoted.content)}</span>
+      <span>${quoted.after_removal ? t.fromFormerMember : gistOf(quoted)}</span>
     </button>
   `;
 }

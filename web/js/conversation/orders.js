@@ -7,14 +7,14 @@ import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gist, messageOf } from "../words/entries.js";
+import { gistOf, messageOf } from "../words/entries.js";
 
 export const MyOrders = ({ orders }) =>
   orders.map((entry) => html`<${MyOrder} key=${entry.arrival} entry=${entry} />`);
 
 function MyOrder({ entry }) {
   const { run } = useCommand();
-  const { id, content } = messageOf(entry);
+  const { id } = messageOf(entry);
   const roll = useAnswer(`/groups/${entry.group}/messages/${id}/roll-call`, state.revision);
   const [done, awaited] = [roll?.acknowledged.length, roll?.awaited.length];
   const isDone = done > 0 && awaited === 0;
@@ -24,7 +24,7 @@ function MyOrder({ entry }) {
         <${Icon} name=${isDone ? "checks" : "order"} />
         <span class="lines">
           <b>${roll ? t.tally(done, done + awaited) : t.whoAcknowledged}</b>
-          <span>${gist(content)}</span>
+          <span>${gistOf(messageOf(entry))}</span>
         </span>
       </button>
       <${IconButton}

@@ -13,13 +13,16 @@ import { gist } from "../words/entries.js";
  * @typedef {object} Item
  * @property {string} key
  * @property {string} group
- * @property {{ text: string, position: unknown }} content
+ * @property {{ text: string, position: unknown, file: unknown }} content
+ * @property {boolean} [isStored]
  * @property {{ status: number, message: string, code?: string } | null} error
  */
 
 /** @param {Item} item */
 function why({ error }, count = 1) {
-  const reason = error?.status ? error.message : hasTicket ? t.onlyOnOpenPage : t.onlyOnPage;
+  const isFleeting =
+    hasTicket || state.outbox.some((/** @type {Item} */ it) => it.content.file && !it.isStored);
+  const reason = error?.status ? error.message : isFleeting ? t.onlyOnOpenPage : t.onlyOnPage;
   return error?.code === NOT_THEIRS ? reason : `${t.unsentCount(count)}. ${reason}`;
 }
 

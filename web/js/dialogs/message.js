@@ -1,6 +1,7 @@
 // All that is known about one message, and what can be done with it.
 
 import { WhyWaiting } from "../conversation/banners.js";
+import { MessageFile } from "../files/view.js";
 import { api } from "../node/api.js";
 import { settle, writeTo } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
@@ -61,7 +62,13 @@ function MessageDialog({ entry }) {
       shows=${(it) => it.arrival === entry.arrival}
     >
       ${after_removal && html`<p class="problem">${t.afterRemovalNote}</p>`}
-      <p class="quoted-in-full" dir="auto" tabindex="0">
+      <${MessageFile} group=${group} message=${message} inFull />
+      <p
+        class="quoted-in-full"
+        dir="auto"
+        tabindex="0"
+        hidden=${!content.text && !content.position}
+      >
         <${UserText} text=${content.text || gist(content)} />
       </p>
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}

@@ -16,6 +16,8 @@ const MOST_JOIN_LOOKS = 30;
 
 /** In the browser's storage, each message has an entry of its own, so tabs don't undo each other. */
 const STORED = "unsent-";
+/** It holds a few MB, and texts need room too. Further files wait only in their page. */
+const MOST_STORED_FILE_BYTES = 1_200_000;
 export const NOT_THEIRS = "written_for_another";
 
 export function send(group, content) {
@@ -51,7 +53,11 @@ export function discard(item) {
 function strand(isLeaving) {
   if (hasTicket) return;
   takeStored();
+  let room = MOST_STORED_FILE_BYTES;
   for (const item of state.outbox.filter(({ group }) => isLeaving || isStalled(group))) {
+    const size = item.content.file?.size ?? 0;
+    if (size > room) continue;
+    room -= size;
     item.isStored = true;
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
@@ -129,7 +135,9 @@ async function tryToSend(item) {
     if (hasWaited && item.owner && (await api.get("/me")).id !== item.owner) throw notTheirs();
     if (hasWaited && (await api.get(`/groups/${item.group}`)).is_request) throw notBack();
     await letJoinersIn(item.group);
-    await api.post(`/groups/${item.group}/messages`, { ...item.content, retry_key: item.key });
+    const { file, ...message } = { ...item.content, retry_key: item.key };
+    if (file) await api.post(`/groups/${item.group}/files`, { ...file, size: undefined, message });
+    else await api.post(`/groups/${item.group}/messages`, message);
     discard(item);
   } catch (error) {
     // Its key has never stood for anything else. So the node had taken it, and it has expired since.
@@ -171,6 +179,8 @@ document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
 addEventListener("storage", takeStored);
 addEventListener("beforeunload", (event) => {
-  if (hasTicket && state.outbox.length > 0) event.preventDefault();
+  strand(state.outbox.some((it) => it.content.file));
+  if (state.outbox.some((it) => hasTicket || (it.content.file && !it.isStored)))
+    event.preventDefault();
 });
 takeStored();

@@ -707,6 +707,33 @@ export default {
   },
 
   // Why the node said no, by its code. For any other, its own English words are shown.
+  files: {
+    attach: "Adjuntar una foto o un archivo",
+    photo: "Foto",
+    voiceNote: (length) => `Nota de voz, ${length}`,
+    shrunk: "reducida, sin datos de lugar, hora ni cámara",
+    asItIs: "tal cual, con los datos ocultos que tenga",
+    useOriginal: "Usar la original",
+    tooLarge: (name, size) =>
+      `${name} es demasiado grande: ${size}. No pases de 10 MB por archivo.`,
+    tooMany: (most) => `Pueden ir como máximo ${most} archivos a la vez.`,
+    unreadable: "No se puede leer ese archivo. Elígelo de nuevo.",
+    talk: "Mantén pulsado para hablar",
+    finish: "Terminar la nota de voz",
+    recording: "Grabando",
+    whileHeld: "Suelta para enviar. Desliza para cancelar.",
+    noMicrophone:
+      "No se puede usar el micrófono. Permítelo para esta página en los ajustes del navegador.",
+    play: "Reproducir",
+    pause: "Pausa",
+    unplayable: "Este navegador no puede reproducirla. Abre el mensaje para descargarla.",
+    fetch: "Traer",
+    save: "Descargar",
+    soFar: (part, all) => `${part} de ${all}`,
+    sought: "Nadie al alcance lo tiene. Llegará cuando alguien lo tenga.",
+    noRoom: "Este equipo no tiene espacio para él. Consulta a tu técnico.",
+  },
+
   errors: {
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
     out_of_reach:
@@ -730,6 +757,10 @@ export default {
     reserved_name: "Ese nombre está reservado para las conversaciones privadas. Elige otro.",
     deserted: "La otra persona ya no está en esta conversación.",
     empty_message: "Ese mensaje está vacío.",
+    files_full: "Este equipo no tiene espacio para más archivos tuyos. Consulta a tu técnico.",
+    bad_file_name: "El nombre de ese archivo no sirve. Cámbialo.",
+    unknown_file: "Este archivo ya no se conserva.",
+    file_unreadable: "Este archivo no se puede abrir. Pide que te lo envíen de nuevo.",
     bad_name: "Ese nombre está vacío o es demasiado largo. Elige otro.",
     bad_mentions: "Un mensaje puede mencionar a 100 personas como máximo.",
     busy: "Aún hay demasiados envíos tuyos en camino. Espera un momento.",

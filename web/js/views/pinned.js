@@ -8,7 +8,7 @@ import { t } from "../strings/index.js";
 import { classes, html, useEffect, useState } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { gist, messageOf, placeName } from "../words/entries.js";
+import { gistOf, messageOf, placeName } from "../words/entries.js";
 import { nameOf, titleOf } from "../words/people.js";
 import { sentAt } from "../words/text.js";
 
@@ -74,7 +74,7 @@ function Pinned({ entry, more, order }) {
             ><time>${sentAt(sent_at_unix_s)}</time></b
           >
           <span class=${isLong ? "excerpt" : "wraps"}
-            ><i>${nameOf(group, sender)}</i>: ${gist(content)}</span
+            ><i>${nameOf(group, sender)}</i>: ${gistOf(messageOf(entry))}</span
           >
           ${entry.what.ahead && html`<b class="wraps">${t.gapTitle}</b>`}
           ${entry.what.late && html`<b class="wraps">${t.arrivedLate}</b>`}

@@ -7,7 +7,7 @@ import { html, useEffect, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Panel } from "../widgets/panel.js";
 import { UserText } from "../widgets/user-text.js";
-import { gist, messageOf, partsOf, placeName } from "../words/entries.js";
+import { gistOf, messageOf, partsOf, placeName } from "../words/entries.js";
 import { titleOf, who } from "../words/people.js";
 import { parsePosition } from "../words/position.js";
 import { sentAt, whereIn } from "../words/text.js";
@@ -117,16 +117,16 @@ function placeIn(text) {
   return position && { lat_e7: String(position.lat_e7), lon_e7: String(position.lon_e7) };
 }
 
-function excerpt(content, words) {
-  const { text } = content;
+function excerpt(message, words) {
+  const { text } = message.content;
   const [at, end] =
     words.split(/\s+/).reduce((hit, word) => hit ?? whereIn(text, word), null) ?? [];
-  if (at === undefined) return gist(content);
+  if (at === undefined) return gistOf(message);
   const before = `${at > LEAD ? "…" : ""}${text.slice(Math.max(0, at - LEAD), at)}`;
   const part = (text) => html`<${UserText} text=${text} />`;
   // A match in a mention must not break its fence.
   const isInMention = partsOf(text).some((it, n) => n % 2 && it.includes(text.slice(at, end)));
-  if (isInMention) return gist(content);
+  if (isInMention) return gistOf(message);
   return [
     part(before),
     html`<mark>${text.slice(at, end)}</mark>`,
@@ -145,7 +145,7 @@ export function Result({ entry, text, everywhere, pick }) {
           <small
             ><b>${who(group, sender)}</b> · ${when}${everywhere && ` · ${titleOf(group)}`}</small
           >
-          <span class="excerpt" dir="auto">${excerpt(content, text)}</span>
+          <span class="excerpt" dir="auto">${excerpt(messageOf(entry), text)}</span>
           ${content.text && content.position && html`<small>${placeName(content.position)}</small>`}
         </span>
       </button>

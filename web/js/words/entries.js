@@ -1,5 +1,6 @@
 // A conversation's entries as single lines.
 
+import { fileOf, titleOf } from "../files/words.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { namesIn } from "./mentions.js";
@@ -53,8 +54,14 @@ export function directionOf(text) {
 }
 
 /** The start of what a message says. */
-export function gist({ text, position }) {
-  const line = text.replace(/\s+/g, " ").trim() || (position ? placeName(position) : "");
+export const gistOf = (message) => gist({ ...message.content, file: fileOf(message) });
+
+/** The same for its content, with its file if it has one. */
+export function gist({ text, position, file }) {
+  const line =
+    text.replace(/\s+/g, " ").trim() ||
+    (file && titleOf(file)) ||
+    (position ? placeName(position) : "");
   const start = isolated(line.length > GIST_LENGTH ? `${line.slice(0, GIST_LENGTH)}…` : line);
   return partsOf(start)
     .map((part, n) => (n % 2 ? `\u2068${part}\u2069` : part))
@@ -115,5 +122,5 @@ export function preview(group, entry) {
   if (!message) return notice(group, entry);
   if (message.after_removal) return t.fromFormerMember;
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
-  return `${unsent ? t.notSent : who(group, message.sender)}: ${gist(message.content)}`;
+  return `${unsent ? t.notSent : who(group, message.sender)}: ${gistOf(message)}`;
 }

@@ -13,7 +13,11 @@ import { Responder } from "./responder.js";
 
 // Playwright drives a stock Firefox by WebDriver BiDi. From 1.65 it needs a command that Debian's lacks.
 const LAUNCH = {
-  Chromium: () => chromium.launch({ executablePath: process.env.CHROMIUM }),
+  Chromium: () =>
+    chromium.launch({
+      executablePath: process.env.CHROMIUM,
+      args: ["--use-fake-device-for-media-stream"],
+    }),
   Firefox: () => firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX }),
 };
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use data_encoding::BASE64;
 use reqwest::Method;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
@@ -53,6 +54,18 @@ const CHATTER: [(&str, &str); 16] = [
     ("Water 1", "Chlorine is good in all three tanks."),
 ];
 
+/// Who sends which file before that, with its preview. The voice is synthetic, and the picture is `sketch.svg`.
+const FILES: [(&str, &str, &[u8], &[u8]); 3] = [
+    ("Shelter 9", "supplies.csv", b"item,needed\nblankets,200\ninfant formula,40\n", &[]),
+    (
+        "Logistics",
+        "sketch.jpg",
+        include_bytes!("files/sketch.jpg"),
+        include_bytes!("files/preview.jpg"),
+    ),
+    ("Boat 1", "voice-4s.ogg", include_bytes!("files/voice-4s.ogg"), &[]),
+];
+
 fn node(call_sign: &str) -> NodeIndex {
     let position = CALL_SIGNS.iter().position(|each| *each == call_sign);
     position.expect("the story names only its own cast") as NodeIndex
@@ -71,6 +84,11 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
     let group = tokio::time::timeout(Duration::from_secs(120), formed)
         .await
         .context("the groups did not form")??;
+    for (who, name, bytes, preview) in FILES {
+        let file = json!({ "name": name, "bytes": BASE64.encode(bytes), "preview": BASE64.encode(preview) });
+        command(stage, who, Method::POST, &format!("/v1/groups/{group}/files"), file).await?;
+        tokio::time::sleep(TIME_TO_HEAR).await;
+    }
     for line in &CHATTER[..OPENING_LINES] {
         say(stage, group, line).await?;
         tokio::time::sleep(TIME_TO_HEAR).await;

@@ -17,8 +17,8 @@ use crate::{api::no_such_route, logbook};
 /// Other ports of this machine may frame it, as the demo does; framed, it uses no stored token.
 static POLICY: LazyLock<String> = LazyLock::new(|| {
     format!(
-        "default-src 'none'; script-src 'self'; style-src 'self' {}; img-src 'self'; \
-        connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
+        "default-src 'none'; script-src 'self'; style-src 'self' {}; img-src 'self' blob:; \
+        media-src blob:; connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
         frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker",
         *logbook::page::STYLE_SOURCE
     )

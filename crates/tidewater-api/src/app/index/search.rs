@@ -17,7 +17,7 @@ use super::{
     EVENTS_PER_CALL, Entry, Index, Pin,
     entry::{select, stored},
     folding::fold,
-    sieve::{ShortSender, Trace, Trigrams, short_sender},
+    sieve::{ShortSender, Trace, Trigrams, searched, short_sender},
 };
 
 pub(super) const RESULTS: usize = 50;
@@ -178,11 +178,11 @@ impl Wanted {
         }
     }
 
-    fn is(&self, Message { content, sender, .. }: &Message) -> bool {
+    fn is(&self, message @ Message { content, sender, .. }: &Message) -> bool {
         let is_near = content.position.zip(self.near).is_some_and(|(at, (lat, lon))| {
             at.lat_e7.abs_diff(lat).max(at.lon_e7.abs_diff(lon)) <= NEAR_E7
         });
-        let text = fold(&content.text);
+        let text = searched(message);
         let place = content.position.filter(|_| self.has_digits).map(spelled);
         let has_words = self.words.iter().all(|word| {
             text.contains(&word.folded)

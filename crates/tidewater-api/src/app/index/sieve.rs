@@ -5,7 +5,10 @@
 
 use std::collections::HashMap;
 
-use tidewater_core::{PersonId, api::Message};
+use tidewater_core::{
+    PersonId,
+    api::{Extension, Message},
+};
 
 use super::folding::fold;
 
@@ -31,6 +34,14 @@ impl Trigrams {
     }
 }
 
+/// The words that a message is found by, folded: its text, and its file's name.
+pub(super) fn searched(Message { content, extensions, .. }: &Message) -> String {
+    match Extension::file(extensions) {
+        Some(file) => fold(&format!("{}\n{}", content.text, file.name)),
+        None => fold(&content.text),
+    }
+}
+
 /// What is kept in mind of one message.
 pub(super) struct Trace {
     pub text: Trigrams,
@@ -49,12 +60,12 @@ pub(super) fn short_sender(person: PersonId) -> ShortSender {
 pub(super) struct Sieve(HashMap<i64, Trace>);
 
 impl Sieve {
-    pub fn note(&mut self, arrival: i64, Message { content, sender, .. }: &Message) {
+    pub fn note(&mut self, arrival: i64, message @ Message { content, sender, .. }: &Message) {
         if self.0.len() >= MOST_TRACES {
             // An arrival is given again if its transaction failed.
             return self.forget(arrival);
         }
-        let (text, sender) = (Trigrams::of(&fold(&content.text)), short_sender(*sender));
+        let (text, sender) = (Trigrams::of(&searched(message)), short_sender(*sender));
         self.0.insert(arrival, Trace { text, sender, has_position: content.position.is_some() });
     }
 

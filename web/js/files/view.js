@@ -1,0 +1,109 @@
+// @ts-check
+// A message's photo, voice note or other file.
+
+import { t } from "../strings/index.js";
+import { html, useEffect, useRef, useState } from "../ui.js";
+import { Icon, IconButton } from "../widgets/icon.js";
+import { isolated } from "../words/text.js";
+import { useFile, usePreview, useWasInView } from "./hooks.js";
+import { fileOf, iconOf, secondsOf, sizeOf, titleOf } from "./words.js";
+
+/** In the timeline a picture is cropped to between these, and keeps its room while it loads. */
+const RATIOS = { least: 3 / 4, usual: 4 / 3, most: 2 };
+
+/** @typedef {import("./words.js").Named} Named */
+/** @typedef {{ id: string, after_removal: boolean, extensions?: { file?: Named }[] }} Message */
+/** @typedef {{ group: { id: string }, message: Message, inFull?: boolean }} Props */
+
+/** @param {Props} props */
+export function MessageFile(props) {
+  const file = fileOf(props.message);
+  return file && html`<${FileView} key=${props.message.id} file=${file} ...${props} />`;
+}
+
+/** @param {Props & { file: Named }} props */
+function FileView({ group, message, file, inFull }) {
+  const box = useRef();
+  // Nothing that a thief may have sent is decoded. It can only be fetched and saved, by a tap.
+  const icon = message.after_removal ? "clip" : iconOf(file);
+  const preview = usePreview(icon === "picture" ? file.preview : "");
+  const path = `/groups/${group.id}/messages/${message.id}/file`;
+  const { progress, media, error, fetch, save } = useFile(path, {
+    isOn: useWasInView(box),
+    isMedia: icon !== "clip",
+  });
+  const picture = icon === "picture" && (media?.ratio ? media : preview);
+  const hasFrame = icon === "picture" && (picture || (!media && progress?.state !== "absent"));
+  const ratio = Math.min(Math.max(preview?.ratio ?? RATIOS.usual, RATIOS.least), RATIOS.most);
+  const [title, isWhole] = [isolated(titleOf(file)), progress?.state === "whole"];
+  const isPlayable = icon === "mic" && media?.isSound;
+  const hasRow = inFull || error || !(isPlayable || (media && picture === media));
+  return html`
+    <div class="file" ref=${box}>
+      ${hasFrame && html`<div class="photo" style=${{ aspectRatio: String(inFull && picture ? picture.ratio : ratio) }}>${picture && html`<img src=${picture.url} alt=${title} />`}</div>`}
+      ${isPlayable && html`<${Player} url=${media.url} title=${title} seconds=${secondsOf(file)} />`}
+      ${
+        hasRow &&
+        html`<div class="file-row">
+          <${Icon} name=${icon} />
+          <span class="lines">
+            <b class="wraps">${title}</b>
+            <small class="wraps">${error ?? noteOn(file, progress)}</small>
+            ${progress?.state === "fetching" && html`<progress aria-label=${title} max=${file.size} value=${progress.held} />`}
+          </span>
+          ${progress?.state === "absent" && html`<button class="chip" onClick=${fetch}>${t.files.fetch}</button>`}
+          ${isWhole && html`<${IconButton} icon="download" label=${t.files.save} onClick=${() => save(file.name)} />`}
+        </div>`
+      }
+    </div>
+  `;
+}
+
+/** @type {(file: Named, progress?: import("./hooks.js").Progress) => string} */
+function noteOn({ size }, progress) {
+  if (progress?.state === "fetching") return t.files.soFar(sizeOf(progress.held), sizeOf(size));
+  if (progress?.state === "sought") return t.files.sought;
+  return progress?.state === "no_room" ? t.files.noRoom : sizeOf(size);
+}
+
+/** @param {{ url: string, title: string, seconds: number }} props */
+function Player({ url, title, seconds }) {
+  const audio = useRef();
+  const [{ isPlaying, share }, setShown] = useState({ isPlaying: false, share: 0 });
+  useEffect(() => {
+    const element = audio.current;
+    return () => element.pause();
+  }, []);
+  /** @param {{ target: HTMLAudioElement }} event */
+  function follow({ target: { paused, ended, currentTime, duration } }) {
+    const whole = Number.isFinite(duration) ? duration : seconds;
+    setShown({ isPlaying: !paused, share: ended || !whole ? 0 : currentTime / whole });
+  }
+  function toggle() {
+    document.querySelectorAll("audio").forEach((it) => it.pause());
+    if (!isPlaying) audio.current.play().catch(() => {}); // The element tells of its own error.
+  }
+  return html`
+    <div class="file-row">
+      <audio
+        ref=${audio}
+        src=${url}
+        preload="auto"
+        onPlay=${follow}
+        onPause=${follow}
+        onTimeUpdate=${follow}
+        onError=${() => setShown({ isPlaying: false, share: null })}
+      />
+      <${IconButton}
+        icon=${isPlaying ? "pause" : "play"}
+        label=${isPlaying ? t.files.pause : t.files.play}
+        disabled=${share === null}
+        onClick=${toggle}
+      />
+      <span class="lines">
+        <b>${title}</b>
+        ${share === null ? html`<small class="wraps">${t.files.unplayable}</small>` : html`<progress aria-label=${title} value=${share} />`}
+      </span>
+    </div>
+  `;
+}
