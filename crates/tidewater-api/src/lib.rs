@@ -4,6 +4,7 @@
 //! Whoever runs a node gives it a [`Host`], decides who may call, and brings it the requests.
 
 pub mod app;
+pub mod corrections;
 mod events;
 pub mod files;
 pub mod groups;
@@ -76,6 +77,7 @@ pub fn routes() -> Routes {
         .merge(groups::routes())
         .merge(messages::routes())
         .merge(files::routes())
+        .merge(corrections::routes())
         .merge(events::routes())
         .merge(search::routes())
         .merge(log::routes())

@@ -20,7 +20,7 @@ pub(super) fn routes() -> Routes {
 
 /// A message to send.
 // It repeats the fields of `Content`, since serde can't refuse unknown ones beside a flattened type.
-#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Draft {
     /// At most 16,384 bytes of UTF-8. It may be blank only beside a position or an extension.

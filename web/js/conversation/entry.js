@@ -1,5 +1,6 @@
 // One entry of the timeline: a message, or a notice about the group.
 
+import { openUnable } from "../dialogs/corrections.js";
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
 import { MessageFile } from "../files/view.js";
@@ -14,11 +15,20 @@ import { Seal } from "../widgets/credentials.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { UserText } from "../widgets/user-text.js";
-import { asksMe, gistOf, messageOf, notice, owesAnswer, placeName } from "../words/entries.js";
+import {
+  asksMe,
+  gistOf,
+  messageOf,
+  notice,
+  owesAnswer,
+  placeName,
+  tallyOf,
+} from "../words/entries.js";
 import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
+import { changeOf, fateOf, isVoid, lead, revisionOf } from "../words/versions.js";
 
 export class Entry extends Component {
   /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
@@ -61,6 +71,8 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     mayWrite(group),
     entry.pin,
     entry.answered,
+    entry.unable,
+    JSON.stringify([entry.fate, entry.quoted_fate, entry.replaces?.id]),
     asksMe(group, message),
     continues,
     followsGap,
@@ -78,7 +90,7 @@ function markOf(group, entry) {
   if (!tally) return { icon: "order", short: t.whoAcknowledged };
   const { acknowledged, asked } = tally;
   const isDone = asked > 0 && acknowledged === asked;
-  return { icon: isDone ? "checks" : "order", short: t.tally(acknowledged, asked) };
+  return { icon: isDone ? "checks" : "order", short: tallyOf(tally) };
 }
 
 function Message({ group, entry, message, continues, onShow }) {
@@ -93,13 +105,15 @@ function Message({ group, entry, message, continues, onShow }) {
   // A tap anywhere opens it, unless it hit a control or ended a selection.
   const onClick = (event) =>
     !event.target.closest("button") && getSelection().isCollapsed && openMessage(entry);
-  const urgent = content.urgent && !after_removal;
-  const order = content.acknowledge && !after_removal;
-  const forMe = !after_removal && (asksMe(group, message) || content.mentions.some(isMe));
+  const isStruck = isVoid(entry.fate);
+  const holds = !after_removal && !isStruck;
+  const urgent = content.urgent && holds;
+  const order = content.acknowledge && holds && !revisionOf(message)?.is_withdrawn;
+  const forMe = holds && (asksMe(group, message) || content.mentions.some(isMe));
   const unsent = entry.delivery?.state === "unsent";
   return html`
     <div
-      class=${classes({ message: true, mine, urgent, "for-me": forMe, doubtful: after_removal, unsent })}
+      class=${classes({ message: true, mine, urgent, "for-me": forMe, doubtful: after_removal, unsent, struck: isStruck })}
     >
       <div class="bubble" tabindex="-1" onClick=${onClick} onKeyDown=${onKeyDown}>
         <b class=${mine || continues ? "unseen" : `sender ${hue(sender)}`}
@@ -110,11 +124,14 @@ function Message({ group, entry, message, continues, onShow }) {
             ? html`<p>${t.afterRemoval(nameOf(group, sender))}</p>`
             : html`
                 <p class="flags">
+                  ${entry.fate && html`<b class="flag"><${Icon} name="warning" />${fateOf(message, entry.fate)}</b>`}
+                  ${changeOf(message) && html`<b class="flag">${changeOf(message)}</b>`}
                   ${urgent && html`<b class="flag alarm"><${Icon} name="warning" />${t.urgent}</b>`}
                   ${order && html`<b class="flag"><${Icon} name="order" />${t.order}</b>`}
                   ${content.mentions.length > 0 && html`<b class="flag">${t.to(listOf(group, content.mentions))}</b>`}
                 </p>
-                ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} onShow=${onShow} />`}
+                ${revisionOf(message) && html`<${Replaced} earlier=${entry.replaces} onShow=${onShow} />`}
+                ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} fate=${entry.quoted_fate} onShow=${onShow} />`}
                 <${MessageFile} group=${group} message=${message} />
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
@@ -128,6 +145,7 @@ function Message({ group, entry, message, continues, onShow }) {
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
           ${entry.answered && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
+          ${entry.unable && html`<span class="mark"><${Icon} name="close" />${t.youAreUnable}</span>`}
         </p>
       </div>
       ${mayWrite(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}
@@ -146,16 +164,26 @@ function Acknowledge({ entry }) {
     >
       ${t.acknowledge}
     </button>
+    ${!entry.unable && html`<button tabindex="-1" onClick=${() => openUnable(entry)}>${t.changes.unable}</button>`}
     <${Problem} error=${error} />
   `;
 }
 
-function Quote({ group, quoted, onShow }) {
+function Replaced({ earlier, onShow }) {
+  if (!earlier) return html`<p class="quote">${t.replacedMissing}</p>`;
+  return html`<button class="quote lines" tabindex="-1" onClick=${() => onShow(earlier.id)}>
+    <s>${earlier.after_removal ? t.fromFormerMember : lead(earlier) + gistOf(earlier)}</s>
+  </button>`;
+}
+
+function Quote({ group, quoted, fate, onShow }) {
   if (!quoted) return html`<p class="quote">${t.quoteMissing}</p>`;
   return html`
     <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
       <b>${who(group, quoted.sender)}</b>
-      <span>${quoted.after_removal ? t.fromFormerMember : gistOf(quoted)}</span>
+      <span
+        >${quoted.after_removal ? t.fromFormerMember : lead(quoted, fate) + gistOf(quoted)}</span
+      >
     </button>
   `;
 }

@@ -7,7 +7,8 @@ import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gistOf, messageOf } from "../words/entries.js";
+import { gistOf, messageOf, tallyOf } from "../words/entries.js";
+import { lead } from "../words/versions.js";
 
 export const MyOrders = ({ orders }) =>
   orders.map((entry) => html`<${MyOrder} key=${entry.arrival} entry=${entry} />`);
@@ -17,14 +18,17 @@ function MyOrder({ entry }) {
   const { id } = messageOf(entry);
   const roll = useAnswer(`/groups/${entry.group}/messages/${id}/roll-call`, state.revision);
   const [done, awaited] = [roll?.acknowledged.length, roll?.awaited.length];
-  const isDone = done > 0 && awaited === 0;
+  const unable = roll?.unable.length;
+  const isDone = done > 0 && awaited + unable === 0;
   return html`
     <div class=${classes({ "my-order": true, beside: true, done: isDone })}>
       <button class="row" onClick=${() => openMessage(entry)}>
         <${Icon} name=${isDone ? "checks" : "order"} />
         <span class="lines">
-          <b>${roll ? t.tally(done, done + awaited) : t.whoAcknowledged}</b>
-          <span>${gistOf(messageOf(entry))}</span>
+          <b
+            >${roll ? tallyOf({ acknowledged: done, unable, asked: done + unable + awaited }) : t.whoAcknowledged}</b
+          >
+          <span>${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}</span>
         </span>
       </button>
       <${IconButton}

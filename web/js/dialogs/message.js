@@ -17,6 +17,8 @@ import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, partnerIn, personIn } from "../words/people.js";
 import { NOTATIONS } from "../words/position.js";
 import { sentAt } from "../words/text.js";
+import { lead } from "../words/versions.js";
+import { Changes } from "./corrections.js";
 import { MessageMark } from "./log.js";
 import { openMyPosition } from "./position.js";
 import { RollCall } from "./roll-call.js";
@@ -67,14 +69,15 @@ function MessageDialog({ entry }) {
         class="quoted-in-full"
         dir="auto"
         tabindex="0"
-        hidden=${!content.text && !content.position}
+        hidden=${!content.text && !content.position && !lead(message)}
       >
-        <${UserText} text=${content.text || gist(content)} />
+        <${UserText} text=${lead(message) + (content.text || gist(content))} />
       </p>
+      <${Changes} entry=${entry} />
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
       <${Facts} entry=${entry} message=${message} />
-      ${asksMe(group, message) && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
+      ${asksMe(group, message) && !entry.unable && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
       <${MessageMark} id=${message.id} />
       <${Problem} error=${error} />
       <div class="buttons even">

@@ -31,8 +31,11 @@ const Meter = ({ label, value, max }) => html`
 export function RollCall({ group, message: { id, content } }) {
   const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
   if (!roll) return null;
-  const { reached, missing, left_out, acknowledged, awaited } = roll;
-  const [asked, readers] = [acknowledged.length + awaited.length, reached.length + missing.length];
+  const { reached, missing, left_out, acknowledged, unable, awaited } = roll;
+  const [asked, readers] = [
+    acknowledged.length + unable.length + awaited.length,
+    reached.length + missing.length,
+  ];
   const isNamed = (person) => content.mentions.includes(person.id);
   const section = (title, ids, tone) => ({
     title,
@@ -47,8 +50,11 @@ export function RollCall({ group, message: { id, content } }) {
   });
   const owes = (each) => awaited.includes(each);
   const isGone = (each) => ![reached, missing, left_out].some((list) => list.includes(each));
-  const rest = reached.filter((each) => !owes(each) && !acknowledged.includes(each));
+  const rest = reached.filter(
+    (each) => !owes(each) && ![...acknowledged, ...unable].includes(each),
+  );
   const sections = [
+    section(t.roll.unable, unable, "bad"),
     section(t.roll.missing, missing, "bad"),
     section(t.roll.awaited, reached.filter(owes), "caution"),
     section(t.roll.gone, awaited.filter(isGone), "bad"),

@@ -11,6 +11,7 @@ import { Icon } from "../widgets/icon.js";
 import { gistOf, messageOf, placeName } from "../words/entries.js";
 import { nameOf, titleOf } from "../words/people.js";
 import { sentAt } from "../words/text.js";
+import { lead } from "../words/versions.js";
 
 /** A message that has just slid under the thumb can't be answered by a tap meant for the last. */
 const SETTLE_MS = 600;
@@ -74,8 +75,10 @@ function Pinned({ entry, more, order }) {
             ><time>${sentAt(sent_at_unix_s)}</time></b
           >
           <span class=${isLong ? "excerpt" : "wraps"}
-            ><i>${nameOf(group, sender)}</i>: ${gistOf(messageOf(entry))}</span
+            ><i>${nameOf(group, sender)}</i>:
+            ${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}</span
           >
+          ${entry.replaces && html`<s>${gistOf(entry.replaces)}</s>`}
           ${entry.what.ahead && html`<b class="wraps">${t.gapTitle}</b>`}
           ${entry.what.late && html`<b class="wraps">${t.arrivedLate}</b>`}
           ${content.text && content.position && html`<span>${placeName(content.position)}</span>`}

@@ -11,6 +11,7 @@ import { gistOf, messageOf, partsOf, placeName } from "../words/entries.js";
 import { titleOf, who } from "../words/people.js";
 import { parsePosition } from "../words/position.js";
 import { sentAt, whereIn } from "../words/text.js";
+import { lead } from "../words/versions.js";
 
 const TYPING_PAUSE_MS = 150;
 const PAGE = 50;
@@ -145,7 +146,9 @@ export function Result({ entry, text, everywhere, pick }) {
           <small
             ><b>${who(group, sender)}</b> · ${when}${everywhere && ` · ${titleOf(group)}`}</small
           >
-          <span class="excerpt" dir="auto">${excerpt(messageOf(entry), text)}</span>
+          <span class="excerpt" dir="auto"
+            >${lead(messageOf(entry), entry.fate)}${excerpt(messageOf(entry), text)}</span
+          >
           ${content.text && content.position && html`<small>${placeName(content.position)}</small>`}
         </span>
       </button>

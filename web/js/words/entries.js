@@ -8,6 +8,7 @@ import { updateSentence } from "./network.js";
 import { doer, isMe, isMine, listOf, officerName, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { RIGHT_TO_LEFT, isolated, span } from "./text.js";
+import { isVoid, lead } from "./versions.js";
 
 const GIST_LENGTH = 160;
 
@@ -25,7 +26,12 @@ export const asksMe = (group, { sender, after_removal, content: { acknowledge, m
 export const placeName = (position) => coordinates(position, state.notation);
 
 /** Whether the user has yet to give the acknowledgement that an entry asks of them. */
-export const owesAnswer = (group, entry) => asksMe(group, messageOf(entry)) && !entry.answered;
+export const owesAnswer = (group, entry) =>
+  asksMe(group, messageOf(entry)) && !entry.answered && !isVoid(entry.fate);
+
+/** "7 of 10 acknowledged", and how many can't. */
+export const tallyOf = ({ acknowledged, unable, asked }) =>
+  t.tally(acknowledged, asked) + (unable > 0 ? `, ${t.unableCount(unable)}` : "");
 
 const directories = new WeakMap();
 
@@ -122,5 +128,5 @@ export function preview(group, entry) {
   if (!message) return notice(group, entry);
   if (message.after_removal) return t.fromFormerMember;
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
-  return `${unsent ? t.notSent : who(group, message.sender)}: ${gistOf(message)}`;
+  return `${unsent ? t.notSent : who(group, message.sender)}: ${lead(message, entry.fate)}${gistOf(message)}`;
 }

@@ -103,7 +103,8 @@ async fn entries(
         for (id, tally) in orders.take(MOST_TALLIES) {
             *tally = node.roll_call(now, group, id).ok().map(|roll| Tally {
                 acknowledged: roll.acknowledged.len(),
-                asked: roll.acknowledged.len() + roll.awaited.len(),
+                unable: roll.unable.len(),
+                asked: roll.acknowledged.len() + roll.unable.len() + roll.awaited.len(),
             });
         }
         Ok(page)

@@ -129,6 +129,8 @@ impl Export {
                 entry.at_unix_s = self.offered.get(&id).copied().unwrap_or(entry.at_unix_s);
                 let mut answers = answers.remove(&id).unwrap_or_default();
                 answers.replies_to = entry.quoted.as_ref().map(|it| it.sender);
+                answers.fate.clone_from(&entry.fate);
+                answers.revises = entry.replaces.as_ref().map(|it| it.sender);
                 answers.state = entry.delivery.as_ref().map(|it| it.state);
                 let Entry { group, at_unix_s, .. } = entry;
                 style.line(

@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use super::{
     IndexWork, hindsight,
-    index::{self, EVENTS_PER_CALL, Hindsight, Index, Lookup},
+    index::{self, EVENTS_PER_CALL, Fates, Hindsight, Index, Lookup},
 };
 use crate::{
     Problem,
@@ -54,6 +54,7 @@ impl IndexKeeper {
             stand_in: None,
             is_suspect: false,
             hindsight: None,
+            fates: None,
         };
         IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
     }
@@ -66,6 +67,7 @@ impl IndexKeeper {
         let deletions = self.node.read(|node, _| Ok(node.deletions())).await?;
         let work = move |index: &mut Index| index.forget(&deletions).and_then(|()| work(index));
         file.hindsight.get_or_insert_with(|| hindsight::of(self.node.clone(), Handle::current()));
+        file.fates.get_or_insert_with(|| fates_at(self.node.clone(), Handle::current()));
         let (node, runtime) = (self.node.clone(), Handle::current());
         let log = move |cursor| {
             runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
@@ -83,6 +85,13 @@ impl IndexKeeper {
     }
 }
 
+fn fates_at(node: NodeHandle, runtime: Handle) -> Fates {
+    Arc::new(move |all| {
+        runtime
+            .block_on(node.read(move |node, _| Ok(all.iter().map(|&it| node.fate(it)).collect())))
+    })
+}
+
 struct IndexFile {
     path: PathBuf,
     key: Zeroizing<[u8; 32]>,
@@ -94,6 +103,7 @@ struct IndexFile {
     /// It has yet to be verified. Closing it removes the sign of that from the folder.
     is_suspect: bool,
     hindsight: Option<Hindsight>,
+    fates: Option<Fates>,
 }
 
 impl IndexFile {
@@ -176,6 +186,7 @@ impl IndexFile {
         let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
         index.log_path = self.path.with_extension("db-wal");
         index.hindsight.clone_from(&self.hindsight);
+        index.fates.clone_from(&self.fates);
         let is_copy = !index.is_of(self.disk_mark)?;
         if self.is_suspect || is_copy {
             index.verify()?;
@@ -326,6 +337,7 @@ mod tests {
             stand_in: None,
             is_suspect: false,
             hindsight: None,
+            fates: None,
         }
     }
 

@@ -7,8 +7,8 @@ use std::{
 
 use axum::http::StatusCode;
 use tidewater_core::{
-    GroupId, MessageId, Node,
-    api::{Event, Happening, Message, Pick, Sieve},
+    GroupId, MessageId, Node, PersonId,
+    api::{Event, Fate, Happening, Message, Pick, Sieve, Version},
 };
 
 use super::{Answers, Form, Language, Line, People, Style, time::Clock};
@@ -20,6 +20,8 @@ const MOST_BYTES: usize = 128 << 20;
 const LINE_BYTES: usize = 1000;
 /// The node is asked about this many messages in one call. Forwarding waits meanwhile.
 const QUESTIONS_PER_CALL: usize = 32;
+/// The same for whether they have been corrected, which is one look each.
+const FATES_PER_CALL: usize = 512;
 
 /// The lines of a period in these groups, in the order in which they came.
 pub async fn log(
@@ -48,10 +50,15 @@ pub async fn log(
     let mut events = Vec::from_iter(wanted.iter().map(|id| &entries.all[id].event));
     events.sort_by_key(|event| event.cursor);
     let mut answers = answers(api, entries.questions(&events)).await?;
+    let mut fates = fates(api, &events).await?;
     let time = |unix_s| clock.local(unix_s, period.start);
     let line = |event: &&Event| {
         let mut answers = event.entry().and_then(|id| answers.remove(&id)).unwrap_or_default();
-        answers.replies_to = entries.answered_by(event).map(|it| it.sender);
+        if let Some(message) = event.what.message() {
+            answers.replies_to = entries.sender_of(event.group, message.content.reply_to);
+            answers.revises = entries.sender_of(event.group, message.revision().map(|it| it.of));
+            answers.fate = fates.remove(&message.id);
+        }
         let line =
             Style { people: &people[&event.group], language, time: &time }.line(event, &answers)?;
         Some(Line { is_marked: marked.contains(&line.id), ..line })
@@ -133,18 +140,20 @@ impl Entries {
         }
     }
 
-    /// The messages that may have events outside the period, and those that are answered from inside it.
+    /// The messages that may have events outside the period, and those that are answered or corrected from inside it.
     fn loose_ends(&self, period: &Range<u64>) -> BTreeSet<MessageId> {
         let messages = || self.all.values().filter_map(|it| it.event.what.message());
         let is_loose = |it: &&Message| it.after_removal || !period.contains(&it.sent_at_unix_s);
-        let answered = messages().filter_map(|it| it.content.reply_to);
+        let answered = messages()
+            .flat_map(|it| [it.content.reply_to, it.revision().map(|it| it.of)])
+            .flatten();
         let elsewhere = answered.filter(|id| !self.all.contains_key(id));
         messages().filter(is_loose).map(|it| it.id).chain(elsewhere).collect()
     }
 
-    fn answered_by(&self, event: &Event) -> Option<&Message> {
-        let other = &self.all.get(&event.what.message()?.content.reply_to?)?.event;
-        other.what.message().filter(|_| other.group == event.group)
+    fn sender_of(&self, group: GroupId, id: Option<MessageId>) -> Option<PersonId> {
+        let other = &self.all.get(&id?)?.event;
+        other.what.message().filter(|_| other.group == group).map(|it| it.sender)
     }
 
     /// The orders among these, and this node's own messages that may not have gone out.
@@ -156,6 +165,20 @@ impl Entries {
         };
         events.iter().filter_map(question).collect()
     }
+}
+
+/// Of those among these messages that have been corrected or withdrawn, at any time.
+async fn fates(api: &Api, events: &[&Event]) -> Result<HashMap<MessageId, Fate>, Problem> {
+    let mut all = HashMap::new();
+    for some in events.chunks(FATES_PER_CALL) {
+        let some: Vec<Version> =
+            some.iter().filter_map(|it| Some(it.what.message()?.version(it.group))).collect();
+        let ask = move |node: &Node, _| {
+            Ok(Vec::from_iter(some.iter().filter_map(|&it| Some((it.id, node.fate(it)?)))))
+        };
+        all.extend(api.node.read(ask).await?);
+    }
+    Ok(all)
 }
 
 /// What only the node knows of some messages: who has acknowledged each, and whether it has gone out.
@@ -177,7 +200,7 @@ pub async fn answers(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_core::{PersonId, api::Content};
+    use tidewater_core::api::Content;
 
     use super::*;
 

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, Node, Now, PersonId,
     api::{
-        Acknowledger, Addressees, DeliveryState, Event, Extension, Happening, Message, Position,
-        SeatChange, SeatState, Standing,
+        Acknowledger, Addressees, DeliveryState, Event, Extension, Fate, FateState, Happening,
+        Message, Position, SeatChange, SeatState, Standing,
     },
 };
 use utoipa::ToSchema;
@@ -70,7 +70,12 @@ pub struct Answers {
     pub replies_to: Option<PersonId>,
     /// How far it has come, if it is this node's own and may not have gone out.
     pub state: Option<DeliveryState>,
+    /// Who wrote the one that it says it corrects, if that is here.
+    pub revises: Option<PersonId>,
+    /// What its sender has made of it.
+    pub fate: Option<Fate>,
     acknowledgers: Vec<Acknowledger>,
+    unable: Vec<PersonId>,
     /// Those who have yet to acknowledge it. Only its sender knows.
     awaited: Option<Vec<PersonId>>,
 }
@@ -80,9 +85,10 @@ impl Answers {
     pub(super) fn of(node: &mut Node, now: Now, group: GroupId, id: MessageId) -> Answers {
         let mut acknowledgers = node.acknowledgers(group, id);
         acknowledgers.sort_by_key(|it| it.at_unix_s);
-        let awaited = node.roll_call(now, group, id).ok().map(|it| it.awaited);
+        let roll = node.roll_call(now, group, id).ok();
+        let (awaited, unable) = roll.map_or((None, Vec::new()), |it| (Some(it.awaited), it.unable));
         let state = node.delivery(group, id).ok().map(|it| it.state);
-        Answers { replies_to: None, state, acknowledgers, awaited }
+        Answers { state, acknowledgers, unable, awaited, ..Answers::default() }
     }
 }
 
@@ -143,9 +149,13 @@ impl Style<'_> {
             matches!(answers.state, Some(DeliveryState::Waiting(_) | DeliveryState::Unsent));
         let has_returned = matches!(event.what, Happening::Accepted(_)) && message.epoch.is_some();
         let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
+        let is_void = answers.fate.as_ref().is_some_and(Fate::is_void);
+        let can = message.answer().map(|it| it.can);
         let plain = [
+            (can == Some(false), words.unable),
+            (can == Some(true), words.able),
             (content.urgent, words.urgent),
-            (content.acknowledge.is_some() && !is_done, words.to_be_acknowledged),
+            (content.acknowledge.is_some() && !is_done && !is_void, words.to_be_acknowledged),
             (is_for_everyone, words.order_for_everyone),
             (matches!(event.what, Happening::Ahead(_)), words.ahead),
             (message.after_removal, words.after_removal),
@@ -162,6 +172,7 @@ impl Style<'_> {
         let filled = [
             Extension::file(&message.extensions).map(|it| fill(words.file, &[&isolated(&it.name)])),
             about(words.mentions, if is_for_everyone { &content.mentions } else { &[] }),
+            about(words.were_unable, &answers.unable),
             about(words.awaited, answers.awaited.as_deref().unwrap_or_default()),
             content.reply_to.map(|id| fill(words.reply_to, &[&format!("{id:?}")])),
             far.and_then(|arrived| {
@@ -171,7 +182,29 @@ impl Style<'_> {
             }),
         ];
         let plain = plain.into_iter().filter(|it| it.0).map(|it| it.1.to_owned());
-        plain.chain(filled.into_iter().flatten()).collect()
+        self.versions(message, answers).chain(plain).chain(filled.into_iter().flatten()).collect()
+    }
+
+    /// What a message replaces, and what has replaced it.
+    fn versions(&self, message: &Message, answers: &Answers) -> impl Iterator<Item = String> {
+        let words = self.language.words();
+        let earlier = message.revision().map(|it| {
+            // Nobody corrects another's message, so one that says so is not made to look as if it did.
+            let is_own = answers.revises == Some(message.sender);
+            let original = if is_own { format!("{:?}", it.of) } else { words.not_here.to_owned() };
+            fill(if it.is_withdrawn { words.withdraws } else { words.corrects }, &[&original])
+        });
+        let later = answers.fate.as_ref().map(|Fate { state, current }| {
+            let word = match state {
+                FateState::Corrected => words.corrected,
+                FateState::Withdrawn => words.withdrawn,
+                FateState::Doubted => words.doubted,
+                FateState::Rivalled => words.rivalled,
+            };
+            let ids = Vec::from_iter(current.iter().map(|id| format!("{id:?}"))).join(", ");
+            if ids.is_empty() { word.to_owned() } else { fill(words.see, &[word, &ids]) }
+        });
+        later.into_iter().chain(earlier)
     }
 
     fn notice(&self, event: &Event) -> Option<String> {

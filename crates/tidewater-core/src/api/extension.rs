@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use data_encoding::BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Error, File};
+use super::{Error, File, MAX_REPLACED, OrderAnswer, Revision};
 use crate::codec;
 
 /// The longest that a message's extensions may be together, as they are encoded.
@@ -27,6 +27,10 @@ pub enum Extension {
     File(File),
     /// Its kind is not known to this release, is repeated in the message, or is malformed.
     Unknown(Part),
+    /// The message corrects or withdraws an earlier one.
+    Revise(Revision),
+    /// The message answers an order.
+    Answer(OrderAnswer),
 }
 
 /// An extension as it is sealed.
@@ -61,6 +65,10 @@ impl Extension {
     fn known(part: &Part) -> Option<Extension> {
         match part.kind {
             Extension::FILE => File::from_bytes(&part.bytes).map(Extension::File),
+            2 => codec::decode(&part.bytes)
+                .filter(|it: &Revision| it.replaces.len() <= MAX_REPLACED)
+                .map(Extension::Revise),
+            3 => codec::decode(&part.bytes).map(Extension::Answer),
             _ => None,
         }
     }
@@ -70,6 +78,8 @@ impl Extension {
         match self {
             Extension::File(file) => Part { kind: Extension::FILE, bytes: file.to_bytes() },
             Extension::Unknown(part) => part.clone(),
+            Extension::Revise(it) => Part { kind: 2, bytes: codec::encode(it) },
+            Extension::Answer(it) => Part { kind: 3, bytes: codec::encode(it) },
         }
     }
 }

@@ -155,6 +155,7 @@ pub(super) fn judge(
     appeals::forget(records, book.group(), (message.epoch?.into(), pointer.sender, pointer.number));
     let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
     let told = Told::Cleared;
+    super::heed(records, book.group(), &message);
     records
         .emit_as(book.group(), told.of(message), |_| Logged::Message(Pointer { told, ..pointer }));
     Some(())

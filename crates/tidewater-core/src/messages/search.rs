@@ -2,7 +2,8 @@
 
 use super::log::Reader;
 use crate::{
-    api::{Event, Shortlist, Sieve, Slice},
+    api::{Event, Pick, Shortlist, Sieve, Slice},
+    ids::{GroupId, MessageId},
     outline::{Outline, Sifting},
     records::{Key, Records, Table},
     tuning,
@@ -42,6 +43,19 @@ pub fn read(records: &Records, sieve: &Sieve, slice: Slice) -> Vec<Event> {
     let (mut events, _) = Reader::new(records).start_of(slice);
     events.retain(|event| sifting.takes(event));
     events
+}
+
+/// Whether the log has a message. It looks at every outline, so it is for rare use.
+pub fn has_message(records: &mut Records, group: GroupId, id: MessageId) -> bool {
+    let sieve = Sieve { groups: Some([group].into()), pick: Pick::Entries([id].into()) };
+    let mut list = Shortlist::default();
+    while !list.is_end {
+        list = shortlist(records, &sieve, list.until);
+        if list.slices.iter().any(|&slice| !read(records, &sieve, slice).is_empty()) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Outlines the start of what has none: an earlier release logged it, it was the last of a run, or

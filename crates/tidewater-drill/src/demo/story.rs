@@ -7,6 +7,7 @@ use data_encoding::BASE64;
 use reqwest::Method;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
+use tidewater::api::messages::Accepted;
 use tidewater_core::{
     GroupId,
     api::{Group, Standing},
@@ -93,7 +94,17 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
         say(stage, group, line).await?;
         tokio::time::sleep(TIME_TO_HEAR).await;
     }
+    correct_a_slip(stage, group).await?;
     Ok(group)
+}
+
+async fn correct_a_slip(stage: &Stage, group: GroupId) -> Result<()> {
+    let (client, path) = (stage.client(node("Ferry"))?, format!("/v1/groups/{group}/messages"));
+    let slip = json!({ "text": "We can take 40 people." });
+    let Accepted { id } = client.call(Method::POST, &path, Some(slip)).await?;
+    let extensions = json!([{ "revise": { "of": id } }]);
+    let correction = json!({ "text": "We can take 14 people.", "extensions": extensions });
+    command(stage, "Ferry", Method::POST, &path, correction).await
 }
 
 /// The first of `members` founds the group. Returns once all can write in it.

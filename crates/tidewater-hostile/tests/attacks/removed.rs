@@ -2,7 +2,10 @@
 
 use tidewater_core::{
     GroupId, Identity,
-    api::{DeliveryState, Happening, Standing},
+    api::{
+        Addressees, Content, DeliveryState, Extension, FateState, Happening, OrderAnswer, Revision,
+        Standing, Version,
+    },
     epochs::leaf::Leaf,
     forensics,
     identity::{Card, Signed},
@@ -11,6 +14,7 @@ use tidewater_core::{
         pages::Bookmark,
         update::{Action, Cause, Invite},
     },
+    messages::sealed::{Body, Sealed},
     wire::{Answer, Frame, Item, Request, Talk, Wanted, Which},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
@@ -159,6 +163,44 @@ fn what_a_removed_member_writes_is_marked_and_slow() {
 
     let shown = siege.shown(0);
     assert!((1..=100).contains(&shown.len()) && shown.iter().all(|message| message.after_removal));
+}
+
+#[test]
+fn a_thief_neither_cancels_its_victims_order_nor_answers_anothers() {
+    let mut siege = Siege::start(4, 4);
+    let (group, sender) = (siege.id, siege.person(3));
+    let order = Content { acknowledge: Some(Addressees::Everyone), ..Content::default() };
+    let [others, own] =
+        [0, 3].map(|by| siege.command(by, |node, now| node.send(now, group, order.clone(), None)));
+    siege.run_for(SETTLE);
+    let mut thief = siege.expel(3);
+    let extensions = vec![
+        Extension::Revise(Revision { of: own, replaces: Vec::new(), is_withdrawn: true }).part(),
+        Extension::Answer(OrderAnswer { of: others, can: false }).part(),
+    ];
+    let (forger, under) = (&thief.forger, &thief.forger.head);
+    let body = Body {
+        content: Content::default(),
+        clock: 9,
+        sent_at_unix_s: 0,
+        set_back_s: 0,
+        retry_tag: None,
+        extensions,
+    };
+    let sealed =
+        Sealed::new(&forger.identity, &under.epoch, under.key(), forger.envelope(under, 1), &body);
+    thief.push(siege.person(0), Item::Message(sealed));
+    siege.pass(2 * MOMENT, &mut [&mut thief]);
+    assert!(siege.shown(0).iter().any(|it| it.after_removal && it.revision().is_some()));
+
+    let fate = siege.node(0).unwrap().0.fate(Version { group, sender, original: own, id: own });
+    assert_eq!(fate.unwrap().state, FateState::Doubted);
+    siege.command(0, |node, now| node.acknowledge(now, group, own));
+    // Only members are in a roll call.
+    siege.add(0, group, 3);
+    assert!(
+        siege.command(0, |node, now| node.roll_call(now, group, others)).awaited.contains(&sender)
+    );
 }
 
 #[test]

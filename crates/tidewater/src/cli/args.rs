@@ -129,6 +129,13 @@ pub enum Remote {
     },
     /// Acknowledge a message that asks you to
     Acknowledge { group: String, message: MessageId },
+    /// Answer an order with "unable". The whole group reads that
+    Unable(super::corrections::About),
+    /// Correct a message of yours. The original stays in the log, and an order must be acknowledged again
+    Correct(super::corrections::CorrectArgs),
+    /// Withdraw a message of yours, or cancel an order. The original stays in the log
+    #[command(visible_alias = "cancel")]
+    Withdraw(super::corrections::About),
     /// Print the ID of the group in which to write to one person, and make it if need be
     Direct { person: String },
     /// Print messages, oldest first

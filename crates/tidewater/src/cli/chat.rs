@@ -36,18 +36,27 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
     let extensions = Vec::new();
     let draft =
         Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key };
+    match file {
+        Some(path) => post(&group, "/files", super::files::upload(&path, draft)?, client, out),
+        None => post(&group, "/messages", draft, client, out),
+    }
+}
+
+/// Posts what makes a message to a `route` under a group's path, and says if that waits.
+pub fn post(
+    group: &str,
+    route: &str,
+    body: impl serde::Serialize,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
     // It is still taken, since a ruling may take the revocation back.
     if let Some(warning) = revocation_warning(client)? {
         writeln!(io::stderr(), "WARNING  {warning}").ok();
     }
-    let accepted = match file {
-        Some(path) => {
-            client.post(&format!("{group}/files"), super::files::upload(&path, draft)?)?
-        }
-        None => client.post(&format!("{group}/messages"), draft)?,
-    };
+    let accepted = client.post(&format!("{group}{route}"), body)?;
     // It has been taken, so a failure here must not have it sent again.
-    let waiting = client.get::<Group>(&group).ok().filter(|it| it.waiting.is_some());
+    let waiting = client.get::<Group>(group).ok().filter(|it| it.waiting.is_some());
     let labelled = waiting.and_then(|it| Some(lookup::lookalikes(client).ok()?.label(it)));
     if let Some(note) = labelled.as_ref().and_then(describe_wait) {
         writeln!(io::stderr(), "WAITING  {note}").ok();
@@ -107,6 +116,7 @@ pub fn roll_call(
             ("Not sent to", &roll.left_out),
             ("Reached", &roll.reached),
             ("Not yet acknowledged by", &roll.awaited),
+            ("Unable", &roll.unable),
             ("Acknowledged by", &roll.acknowledged),
         ];
         let lines = lists.iter().filter(|(_, people)| !people.is_empty()).map(|(title, people)| {

@@ -3,6 +3,7 @@
 mod args;
 mod charter;
 mod chat;
+mod corrections;
 mod disk;
 mod doctor;
 mod files;

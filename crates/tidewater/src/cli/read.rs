@@ -55,10 +55,6 @@ pub fn events(args: &EventArgs, client: &Client, out: Output) -> Result<()> {
 
 pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let clock = Clock::new(args.zone.as_deref(), Timestamp::now())?;
-    let time = |unix_s: Option<u64>| {
-        let local = unix_s.and_then(|it| clock.local(it, clock.unix_s()));
-        local.unwrap_or_else(|| "unknown time".to_owned())
-    };
     let (mut names, mut ahead) = (Names::default(), HashSet::new());
     let mut unsealed = Unsealed::default();
     each_event(args, (client, &clock), out, |event| {
@@ -106,25 +102,31 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             _ => return Ok(()),
         };
         let mut people = names.of(client, &event, sender)?;
-        let message = message_of(&event);
+        let change =
+            message_of(&event).map(|it| super::corrections::describe(client, event.group, it));
+        let line = change.transpose()?.flatten().map_or(line.clone(), |it| format!("{it} {line}"));
         for &person in event.what.message().map_or(&[][..], |it| &it.content.mentions) {
             people += &format!(" @{}", names.of(client, &event, person)?);
         }
         // A group that has been declined or deleted stays in the log until it is erased.
         let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
         out.show(&event, |_| {
-            let start = match message {
-                Some(it) => format!("{} {}", time(Some(it.sent_at_unix_s)), it.id),
-                None => time(event.at_unix_s),
-            };
-            let arrived = event
-                .at_unix_s
-                .filter(|&at| event.what.message().is_some_and(|it| is_remarkable(at, it)));
-            let arrived =
-                arrived.map(|at| format!("(arrived {}) ", time(Some(at)))).unwrap_or_default();
-            format!("{start} {arrived}[{}] {people}: {line}", set_off(group, ']'))
+            format!("{} [{}] {people}: {line}", stamp(&clock, &event), set_off(group, ']'))
         })
     })
+}
+
+/// What a line begins with: its time, and a message's ID.
+fn stamp(clock: &Clock, event: &Event) -> String {
+    let time = |unix_s: Option<u64>| {
+        let local = unix_s.and_then(|it| clock.local(it, clock.unix_s()));
+        local.unwrap_or_else(|| "unknown time".to_owned())
+    };
+    let Some(message) = message_of(event) else { return time(event.at_unix_s) };
+    let arrived =
+        event.at_unix_s.filter(|&at| event.what.message().is_some_and(|it| is_remarkable(at, it)));
+    let arrived = arrived.map(|at| format!(" (arrived {})", time(Some(at)))).unwrap_or_default();
+    format!("{} {}{arrived}", time(Some(message.sent_at_unix_s)), message.id)
 }
 
 /// The texts of the user's own messages that have not gone out.

@@ -32,6 +32,40 @@ fn a_roll_call_names_whoever_lacks_an_order_and_whoever_has_acknowledged_it() {
 }
 
 #[test]
+fn an_order_is_corrected_declined_and_cancelled_and_the_log_keeps_every_version() {
+    let [base, boat] = named(["Base", "Boat 1"]);
+    base.found(&[&boat]);
+    let first = base.cli(&["send", "ops", "gate 4", "--urgent", "--acknowledge", "everyone"]);
+    boat.await_inbox(&["gate 4"]);
+    boat.cli(&["group", "accept", "ops"]);
+    fails_saying(tidewater(&boat.data).args(["correct", "ops", &first, "gate 1"]), "message");
+    fails_saying(tidewater(&base.data).args(["correct", "ops", &first, " "]), "is empty");
+    let second = base.cli(&["correct", "ops", &first, "gate 9"]);
+    boat.await_inbox(&["gate 4", "gate 9"]);
+    let line = format!("(CORRECTS {}) (URGENT) (TO BE ACKNOWLEDGED: {second}) gate 9", &first[..8]);
+    assert!(boat.read().ends_with(&line), "{}", boat.read());
+    fails_saying(tidewater(&boat.data).args(["acknowledge", "ops", &first]), "has been corrected");
+
+    boat.cli(&["unable", "ops", &second, "no fuel"]);
+    base.await_inbox(&["no fuel"]);
+    assert!(base.read().contains("Boat 1 @Base: (UNABLE)"));
+    assert!(base.cli(&["roll-call", "ops", &second]).contains("Unable 1: Boat 1"));
+
+    // Any version names the whole message.
+    let off = base.cli(&["cancel", "ops", &first, "stand down"]);
+    boat.await_inbox(&["gate 4", "gate 9", "stand down"]);
+    let log: serde_json::Value = base.cli(&["log", "--json"]).parse().unwrap();
+    let lines = log["lines"].as_array().unwrap();
+    let notes =
+        |text: &str| lines.iter().find(|it| it["text"] == text).unwrap()["notes"].to_string();
+    for text in ["gate 4", "gate 9"] {
+        assert!(notes(text).contains(&format!("WITHDRAWN SINCE (see {})", &off[..8])), "{log}");
+    }
+    assert!(notes("gate 9").contains("unable: Boat 1") && notes("no fuel").contains("UNABLE"));
+    assert!(notes("stand down").contains(&format!("withdraws {}", &first[..8])));
+}
+
+#[test]
 fn two_colleagues_share_one_direct_conversation_until_a_third_is_added() {
     let [base, boat, medic] = named(["Base", "Boat 1", "Medic 2"]);
     base.found(&[&boat, &medic]);

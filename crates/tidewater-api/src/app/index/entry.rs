@@ -7,7 +7,7 @@ use rusqlite::{
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Delivery, Event, Happening, Message},
+    api::{Delivery, Event, Fate, Happening, Message, Version},
 };
 use utoipa::ToSchema;
 
@@ -39,6 +39,12 @@ pub struct Entry {
     pub delivery: Option<Delivery>,
     /// The message that it answers, if that is here.
     pub quoted: Option<Message>,
+    /// The version that it corrects or withdraws, if that is here.
+    pub replaces: Option<Message>,
+    /// What its sender has made of it since.
+    pub fate: Option<Fate>,
+    /// The same for the message that it answers.
+    pub quoted_fate: Option<Fate>,
     /// For a notice of a join: the others whom the same person added right after. For one of a
     /// new name: who gave it, if that is known.
     pub also: Vec<PersonId>,
@@ -46,6 +52,8 @@ pub struct Entry {
     pub pin: Option<Pin>,
     /// Whether the user has acknowledged it.
     pub answered: bool,
+    /// Whether they have said instead that they can't.
+    pub unable: bool,
     /// For the user's own latest orders on a page, how many have acknowledged them.
     pub tally: Option<Tally>,
 }
@@ -61,6 +69,7 @@ impl Entry {
             _ => {}
         }
         self.quoted = None;
+        self.replaces.iter_mut().for_each(|it| cut(&mut it.content.text));
     }
 }
 
@@ -69,6 +78,8 @@ impl Entry {
 pub struct Tally {
     /// How many have acknowledged.
     pub acknowledged: usize,
+    /// How many have said that they can't.
+    pub unable: usize,
     /// How many were asked to.
     pub asked: usize,
 }
@@ -85,7 +96,7 @@ struct Stub {
     pin: Option<Stored<Pin>>,
     group: GroupId,
     is_cleared: bool,
-    answered: bool,
+    answered: i64,
 }
 
 /// The entries, known as `e`, that `selection` picks: conditions, order and limit.
@@ -100,6 +111,30 @@ pub(super) fn select(
             let quoted = of_message(db, db.conv(entry.group)?, id)?;
             entry.quoted = quoted.and_then(|it| it.what.message().cloned());
         }
+        if let Some(message) = entry.what.message().filter(|it| it.revision().is_some()) {
+            let earlier = replaced_by(db, entry.group, message)?;
+            entry.replaces = earlier.first().and_then(|it| it.what.message().cloned());
+        }
+    }
+    let asked = entries.iter_mut().flat_map(|it| {
+        let version = |message: Option<&Message>| message.map(|each| each.version(it.group));
+        [
+            version(it.what.message()).zip(Some(&mut it.fate)),
+            version(it.quoted.as_ref()).zip(Some(&mut it.quoted_fate)),
+        ]
+    });
+    let (versions, places): (_, Vec<_>) = asked.flatten().unzip();
+    places.into_iter().zip(db.fates_of(versions)?).for_each(|(place, fate)| *place = fate);
+    Ok(entries)
+}
+
+/// The entries of the versions that a message replaces, with the original last.
+pub(super) fn replaced_by(db: &Index, group: GroupId, message: &Message) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    for id in message.revision().into_iter().flat_map(|it| it.replaced()) {
+        let wanted = Some(Version { id, ..message.version(group) });
+        let is_it = |it: &Entry| it.what.message().map(|it| it.version(group)) == wanted;
+        entries.extend(of_message(db, db.conv(group)?, id)?.filter(is_it));
     }
     Ok(entries)
 }
@@ -179,9 +214,13 @@ impl Stub {
             late,
             delivery,
             quoted: None,
+            replaces: None,
+            fate: None,
+            quoted_fate: None,
             also,
             pin,
-            answered,
+            answered: answered > 0,
+            unable: answered < 0,
             tally: None,
         }
     }

@@ -32,7 +32,7 @@ use rusqlite::{
 pub use search::{Found, Scope, Search};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Content, Event, Happening},
+    api::{Content, Event, Fate, Happening, Version},
 };
 pub use window::Page;
 
@@ -61,6 +61,9 @@ pub type Lookup = Box<dyn Fn(&[u64]) -> Result<Vec<Option<Event>>, CallError> + 
 /// Says whether the message at a cursor may have been dealt with on a device or a disk that is lost.
 pub type Hindsight = Arc<dyn Fn(u64) -> Result<bool, CallError> + Send + Sync>;
 
+/// Says what has become of each of some messages.
+pub type Fates = Arc<dyn Fn(Vec<Version>) -> Result<Vec<Option<Fate>>, CallError> + Send + Sync>;
+
 /// An open index.
 pub struct Index {
     db: Connection,
@@ -69,6 +72,7 @@ pub struct Index {
     me: PersonId,
     lookup: Lookup,
     pub hindsight: Option<Hindsight>,
+    pub fates: Option<Fates>,
     has_started_over: bool,
     sieve: RefCell<sieve::Sieve>,
     /// The deletions that it has acted on since it was opened.
@@ -99,8 +103,18 @@ impl Index {
             LAYOUT => {}
             _ => return Ok(None),
         }
-        let (log_path, hindsight, has_started_over, sieve, deletions) = Default::default();
-        Ok(Some(Index { db, log_path, me, lookup, hindsight, has_started_over, sieve, deletions }))
+        let (log_path, hindsight, fates, has_started_over, sieve, deletions) = Default::default();
+        Ok(Some(Index {
+            db,
+            log_path,
+            me,
+            lookup,
+            hindsight,
+            fates,
+            has_started_over,
+            sieve,
+            deletions,
+        }))
     }
 
     /// Reads everything. The pages have to fit together, and the entries to be as new as the cursor.
@@ -275,6 +289,14 @@ impl Index {
         match known.query_one([group.0], |row| row.get(0)).optional()? {
             Some(number) => Ok(number),
             None => self.sql("INSERT INTO conversation (grp) VALUES (?)")?.insert([group.0]),
+        }
+    }
+
+    /// What has become of each of these messages.
+    fn fates_of(&self, versions: Vec<Version>) -> Result<Vec<Option<Fate>>> {
+        match &self.fates {
+            Some(fates) if !versions.is_empty() => fates(versions).map_err(node_error),
+            _ => Ok(vec![None; versions.len()]),
         }
     }
 

@@ -6,14 +6,14 @@
 use rusqlite::{Result, params};
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    MessageId, PersonId,
-    api::{Acknowledgement, Message, Succession},
+    GroupId, MessageId, PersonId,
+    api::{Acknowledgement, Fate, Message, Succession},
 };
 use utoipa::ToSchema;
 
 use super::{
     Conversation, EVENTS_PER_CALL, Entry, Index,
-    entry::{select, stored},
+    entry::{replaced_by, select, stored},
     node_error,
     place::short,
     read_marks,
@@ -43,6 +43,7 @@ pub enum Pin {
 
 /// Notes what a message has to do with the user.
 pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Result<()> {
+    settle_earlier(db, conv, message)?;
     let (me, content) = (db.me, &message.content);
     let is_me = |person: PersonId| -> Result<bool> {
         let sql = "SELECT 1 FROM forebear WHERE conv = ? AND id = ?";
@@ -60,6 +61,7 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
         _ => (is_heeded && content.urgent).then_some(Pin::Urgent),
     };
     let pin = match pin {
+        Some(_) if is_void(db, conv, message)? => None,
         Some(Pin::Asked | Pin::Urgent) if is_earlier(db, arrival)? => Some(Pin::Earlier),
         pin => pin,
     };
@@ -71,6 +73,29 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
         db.sql(sql)?.execute(params![urgent, asks, for_me, pin.as_ref().map(stored), arrival])?;
     }
     Ok(())
+}
+
+/// Takes the pins off what a message replaces, or answers for the user.
+fn settle_earlier(db: &Index, conv: i64, message: &Message) -> Result<()> {
+    if message.revision().is_some() && !message.after_removal {
+        for entry in replaced_by(db, group_of(db, conv)?, message)? {
+            db.sql("UPDATE entry SET pin = NULL WHERE arrival = ?")?.execute([entry.arrival])?;
+        }
+    }
+    match message.answer().filter(|_| message.sender == db.me) {
+        Some(answer) => on_answered(db, conv, answer.of, answer.can),
+        None => Ok(()),
+    }
+}
+
+fn is_void(db: &Index, conv: i64, message: &Message) -> Result<bool> {
+    let fates = db.fates_of(vec![message.version(group_of(db, conv)?)])?;
+    Ok(fates.iter().flatten().any(Fate::is_void))
+}
+
+fn group_of(db: &Index, conv: i64) -> Result<GroupId> {
+    db.sql("SELECT grp FROM conversation WHERE number = ?")?
+        .query_one([conv], |row| row.get(0).map(GroupId))
 }
 
 fn is_earlier(db: &Index, arrival: i64) -> Result<bool> {
@@ -118,13 +143,17 @@ pub(super) fn on_acknowledged(
     acknowledgement: &Acknowledgement,
 ) -> Result<()> {
     if acknowledgement.by == db.me {
-        db.sql("UPDATE entry INDEXED BY by_id SET answered = 1 WHERE id = ? AND conv = ?")?
-            .execute(params![short(&acknowledgement.id.0), conv])?;
-        unpin(db, conv, acknowledgement.id, Pin::Earlier)?;
-        unpin(db, conv, acknowledgement.id, Pin::Asked)
+        on_answered(db, conv, acknowledgement.id, true)
     } else {
         Ok(())
     }
+}
+
+fn on_answered(db: &Index, conv: i64, order: MessageId, can: bool) -> Result<()> {
+    db.sql("UPDATE entry INDEXED BY by_id SET answered = iif(?, 1, -1) WHERE id = ? AND conv = ?")?
+        .execute(params![can, short(&order.0), conv])?;
+    unpin(db, conv, order, Pin::Earlier)?;
+    unpin(db, conv, order, Pin::Asked)
 }
 
 pub(super) fn dismiss(db: &Index, conv: i64, id: MessageId) -> Result<()> {

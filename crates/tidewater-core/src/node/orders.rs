@@ -1,0 +1,57 @@
+//! Answering orders, and what has become of messages since they were sent.
+
+use super::Node;
+use crate::{
+    api::{Content, Error, Extension, Fate, OrderAnswer, Version},
+    ids::{GroupId, MessageId},
+    messages::versions,
+    time::Now,
+};
+
+impl Node {
+    /// Acknowledges a message that asks for it. Its sender alone is told, however long that takes. After
+    /// [`Node::decline_order`] it is a message instead, as that was.
+    pub fn acknowledge(&mut self, now: Now, group: GroupId, id: MessageId) -> Result<(), Error> {
+        let (_, is_unable) = self.listed(group)?.asking(&self.cx, id)?;
+        if is_unable {
+            self.send_answer(now, group, OrderAnswer { of: id, can: true }, String::new(), None)
+                .map(drop)
+        } else {
+            self.command(now, group, |group, cx| group.acknowledge(cx, id))
+        }
+    }
+
+    /// Answers an order with "unable", and a reason that may be empty. It is a message to the group.
+    pub fn decline_order(
+        &mut self,
+        now: Now,
+        (group, order): (GroupId, MessageId),
+        reason: String,
+        retry_key: Option<&str>,
+    ) -> Result<MessageId, Error> {
+        self.send_answer(now, group, OrderAnswer { of: order, can: false }, reason, retry_key)
+    }
+
+    /// What its sender has made of a message since, if anything. A correction counts once it is sealed.
+    pub fn fate(&self, version: Version) -> Option<Fate> {
+        versions::fate(&self.cx.records, version)
+    }
+
+    fn send_answer(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        answer: OrderAnswer,
+        text: String,
+        retry_key: Option<&str>,
+    ) -> Result<MessageId, Error> {
+        let (sender, _) = self.listed(group)?.asking(&self.cx, answer.of)?;
+        let content = Content {
+            text,
+            reply_to: Some(answer.of),
+            mentions: vec![sender],
+            ..Content::default()
+        };
+        self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)
+    }
+}
