@@ -234,7 +234,8 @@ def processes(judge: "Judge") -> Findings:
             yield "stream_ended", None, f"node {entry['n']} ended it at {judge.at(entry['t'])}, with a sound disk"
     for call in judge.calls:
         status, error = call["status"] or 0, call["error"]
-        if 400 <= status < 500 and not call.get("again") and ERRORS.get(error) != status:
+        is_stale = (status, error) == (404, "nothing_to_confirm") and (call.get("tap") or call["op"] == "take")
+        if 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
             yield "wrong_error", call["g"], f"node {call['n']}'s {call['op']} at {judge.at(call['t'])} got {error}"
     if (largest := max((entry.get("largest", 0) for entry in judge.kinds["relay"]), default=0)) > MOST_BYTES:
         yield "datagram_too_large", None, f"one had {largest} bytes"

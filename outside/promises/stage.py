@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from relay import MARK
-from world import Node, Unusable, World
+from world import Node, Unusable, World, open_request
 
 Json = Any
 Story = Callable[..., Awaitable[None]]
@@ -62,6 +62,12 @@ class Actor(Node):
         if status is None:
             raise Unusable(f"node {self.n} gave no answer to {method} {path[:60]}")
         return reply
+
+    async def download(self, path: str) -> bytes:
+        reader, writer = await open_request(self.api, "GET", path)
+        answer: bytes = await reader.read()
+        writer.close()
+        return answer.partition(b"\r\n\r\n")[2]
 
     async def error(self, method: str, path: str, body: Json = None) -> str | None:
         return (await self.do(method, path, body)).get("error")

@@ -1,13 +1,15 @@
-"""Stories of what a client is told beside its inbox: errors, requests, roll calls, gaps, and the log of a shift."""
+"""Stories of what else a client is told: errors, requests, roll calls, gaps, files, and the log of a shift."""
 
+import base64
 import csv
+import random
 import time
-from asyncio import sleep
+from asyncio import gather, sleep
 from functools import partial
 
 from relay import MARK
 from stage import ARRIVAL_S, Actor, Json, Stage, Story
-from world import open_request, request
+from world import request
 
 # These count from when the reader can reach a holder, since a client can't see a message come.
 # An urgent one is promised within 2 s of coming, and has the ten seconds of a heal to come in.
@@ -146,12 +148,6 @@ async def log_of_a_shift(s: Stage, desk: Actor, boat: Actor, clinic: Actor, gues
     async def acknowledgers(station: Actor) -> list[str]:
         return [it["person"] for it in (await lines(station))[order]["acknowledged"] if it["at_unix_s"]]
 
-    async def printed(form: str) -> str:
-        reader, writer = await open_request(desk.api, "GET", f"/v1/log?format={form}")
-        text = (await reader.read()).decode()
-        writer.close()
-        return text
-
     order = await desk.write(group, acknowledge="everyone")
     await s.read(order, boat, clinic)
     await boat.do("POST", f"{group}/messages/{order}/acknowledge")
@@ -188,9 +184,9 @@ async def log_of_a_shift(s: Stage, desk: Actor, boat: Actor, clinic: Actor, gues
     s.expect("the notices of a guest who came and went", len(notices), 2)
     named = await lines(desk, f"groups={request_group}")
     s.expect("a request is in it by default, and when named", [unasked in log, unasked in named], [False, True])
-    cells = [cell for row in csv.reader((await printed("csv")).splitlines()) for cell in row if formula in cell]
+    table, page = [(await desk.download(f"/v1/log?format={form}")).decode() for form in ("csv", "html")]
+    cells = [cell for row in csv.reader(table.splitlines()) for cell in row if formula in cell]
     s.expect("a formula in the CSV", cells, [f"'{formula}"])
-    page = await printed("html")
     s.expect("a text stays text in the HTML", f"<b>{MARK}" not in page and f"b&gt;{MARK}" in page)
 
     await desk.do("PUT", f"/v1/log/marks/{prompt}")
@@ -199,4 +195,31 @@ async def log_of_a_shift(s: Stage, desk: Actor, boat: Actor, clinic: Actor, gues
     s.expect("the ICS 214 of the one who marked a line, and another's", marked, [[prompt], []])
 
 
-STORIES: list[Story] = [bad_requests, strangers_requests, roll_call, gap, log_of_a_shift]
+async def files(s: Stage, sender: Actor, first: Actor, second: Actor, far: Actor, removed: Actor) -> None:
+    """Two files are saved. Then their sender dies, one holder is wiped and the other killed, and a far member asks."""
+    group = await s.found(*s.cast)
+    await sender.remove(group, removed)
+    await s.agree(group, sender, first, second, far)
+    s.cut_off([far])
+    sent = {}
+    for size in (50_000, 1_500_000):
+        content = MARK.encode() + random.randbytes(size)
+        body = {"name": f"{MARK}.bin", "bytes": base64.b64encode(content).decode(), "message": {"text": MARK}}
+        message = (await sender.do("POST", f"{group}/files", body))["id"]
+        await s.eventually("the state of a file's message", partial(sender.state, group, message), "saved")
+        sent[message] = content
+    await gather(sender.kill(examine=False), first.restart("wipe"), second.restart())
+    s.cut_off()
+
+    async def fetch(reader: Actor, message: str) -> Json:
+        return (await reader.do("POST", f"{group}/messages/{message}/file")).get("state")
+
+    for message, content in sent.items():
+        path = f"/v1/groups/{group}/messages/{message}/file/bytes"
+        for reader in (far, first):
+            await s.eventually("the state of a file", partial(fetch, reader, message), "whole")
+            s.expect("it has the bytes that were sent", await reader.download(path) == content)
+        s.expect("its state at the removed member", await fetch(removed, message), None)
+
+
+STORIES: list[Story] = [bad_requests, strangers_requests, roll_call, gap, log_of_a_shift, files]
