@@ -60,7 +60,7 @@ impl Census {
 
     /// A member has fallen silent. If it is not the only one at home, part of the place may be cut off.
     pub fn on_silent(&mut self, cx: &mut Context, places: &Places, ring: &Ring, person: PersonId) {
-        let is_home = |it: &PersonId| places.are_together(cx.me, *it);
+        let is_home = |it: &PersonId| places.around(cx.me).contains(it);
         if is_home(&person) && ring.absent().filter(is_home).count() >= tuning::FEWEST_FAR {
             self.is_drawn |= cx
                 .rng
