@@ -758,3 +758,8 @@ A late relay also set aside `saved_too_early`, which is a wrong answer. It no lo
 
 Three stories of the verdict's [false](bugs/bug-verdict-calls-a-split-group-calm.md) [alarms](bugs/bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) are plain tests now, and the two that broke the earlier cures are unchanged.
 `a_taps_own_commit_has_ten_seconds_and_no_more` and `a_tap_is_counted_and_excuses_no_straggler` now have a guest, with the same times. The first outside check and its tests are [merged into the second](two-judges.md#what-moved).
+
+## A past that no disk has
+
+`past::known_issue_a_member_gets_back_although_every_disk…` stopped failing on the next layer. That notices a split in a group of two as well, and so does not fold 100 updates away.
+With 700 the bug shows as before, and the test now makes those. Its story with 100 stays as a plain test.

@@ -221,13 +221,23 @@ fn a_past_that_agreement_waits_for_does_not_wait_for_agreement() {
     }
 }
 
-/// The only disk that has what node 0 missed is lost while the joiner is still joining.
 #[test]
 #[should_panic(expected = "node 0 is Some(Stranded)")]
 fn known_issue_a_member_gets_back_although_every_disk_with_what_it_missed_is_lost() {
+    gets_back_through_a_joiner(700);
+}
+
+/// While much of a group is away, its ledger is folded far later.
+#[test]
+fn a_joiner_is_given_the_hundred_updates_that_one_of_two_members_has_missed() {
+    gets_back_through_a_joiner(100);
+}
+
+/// The only disk that has the updates that node 0 missed is lost while the joiner is still joining.
+fn gets_back_through_a_joiner(updates: usize) {
     let (mut mesh, group) = settled(3, 2);
     mesh.inflict(0, NodeFault::Kill);
-    age(&mut mesh, 1, group, 100);
+    age(&mut mesh, 1, group, updates);
     mesh.add(1, group, 2);
     mesh.wait_for(secs(10), |mesh| mesh.group(2, group).is_some());
     mesh.inflict(1, NodeFault::Destroy);

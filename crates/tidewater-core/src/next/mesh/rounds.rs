@@ -363,13 +363,19 @@ fn seek(cx: &mut Context, common: &Common, mut owed: Vec<PersonId>, elders: &[Pe
     }
     let missing = match ring.is_lonely {
         true => ring.missing.iter().sample(&mut cx.rng, tuning::MOST_SOUGHT - ring.partners.len()),
-        false => ring
-            .missing
-            .iter()
-            .take(usize::from(ring.head.is_none() && ring.bridges.is_empty()))
-            .collect(),
+        false => {
+            let is_cut_off = ring.head.is_none() && ring.bridges.is_empty();
+            ring.missing.iter().sample(&mut cx.rng, usize::from(is_cut_off))
+        }
     };
-    missing.iter().for_each(|&&person| cx.transport.seek(person, is_fresh && ring.is_lonely));
+    for &&person in &missing {
+        cx.transport.seek(person, is_fresh && ring.is_lonely);
+        // Only a head misses other places, and any one of its few fellows may be who hears them.
+        if is_fresh && !ring.is_lonely && !common.mesh.is_large() && link::is_calm(cx, person) {
+            let guides = receipts::draw_guides(cx, common, person);
+            cx.transport.seek_through(person, guides);
+        }
+    }
     !owed.is_empty() || !missing.is_empty()
 }
 

@@ -30,6 +30,11 @@ impl<T: Clone> Net<T> {
         self.table.get(person).is_some_and(|peer| peer.record.is_silent)
     }
 
+    /// Whether a peer has missed as many tries as make it likely that one is answered.
+    pub fn is_missed(&self, person: PersonId) -> bool {
+        self.table.get(person).is_some_and(|peer| peer.record.strikes >= self.ways().luck.tries())
+    }
+
     /// Whether someone answers knocks at its address and no opening, which keeps it from being found down.
     pub fn is_usurped(&self, person: PersonId) -> bool {
         self.table.get(person).is_some_and(|peer| peer.route.is_usurped())

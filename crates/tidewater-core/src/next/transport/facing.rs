@@ -53,6 +53,10 @@ impl View for Window<'_> {
         self.0.net.reach(peer)
     }
 
+    fn is_missed(&self, peer: PersonId) -> bool {
+        self.0.net.is_missed(peer)
+    }
+
     /// Only this node's own tries make anyone down.
     fn is_said_down(&self, _: PersonId) -> bool {
         false
