@@ -69,7 +69,16 @@ impl Tally {
     /// alone would always call for a repair. But XOR is addition in a vector space, so Gaussian
     /// elimination finds the messages that make up the difference in the hints. The sums then say
     /// whether they really do.
-    pub fn differs_only_by(mut self, other: Tally, messages: impl Iterator<Item = Tally>) -> bool {
+    pub fn differs_only_by(self, other: Tally, messages: impl Iterator<Item = Tally>) -> bool {
+        self.surplus_over(other, messages).is_some()
+    }
+
+    /// Which of them, in that case: a bit for each.
+    pub fn surplus_over(
+        mut self,
+        other: Tally,
+        messages: impl Iterator<Item = Tally>,
+    ) -> Option<u64> {
         // Each vector goes with a mask of the messages that it is the sum of.
         let reduce = |basis: &[(u64, u64)], start: (u64, u64)| {
             basis.iter().fold(start, |it, base| it.min((it.0 ^ base.0, it.1 ^ base.1)))
@@ -82,7 +91,7 @@ impl Tally {
         let (_, mask) = reduce(&basis, (self.vector() ^ other.vector(), 0));
         let chosen = messages.iter().enumerate().filter(|(at, _)| mask >> at & 1 == 1);
         chosen.for_each(|(_, &message)| self -= message);
-        self == other
+        (self == other).then_some(mask)
     }
 
     fn of_digest(digest: [u8; 32]) -> Tally {

@@ -24,7 +24,12 @@ pub trait Topical: Sized {
         false
     }
 
-    /// Takes in a later word from the same peer on the same topic.
+    /// Whether one peer's later word of the `other` takes its place.
+    fn is_like(&self, other: &Self) -> bool {
+        self.topic() == other.topic()
+    }
+
+    /// Takes in such a word.
     fn renew(&mut self, newer: Self) {
         *self = newer;
     }
@@ -104,7 +109,7 @@ impl<W: Topical> Asker<W> {
     pub fn note(&mut self, peer: PersonId, is_member: bool, want: W, due_at: Instant) {
         let is_same = |lead: &&mut Lead<W>| {
             let is_begun = lead.is_asked() || lead.steps > 0;
-            lead.peer == peer && lead.want.topic() == want.topic() && !is_begun
+            lead.peer == peer && lead.want.is_like(&want) && !is_begun
         };
         if let Some(lead) = self.leads.iter_mut().find(is_same) {
             // Talking gets nobody out of a back-off.
@@ -279,7 +284,7 @@ impl<W: Topical> Lead<W> {
     }
 
     fn is_like(&self, other: &Lead<W>) -> bool {
-        self.peer == other.peer && self.want.topic() == other.want.topic()
+        self.peer == other.peer && self.want.is_like(&other.want)
     }
 
     fn is_asked(&self) -> bool {

@@ -5,7 +5,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     asker::{Lead, Peers},
     gossip::Reason,
-    link,
+    link, tips,
 };
 use crate::{
     context::Context,
@@ -47,9 +47,12 @@ pub fn poll(cx: &mut Context, common: &mut Common, fetch: &mut Fetch) -> Vec<Per
         }
         if let Want::Messages(pull) = &mut lead.want {
             let difference = pull.difference(common.shared(cx, peer));
-            behind.extend(
-                (pull.take_owed_answer() && difference != Difference::None).then_some(peer),
-            );
+            let is_owed = pull.take_owed_answer() && difference != Difference::None;
+            let is_behind = difference == Difference::Behind && !common.is_outsider(cx, peer);
+            match is_behind.then(|| pull.missed(common.shared(cx, peer))).flatten() {
+                Some(missed) => tips::plan(cx, &mut common.mesh, peer, &missed, cx.now),
+                None => behind.extend(is_owed.then_some(peer)),
+            }
             if difference == Difference::Fewer && !common.sync.returns.awaits(peer) {
                 common.mesh.asker.defer(lead, cx.now + tuning::PRECEDENCE);
                 continue;
@@ -158,7 +161,7 @@ fn turn_after_head(
 ) -> Option<Instant> {
     let is_own = common.keys.head.tag().is_none()
         || common.sync.returns.awaits(lead.peer)
-        || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past);
+        || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past | Want::Named(_));
     (!is_own).then_some(())?;
     let (mesh, peer) = (&mut common.mesh, lead.peer);
     let Want::Messages(_) = lead.want else {

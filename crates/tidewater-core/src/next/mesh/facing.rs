@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::{
-    Mesh, asker::Peers, asking, gossip::Reason, greetings, receipts, rounds, sites, spreading,
+    Mesh, asker::Peers, asking, gossip::Reason, greetings, receipts, sites, spreading, tips,
 };
 use crate::{
     context::Context,
@@ -94,7 +94,7 @@ pub fn act(cx: &mut Context, common: &mut Common, output: GroupOutput) {
             common.mesh.gossip.plan(peer, cx.now + wait, Reason::Rumour);
         }
         GroupOutput::LacksLeaves(peer) => gossip.remind(peer, cx.now + cx.transport.trips(2)),
-        GroupOutput::Backlog(epoch) => rounds::spread_backlog(cx, common, epoch),
+        GroupOutput::Backlog(from, messages) => tips::on_fetched(cx, common, from, &messages),
         GroupOutput::Gained(count) => common.mesh.on_gained(cx.now, count),
         GroupOutput::NewMessage => gossip.on_message(cx.now, || cx.rng.random()),
         GroupOutput::Publish(parcel, left_out) => spreading::publish(cx, common, parcel, left_out),
@@ -117,7 +117,7 @@ fn on_members(cx: &Context, Common { keys, mesh, .. }: &mut Common) {
 }
 
 fn fetch(cx: &Context, common: &mut Common, peer: PersonId, want: Want) {
-    let is_pulled = |(it, want): (PersonId, &Want)| it == peer && want.topic() == Topic::Messages;
+    let is_pulled = |(it, want): (PersonId, &Want)| it == peer && matches!(want, Want::Messages(_));
     let wait = match want {
         // A whole ledger is long, and someone nearer may be about to offer it too.
         Want::Ledger(_) if common.is_prospect() => {

@@ -13,6 +13,7 @@
 //! | [`ring`], [`calls`], [`sweep`] | Who answers, and whom this node keeps in step with. |
 //! | [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
+//! | [`tips`] | Whom to tell of which messages by name. |
 //! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
 //! | [`receipts`] | Whom to ask for receipts. |
 //! | [`lookout`] | Whom to ping while the client looks. |
@@ -43,6 +44,7 @@ mod sites;
 mod spreading;
 mod survey;
 mod sweep;
+mod tips;
 mod trunks;
 mod wants;
 
@@ -93,6 +95,7 @@ pub struct Mesh {
     detours: Detours,
     parking: Parking,
     gossip: Gossip,
+    tips: tips::Tips,
     asker: Asker<Want>,
     receipts: Receipts,
     /// What members have lately said whose keys differed, and the digest of those it was held against.
@@ -131,6 +134,7 @@ impl Mesh {
             detours: Detours::default(),
             parking: Parking::default(),
             gossip: Gossip::new(cx.now),
+            tips: Default::default(),
             asker: Asker::new(cx.rng.random()),
             receipts: Receipts::default(),
             differing: BTreeMap::new(),
@@ -280,6 +284,7 @@ impl Driver {
                 false => common.mesh.gossip.remind(peer, cx.now),
             }
         }
+        tips::poll(cx, common);
         self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
         let has_news = rounds::is_fresh(cx, common);
         sweep::poll(cx, common, has_news);
@@ -298,6 +303,7 @@ impl Driver {
             duties.deadline(),
             detours.deadline(),
             Some(gossip.deadline()),
+            common.mesh.tips.deadline(),
             asking::deadline(cx, common, fetch),
         ])
     }

@@ -9,7 +9,6 @@ use super::{
 };
 use crate::{
     context::Context,
-    epochs::header::EpochTag,
     group::{common::Common, hellos::Hellos},
     ids::PersonId,
     seam::{GroupView, Reach, View},
@@ -314,20 +313,6 @@ fn welcome(cx: &Context, common: &mut Common) {
     {
         gossip.plan(guest, cx.now, Reason::Rumour);
     }
-}
-
-/// Messages of this epoch have been fetched, and are probably lacking all round. They go over a heap
-/// of those who may read them.
-pub fn spread_backlog(cx: &Context, common: &mut Common, epoch: EpochTag) {
-    let Some(known) = common.keys.keyring.recent(epoch) else { return };
-    let (mesh, roster) = (&mut common.mesh, &known.epoch.roster);
-    let mut peers = mesh.ring.heap(cx, &mesh.places, |it| roster.lists(it));
-    peers.extend(mesh.ring.bridges.iter().copied().chain(mesh.followers(cx)));
-    peers.extend(mesh.ring.partners.iter().filter(|_| mesh.ring.is_lonely));
-    let at = mesh.gossip.on_backlog(cx.now, cx.transport.flight_time());
-    peers.into_iter().for_each(|peer| mesh.gossip.tell(peer, at));
-    // The round is for elders.
-    mesh.gossip.have_round_by(at + tuning::BUSY_ROUND);
 }
 
 /// Asks someone for its state. That is mostly one with whom there is a session already.

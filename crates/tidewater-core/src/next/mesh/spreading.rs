@@ -129,6 +129,14 @@ fn relay(
     mesh.duties.take_back(&parcel, *from);
     let mut readers = mesh.duties.take_on(&parcel, positions.into_iter());
     readers.retain(|it| ![cx.me, *from, parcel.author].contains(it));
+    if is_new && let Some(message) = mail.archive.latest(&parcel.id) {
+        super::tips::on_pushed(
+            cx,
+            mesh,
+            message,
+            &[&readers[..], &[*from, parcel.author]].concat(),
+        );
+    }
     if !readers.is_empty() {
         let plan = push::plan(cx, mesh, &parcel, readers, *from);
         send_all(cx, common, &parcel, plan, (|_| Duty::default(), cx.now));

@@ -1,6 +1,6 @@
 //! How the [asker](super::asker) treats each of the state's wants.
 
-use std::time::Duration;
+use std::{mem::discriminant, time::Duration};
 
 use super::asker::Topical;
 use crate::{
@@ -17,15 +17,22 @@ impl Topical for Want {
 
     fn patience(&self) -> Duration {
         let (keys, messages) = tuning::SOLE_ANSWER;
-        if matches!(self, Want::Messages(_) | Want::Word { .. }) { messages } else { keys }
+        if matches!(self.topic(), Topic::Messages | Topic::Word) { messages } else { keys }
     }
 
     fn is_pressing(&self) -> bool {
         matches!(self, Want::Ledger(_) | Want::Updates(_) | Want::Leaves(_) | Want::Head(_))
     }
 
+    fn is_like(&self, other: &Want) -> bool {
+        self.topic() == other.topic() && discriminant(self) == discriminant(other)
+    }
+
     /// A pull that is halfway goes on, and ends with a hello that finds whatever has come since.
     fn renew(&mut self, mut newer: Want) {
+        if let (Want::Named(names), Want::Named(more)) = (&mut *self, &mut newer) {
+            return names.add(std::mem::take(more));
+        }
         if let (Want::Messages(older), Want::Messages(newer)) = (&*self, &mut newer) {
             newer.take_count_of(older);
         }
