@@ -5,7 +5,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     asker::{Lead, Peers},
     gossip::Reason,
-    link, tips,
+    greetings, link, tips,
 };
 use crate::{
     context::Context,
@@ -17,7 +17,7 @@ use crate::{
     },
     ids::PersonId,
     seam::{Class, Need},
-    sync::{Want, pull::Difference},
+    sync::{Topic, Want, pull::Difference},
     time::{Instant, earliest},
     tuning,
     wire::{Answer, Claim, Request, Talk},
@@ -48,7 +48,11 @@ pub fn poll(cx: &mut Context, common: &mut Common, fetch: &mut Fetch) -> Vec<Per
         if let Want::Messages(pull) = &mut lead.want {
             let difference = pull.difference(common.shared(cx, peer));
             let is_owed = pull.take_owed_answer() && difference != Difference::None;
-            let is_behind = difference == Difference::Behind && !common.is_outsider(cx, peer);
+            // One who has been told this node's tally is fetching already.
+            let is_behind = difference == Difference::Behind
+                && !common.is_outsider(cx, peer)
+                && common.mesh.gossip.told(peer).messages
+                    != greetings::summary(common, peer).messages;
             match is_behind.then(|| pull.missed(common.shared(cx, peer))).flatten() {
                 Some(missed) => tips::plan(cx, &mut common.mesh, peer, &missed, cx.now),
                 None => behind.extend(is_owed.then_some(peer)),
@@ -95,7 +99,7 @@ pub fn on_answer(
         answered => fetch.on_answer(cx, common, presence, peer, answered),
     };
     // Such a request is long, where a crowd has little air.
-    let is_long = matches!(lead.want, Want::Messages(_) | Want::Word { .. });
+    let is_long = matches!(lead.want.topic(), Topic::Messages | Topic::Word);
     match outcome {
         Yield::Spent => {}
         Yield::More => common.mesh.asker.resume(cx.now, lead, tuning::STEPS_PER_TURN),

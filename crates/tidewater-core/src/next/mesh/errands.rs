@@ -21,6 +21,8 @@ pub fn ask_around(
     hellos: &Hellos,
     needs_answers: bool,
 ) -> Option<Duration> {
+    // Those who have been asked for keys do not give them, so others have to be found who can.
+    let needs_answers = needs_answers || common.mesh.asker.is_thwarted();
     if !needs_answers && common.keys.claims.all().next().is_none() {
         return None;
     }
@@ -45,6 +47,12 @@ pub fn ask_around(
     asked.sort_unstable();
     asked.dedup();
     let is_waiting = !asked.is_empty();
+    // Whoever hears hardly anyone directly need not wait until each has used up its tries.
+    let is_unreached = |&it: &PersonId| {
+        (link::is_silent(cx, it) || ring.is_lonely && net.reach(it) != Reach::Up)
+            && common.knows(it)
+    };
+    let mut unreached = Vec::from_iter(asked.iter().copied().filter(is_unreached));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     // Many who start together would each dial everyone, across the same thin link.
@@ -60,19 +68,19 @@ pub fn ask_around(
     let pause = net.trips(1).clamp(tuning::ECHO_WAITS.0, tuning::RESTLESS_ROUND);
     let wait = if dear.len() > room { pause } else { tuning::RESTLESS_ROUND };
     asked.extend(dear.into_iter().sample(&mut cx.rng, room));
-    let mut unreached = Vec::new();
     for &peer in &asked {
         if cx.transport.view().reach(peer) < Reach::Down {
             greetings::greet(cx, common, hellos, peer, Tone::Ask);
         }
-        if link::is_silent(cx, peer) && common.knows(peer) {
-            common.mesh.gossip.forget(peer);
-            cx.transport.seek(peer, is_fresh(cx, common));
-            let is_owed = common.doubt.as_ref().is_some_and(|it| it.awaits(peer))
-                || hellos.listening().is_some_and(|it| it.leavers.contains(&peer));
-            unreached.extend(is_owed.then_some(peer));
-        }
     }
+    for &peer in &unreached {
+        common.mesh.gossip.forget(peer);
+        cx.transport.seek(peer, is_fresh(cx, common));
+    }
+    unreached.retain(|&peer| {
+        common.doubt.as_ref().is_some_and(|it| it.awaits(peer))
+            || hellos.listening().is_some_and(|it| it.leavers.contains(&peer))
+    });
     seek_through_members(cx, common, &unreached);
     let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
     (is_waiting && has_hope).then_some(wait)
@@ -127,7 +135,15 @@ fn seek_through_members(cx: &mut Context, common: &Common, unreached: &[PersonId
     {
         cx.transport.seek(guide, true);
     }
+    // A relay that has led to many will probably lead to the rest.
+    let others = common.mesh.ring.others().iter().filter(|_| !unreached.is_empty());
+    let proven = Vec::from_iter(others.filter_map(|&it| link::relay_to(cx, it)));
     for (at, &person) in unreached.iter().enumerate() {
+        if proven.len() > tuning::COMPANY && cx.rng.random_ratio(3, 4) {
+            cx.transport
+                .seek_through(person, Vec::from_iter(proven.iter().copied().choose(&mut cx.rng)));
+            continue;
+        }
         let count = (tries / unreached.len()).max(common.mesh.is_large().into());
         let is_up = |it: &PersonId| cx.transport.view().reach(*it) == Reach::Up;
         let head = common.mesh.ring.head.filter(is_up);

@@ -214,10 +214,11 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
             .is_some_and(|head| keys.keyring.ancestry(head).any(|it| it.epoch.tag() == theirs))
     };
     let is_ahead = || {
+        let leaves::Count { refreshes, missing } = mesh.leaves.count(keys);
         is_repeat
-            || !mesh.places.are_together(cx.me, peer)
             || hello.head.is_some_and(|it| !is_on_branch(it))
-            || hello.refreshes >= mesh.leaves.count(keys).refreshes
+            || hello.refreshes > refreshes
+            || hello.refreshes == refreshes && missing > 0
     };
     // In one epoch, the difference is probably a leaf that the push or a bridge has yet to bring.
     let is_pressing = hello.head != keys.head.tag() || keys.is_about_to_commit();
@@ -269,8 +270,10 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
     } else {
         // A small difference is probably only what the push has yet to bring to one or the other.
         let flight = super::settling_time(cx) + mesh.pulse.lateness(cx.now);
-        let is_plain = theirs.count.abs_diff(mine.count) > tuning::RECENT_MESSAGES as u64 / 2;
         let since = Instant(cx.now.0.saturating_sub(flight.as_micros() as u64));
+        let in_flight = (tuning::FEW / 2 + 2 * mail.archive.arrivals(since).count())
+            .min(tuning::RECENT_MESSAGES / 2);
+        let is_plain = theirs.count.abs_diff(mine.count) > in_flight as u64;
         let pull = Box::new(Pull::new(theirs, since, hello.tone == Tone::Tell));
         let wait = if is_plain { Duration::ZERO } else { flight };
         mesh.asker.note(peer, is_member, Want::Messages(pull), cx.now + wait);

@@ -31,6 +31,11 @@ pub fn is_relayed(cx: &Context, peer: PersonId) -> bool {
     cx.transport.net.is_relayed(peer)
 }
 
+/// The neighbour with whom such a way begins.
+pub fn relay_to(cx: &Context, peer: PersonId) -> Option<PersonId> {
+    cx.transport.net.relay_to(peer)
+}
+
 /// Whether any datagram has come through a router.
 pub fn is_routed(cx: &Context) -> bool {
     cx.transport.net.ways().places.is_routed

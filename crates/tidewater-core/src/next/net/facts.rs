@@ -50,6 +50,11 @@ impl<T: Clone> Net<T> {
         self.table.get(person).is_some_and(|peer| peer.route.is_relayed())
     }
 
+    /// The neighbour with whom such a way begins.
+    pub fn relay_to(&self, person: PersonId) -> Option<PersonId> {
+        Some(self.table.find(self.table.get(person)?.route.first_hop()?)?.id)
+    }
+
     /// When anything last came that is proven to be from it.
     pub fn heard_at(&self, person: PersonId) -> Option<Instant> {
         self.table.get(person)?.heard_at
