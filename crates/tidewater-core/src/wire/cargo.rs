@@ -51,6 +51,7 @@ fn kind_of(talk: &Talk) -> (&'static str, &'static str) {
             ("hello", "outsider")
         }
         Talk::Hello(_) => ("hello", ""),
+        Talk::Tip(_) => ("tip", ""),
         Talk::Ask(_, request) => ("pull", request.name()),
         Talk::Answer(_, answer) => ("answer", answer.name()),
         Talk::Query(_) | Talk::QueryShelf(..) => ("receipt", "query"),

@@ -8,7 +8,7 @@ use tidewater_drill::{
     sim::{SYNC_TIME, Script},
 };
 
-use crate::{head, numbered, reference_link, secs, settled, settled_on, shown};
+use crate::{head, is_frame, numbered, reference_link, secs, settled, settled_on, shown, tap};
 
 const AWAY: u32 = 3;
 
@@ -94,6 +94,21 @@ fn a_backlog_is_counted_down_truthfully() {
     counts.dedup();
     assert!(counts.len() >= 10, "{counts:?}");
     assert!(mesh.inbox(AWAY, group) == texts);
+}
+
+#[test]
+fn of_thirty_who_have_missed_the_same_messages_a_few_search_and_the_rest_are_told_their_names() {
+    let (mut mesh, group) = settled(60, 60);
+    mesh.partition([0..30, 30..60]);
+    (0..3).for_each(|number| _ = mesh.send(number, group, "missed"));
+    mesh.run_for(secs(60));
+    let taps = Vec::from_iter((0..60).map(|node| tap(&mut mesh, node)));
+    mesh.heal();
+    mesh.wait_for(secs(20), |mesh| (30..60).any(|node| mesh.inbox(node, group).len() == 3));
+    mesh.wait_for(secs(2), |mesh| (30..60).all(|node| mesh.inbox(node, group).len() == 3));
+    let frames = taps.iter().flat_map(|it| it.try_iter());
+    let searches = frames.filter(|it| is_frame(it, "ask messages")).count();
+    assert!((1..15).contains(&searches), "{searches}");
 }
 
 /// The link is so thin that the holders speak again before the first batch has come.
