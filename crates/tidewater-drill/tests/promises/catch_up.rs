@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use tidewater_core::{GroupId, api::Content};
 use tidewater_drill::{
-    scenario::{LinkKeys, NodeFault},
+    director::Runner as _,
+    link::LinkFault,
+    scenario::{Between, LinkKeys, NodeFault},
     sim::{SYNC_TIME, Script},
 };
 
-use crate::{head, is_frame, numbered, reference_link, secs, settled, settled_on, shown, tap};
+use crate::{head, numbered, reference_link, secs, settled, settled_on, shown};
 
 const AWAY: u32 = 3;
 
@@ -97,18 +99,17 @@ fn a_backlog_is_counted_down_truthfully() {
 }
 
 #[test]
-fn of_thirty_who_have_missed_the_same_messages_a_few_search_and_the_rest_are_told_their_names() {
-    let (mut mesh, group) = settled(60, 60);
-    mesh.partition([0..30, 30..60]);
-    (0..3).for_each(|number| _ = mesh.send(number, group, "missed"));
+fn what_a_member_has_fetched_reaches_its_neighbour_in_a_round_trip_and_a_half() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..1, 1..3]);
+    mesh.send(0, group, "missed");
     mesh.run_for(secs(60));
-    let taps = Vec::from_iter((0..60).map(|node| tap(&mut mesh, node)));
+    let cut = Between { a: [0].into(), b: [2].into(), cut: Some(true), ..Between::default() };
+    mesh.change_links(&LinkFault::Rewire(vec![cut]));
     mesh.heal();
-    mesh.wait_for(secs(20), |mesh| (30..60).any(|node| mesh.inbox(node, group).len() == 3));
-    mesh.wait_for(secs(2), |mesh| (30..60).all(|node| mesh.inbox(node, group).len() == 3));
-    let frames = taps.iter().flat_map(|it| it.try_iter());
-    let searches = frames.filter(|it| is_frame(it, "ask messages")).count();
-    assert!((1..15).contains(&searches), "{searches}");
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(1, group) == ["missed"]);
+    mesh.run_for(Duration::from_millis(80));
+    assert_eq!(mesh.inbox(2, group), ["missed"]);
 }
 
 /// The link is so thin that the holders speak again before the first batch has come.
