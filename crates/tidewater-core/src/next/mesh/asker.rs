@@ -104,12 +104,6 @@ impl<W: Topical> Asker<W> {
             .any(|lead| lead.is_member && lead.is_asked() && lead.want.topic() == topic)
     }
 
-    /// Whether agreement waits for a member who has answered in vain more than once.
-    pub fn is_thwarted(&self) -> bool {
-        let is_pressing = |it: &&Lead<W>| it.is_member && it.want.is_pressing();
-        self.leads.iter().filter(is_pressing).any(|it| it.failures > 1 && it.request.is_none())
-    }
-
     /// Notes a lead, to be followed from `due_at` on. It replaces what was known of that peer,
     /// unless that is being followed already.
     pub fn note(&mut self, peer: PersonId, is_member: bool, want: W, due_at: Instant) {

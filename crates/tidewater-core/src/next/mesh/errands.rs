@@ -9,7 +9,8 @@ use crate::{
     context::Context,
     group::{common::Common, hellos::Hellos, listening::Listening},
     ids::PersonId,
-    seam::{Reach, View},
+    seam::{GroupView, Reach, View},
+    sync::Topic,
     tuning,
     wire::Tone,
 };
@@ -21,9 +22,16 @@ pub fn ask_around(
     hellos: &Hellos,
     needs_answers: bool,
 ) -> Option<Duration> {
-    // Those who have been asked for keys do not give them, so others have to be found who can.
-    let needs_answers = needs_answers || common.mesh.asker.is_thwarted();
-    if !needs_answers && common.keys.claims.all().next().is_none() {
+    // A peer whose updates have cost too much work has to rest, so others are asked whether they have them.
+    let rests = |peer| common.keys.book.puts_off(cx.now, cx.me, peer);
+    let is_thwarted = common
+        .mesh
+        .wants()
+        .any(|(peer, it)| it.topic() == Topic::Ledger && common.seats(peer) && rests(peer));
+    let others = common.mesh.ring.others().iter().copied().filter(|&it| !rests(it));
+    let stand_ins =
+        Vec::from_iter(others.take(if is_thwarted { tuning::HOLDERS_ASKED } else { 0 }));
+    if !needs_answers && !is_thwarted && common.keys.claims.all().next().is_none() {
         return None;
     }
     let (net, Mesh { places, ring, .. }) = (cx.transport.view(), &common.mesh);
@@ -44,9 +52,10 @@ pub fn ask_around(
     asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
     asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
+    asked.extend(stand_ins);
     asked.sort_unstable();
     asked.dedup();
-    let is_waiting = !asked.is_empty();
+    let is_waiting = !asked.is_empty() || is_thwarted;
     // Whoever hears hardly anyone directly need not wait until each has used up its tries.
     let is_unreached = |&it: &PersonId| {
         (link::is_silent(cx, it) || ring.is_lonely && net.reach(it) != Reach::Up)

@@ -87,6 +87,13 @@ impl Group {
         }
     }
 
+    /// A frame has been acknowledged and then dropped, since the group's room is spent. Its sender believes
+    /// that it was heard, and so has to be asked again. Says whether that is news.
+    pub fn on_unheeded(&mut self, peer: PersonId) -> bool {
+        let unheeded = &mut self.driver.rounds.unheeded;
+        self.common.seats(peer) && unheeded.len() < tuning::COMPANY && unheeded.insert(peer)
+    }
+
     /// A member does not know the group yet, or this node. It is told, and its duties go to others.
     pub fn on_unknown(&mut self, cx: &mut Context, peer: PersonId) {
         self.common.mesh.duties.doubt(cx.now, peer, None, true);

@@ -1,5 +1,7 @@
 //! Whom this node greets, as its state and its peers' reach change.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
@@ -35,6 +37,8 @@ pub struct Rounds {
     tallied_at: Instant,
     /// When to nudge, should a commit still be lacking then.
     nudge_at: Option<Instant>,
+    /// Some of the members who have spoken while the group could hear nothing.
+    pub unheeded: BTreeSet<PersonId>,
 }
 
 impl Rounds {
@@ -67,12 +71,27 @@ impl Rounds {
     ) {
         self.follow_keys(cx, common);
         self.nudge(cx, common);
+        self.ask_unheeded(cx, common, hellos);
         spread_rumour(cx, common);
         if common.mesh.gossip.is_round_due(cx.now) {
             self.round(cx, common, hellos, needs_answers);
         }
         for (peer, reason) in common.mesh.gossip.take_due(cx.now) {
             greet_if_needed(cx, common, hellos, peer, reason);
+        }
+    }
+
+    fn ask_unheeded(&mut self, cx: &mut Context, common: &mut Common, hellos: &Hellos) {
+        match cx.rooms.of(common.quota.footing()).filter(|room| room.is_spent(cx.now)) {
+            None => {
+                for peer in std::mem::take(&mut self.unheeded) {
+                    greetings::greet(cx, common, hellos, peer, Tone::Ask);
+                }
+            }
+            Some(room) if room.is_busy(cx.now) && !self.unheeded.is_empty() => {
+                common.mesh.gossip.have_round_by(cx.now + tuning::RESTLESS_ROUND / 2)
+            }
+            Some(_) => {}
         }
     }
 
