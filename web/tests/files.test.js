@@ -146,6 +146,13 @@ test("a large file waits for a tap, says when nobody has it, and comes after a r
   await reader.press("Close");
   const found = await far.api("GET", "/app/search?text=dia+2.PDF");
   assert.equal(found.entries.length, 1);
+
+  await mesh.restart(nodes[0]);
+  await base.page.locator(".photo img").click();
+  await base.press("Withdraw");
+  await base.confirm("Withdraw");
+  await reader.reads("Photo", "Withdrawn");
+  assert.deepEqual(await sizesShown(reader), []);
 });
 
 test("a voice note is sent by letting go, dropped by sliding away, and plays at the reader", async (t) => {

@@ -13,11 +13,12 @@ const RATIOS = { least: 3 / 4, usual: 4 / 3, most: 2 };
 
 /** @typedef {import("./words.js").Named} Named */
 /** @typedef {{ id: string, after_removal: boolean, extensions?: { file?: Named }[] }} Message */
-/** @typedef {{ group: { id: string }, message: Message, inFull?: boolean }} Props */
+/** @typedef {{ group: { id: string }, message: Message, inFull?: boolean, isWithdrawn?: boolean }} Props */
 
 /** @param {Props} props */
 export function MessageFile(props) {
   const file = fileOf(props.message);
+  if (file && props.isWithdrawn) return html`<p class="text">${isolated(titleOf(file))}</p>`;
   return file && html`<${FileView} key=${props.message.id} file=${file} ...${props} />`;
 }
 

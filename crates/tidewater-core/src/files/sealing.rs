@@ -177,6 +177,16 @@ mod tests {
         }
     }
 
+    /// A short script gave the same from the formulas of `docs/protocol.md`, with Python's libraries.
+    #[test]
+    fn a_files_id_and_its_part_of_a_message_never_change() {
+        let SealedFile { file, label, .. } = sealed(7, &[5; 40_000]);
+        let id = "17fe1b045446eae0547cc1c9a9f59296aeb63e7adce9fb2a4db4d09fcb65d7df";
+        assert_eq!(label.id().to_string(), id);
+        let part = "39825e03bf2c94117161223180e8b53b090c79c8cb2ac3d2613793d561912787";
+        assert_eq!(blake3::hash(&crate::api::Extension::File(file).part().bytes).to_string(), part);
+    }
+
     #[test]
     fn a_list_fits_only_its_own_group_sender_size_and_key() {
         let SealedFile { label, blob, .. } = sealed(7, b"north ramp");

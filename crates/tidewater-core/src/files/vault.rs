@@ -29,6 +29,8 @@ pub struct Vault {
     /// The last file for which there was no room.
     refused: Option<Label>,
     tidy_at: Option<Instant>,
+    /// How many pieces have been given out in this [silence](Records::silence).
+    given: (Option<SyncMark>, Piece),
 }
 
 struct Blob {
@@ -72,9 +74,18 @@ impl Vault {
         let strays = BTreeMap::from_iter(store.iter().flat_map(|it| it.list()));
         let labels = Vec::from_iter(strays.keys().filter_map(|&id| catalogue::label(records, id)));
         let tidy_at = (!strays.is_empty()).then_some(now + tuning::FILE_GRACE);
-        let (blobs, taken, refused, cap_bytes) = Default::default();
-        let mut vault =
-            Vault { store, cap_bytes, blobs, strays, opened_at: now, taken, refused, tidy_at };
+        let (blobs, taken, refused, cap_bytes, given) = Default::default();
+        let mut vault = Vault {
+            store,
+            cap_bytes,
+            blobs,
+            strays,
+            opened_at: now,
+            taken,
+            refused,
+            tidy_at,
+            given,
+        };
         labels.iter().for_each(|label| vault.adopt(now, label));
         vault
     }
@@ -120,6 +131,13 @@ impl Vault {
             (blob.checked, blob.is_damaged) = (piece + 1, false);
         }
         bytes
+    }
+
+    /// Whether one more may be given out. What waits for a sync is in memory, and in none of the network's queues.
+    pub fn may_give(&mut self, records: &Records) -> bool {
+        let before = if self.given.0 == records.silence() { self.given.1 } else { 0 };
+        self.given = (records.silence(), before.saturating_add(1));
+        self.given.0.is_none() || before < tuning::PIECES_AT_ONCE
     }
 
     /// Checks a few more pieces. Says whether that has come to the last that is here, or to a false one.
@@ -293,7 +311,10 @@ impl Vault {
         let is_part = |it: &Blob| it.bytes < it.label.blob_bytes();
         let parts =
             self.blobs.iter().filter(|(_, it)| is_part(it) && is_idle(it.used_at, is_pressed(it)));
-        let strays = self.strays.keys().filter(|_| is_idle(self.opened_at, false));
+        let strays = self
+            .strays
+            .keys()
+            .filter(|_| is_idle(self.opened_at + tuning::KEEPER_PATIENCE, is_all_tight));
         let idle = Vec::from_iter(parts.map(|(id, _)| id).chain(strays).copied());
         let may_go = |it: &&Blob| {
             !is_part(it)

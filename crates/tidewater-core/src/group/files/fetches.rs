@@ -162,20 +162,23 @@ impl Fetches {
         if self.due_at.take_if(|at| *at <= cx.now).is_none() {
             return Vec::new();
         }
-        let (mut ended, mut running) = (Vec::new(), BTreeMap::<Reason, usize>::new());
+        let (mut ended, mut turns) = (Vec::new(), Vec::<(Reason, PersonId)>::new());
         let mut all = Vec::from_iter(&mut self.all);
         // The newest goes first, since someone may be looking at it.
         all.sort_by_key(|(_, it)| (it.search.is_none(), std::cmp::Reverse(it.added_at)));
         for (&id, fetch) in all {
-            let running = running.entry(fetch.reason).or_default();
-            if fetch.search.is_some() || *running < tuning::FETCHES_AT_ONCE {
+            let turn @ (reason, _) = (fetch.reason, fetch.label.sender);
+            let is_free = || {
+                turns.iter().filter(|it| it.0 == reason).count() < tuning::FETCHES_AT_ONCE
+                    && turns.iter().filter(|&&it| it == turn).count() < tuning::FETCHES_AT_ONCE / 2
+            };
+            if fetch.search.is_some() || is_free() {
                 let due_at = fetch.poll(cx, common);
                 ended.extend(due_at.is_none().then_some(id));
                 self.due_at = earliest([self.due_at, due_at]);
                 // Two members who each wait for the other's turn would wait for ever.
-                let takes_turn = |it: &Search| !it.is_waiting || fetch.reason == Reason::Small;
-                *running +=
-                    usize::from(due_at.is_some() && fetch.search.as_ref().is_some_and(takes_turn));
+                let takes_turn = |it: &&Search| !it.is_waiting || reason == Reason::Small;
+                turns.extend(fetch.search.as_ref().filter(takes_turn).and(due_at).map(|_| turn));
             }
         }
         for id in &ended {

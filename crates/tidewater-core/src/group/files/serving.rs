@@ -32,7 +32,7 @@ pub fn give(
 ) -> Result<(), (Piece, Excuse)> {
     let id = label.id();
     pieces.iter().try_for_each(|&piece| {
-        if !cx.view().has_room(Demand::Pieces(peer)) {
+        if !(cx.view().has_room(Demand::Pieces(peer)) && cx.vault.may_give(&cx.records)) {
             let is_here = piece < cx.vault.held(id);
             return Err((piece, if is_here { Excuse::Busy } else { Excuse::Lacking }));
         }
