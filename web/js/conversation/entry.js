@@ -132,7 +132,11 @@ function Message({ group, entry, message, continues, onShow }) {
                 </p>
                 ${revisionOf(message) && html`<${Replaced} earlier=${entry.replaces} onShow=${onShow} />`}
                 ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} fate=${entry.quoted_fate} onShow=${onShow} />`}
-                <${MessageFile} group=${group} message=${message} isWithdrawn=${entry.fate?.state === "withdrawn"} />
+                <${MessageFile}
+                  group=${group}
+                  message=${message}
+                  isWithdrawn=${entry.fate?.state === "withdrawn"}
+                />
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
                 ${message.extensions?.some((it) => it.unknown) && html`<p class="quote">${t.unknownPart}</p>`}

@@ -212,7 +212,7 @@ impl Fetch {
         if !cx.vault.ask_for_room(&cx.records, cx.now, &label) {
             self.give_up(cx, Excuse::Lacking);
             self.rest.hurry();
-            return (self.reason == Reason::User).then_some(self.rest.until);
+            return (self.reason >= Reason::Keeping).then_some(self.rest.until);
         }
         if self.search.is_none() {
             let entry = Entry::load(&cx.records, common.id, id)?;

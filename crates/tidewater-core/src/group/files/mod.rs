@@ -125,6 +125,7 @@ impl Files {
     /// This peer may have lost its disk.
     pub fn on_restarted(&mut self, peer: PersonId) {
         self.canvasses.forget(peer);
+        self.review.iter_mut().for_each(|it| it.on_restarted(peer));
     }
 
     /// Erases this node's copy, if three who rank before it hold theirs.

@@ -11,7 +11,7 @@ use crate::{
     epochs::roster::Roster,
     files::{catalogue::Entry, vault},
     group::common::Common,
-    ids::PersonId,
+    ids::{FileId, PersonId},
     messages::{Origin, twins::Place},
     room::Footing,
     seam::{GroupView, Reach, View},
@@ -44,8 +44,13 @@ pub fn readers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
             && common.clears(person)
             && !is_revoked(cx, common, person)
     });
-    readers.sort_by_cached_key(|person| codec::hash::<16, _>("file rank", &(id, person)));
+    readers.sort_by_cached_key(|&person| lot(id, person));
     readers
+}
+
+/// What a person is ranked by.
+pub fn lot(id: FileId, person: PersonId) -> [u8; 16] {
+    codec::hash("file rank", &(id, person))
 }
 
 /// Whether a peer may be given its ciphertext, or told anything of it. Nobody may while its message is a draft.

@@ -1,7 +1,9 @@
 //! Going through all of a group's files, a few at a time.
 //!
 //! No duty is stored, so a node works them out: at its start, whenever the members change or messages
-//! expire, and each half hour. Only that last kind of review audits.
+//! expire, and each half hour. It audits each half hour too, and when a keeper may have been lost.
+
+use std::collections::BTreeSet;
 
 use super::{
     canvass::{Aim, Canvasses},
@@ -13,12 +15,12 @@ use crate::{
     context::Context,
     files::{catalogue::Entry, vault},
     group::common::Common,
-    ids::FileId,
+    ids::{FileId, PersonId},
     ledger::LedgerDigest,
     messages::Origin,
     records::Records,
     room::Footing,
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
 };
 
@@ -28,11 +30,21 @@ pub struct Review {
     seen: Option<(LedgerDigest, Footing)>,
     /// Finds what to fetch and to erase. It waits for no network, so erasure is prompt.
     duties: Walk,
-    /// Begins canvasses, with this aim.
-    audits: (Walk, Aim),
+    /// Begins canvasses.
+    audits: (Walk, Occasion),
+    /// Those who were last cleared. And those who have since lost that or restarted, with when that may next be acted on.
+    members: Vec<PersonId>,
+    doubted: (BTreeSet<PersonId>, Instant),
     audit_at: Instant,
     /// How many walks there have been for audits.
     round: u64,
+}
+
+enum Occasion {
+    Routine,
+    /// These may have taken copies with them.
+    Loss(BTreeSet<PersonId>),
+    Deletion,
 }
 
 #[derive(Default)]
@@ -64,18 +76,37 @@ impl Walk {
 
 impl Review {
     pub fn new(now: Instant) -> Review {
-        let (duties, audits) = (Walk::default(), (Walk::default(), Aim::Audit));
-        Review { seen: None, duties, audits, audit_at: now + tuning::AUDIT_INTERVAL, round: 0 }
+        let (duties, audits) = (Walk::default(), (Walk::default(), Occasion::Routine));
+        let (seen, members, doubted) = Default::default();
+        Review {
+            seen,
+            duties,
+            audits,
+            members,
+            doubted,
+            audit_at: now + tuning::AUDIT_INTERVAL,
+            round: 0,
+        }
     }
 
     /// When it is next due. A canvass that ends has it polled anyway.
     pub fn deadline(&self, canvasses: &Canvasses) -> Option<Instant> {
         let audits = self.audits.0.due_at.filter(|_| !canvasses.is_busy());
-        crate::time::earliest([self.duties.due_at, audits, Some(self.audit_at)])
+        earliest([self.duties.due_at, audits, self.next_audit_at()])
+    }
+
+    /// One walk waits for the last.
+    fn next_audit_at(&self) -> Option<Instant> {
+        let for_loss = self.doubted.0.first().map(|_| self.doubted.1);
+        earliest([Some(self.audit_at), for_loss]).filter(|_| self.audits.0.due_at.is_none())
+    }
+
+    pub fn on_restarted(&mut self, peer: PersonId) {
+        self.doubted.0.extend(self.members.contains(&peer).then_some(peer));
     }
 
     pub fn hand_over(&mut self, now: Instant) {
-        self.audits.1 = Aim::Leave;
+        self.audits.1 = Occasion::Deletion;
         self.audits.0.due_at.get_or_insert(now);
     }
 
@@ -87,13 +118,21 @@ impl Review {
         has_erased: bool,
     ) {
         let state = (common.keys.book.digest(), common.quota.footing());
-        if self.seen.replace(state) != Some(state) || has_erased || self.audit_at <= cx.now {
+        if self.seen.replace(state) != Some(state) || has_erased {
             self.duties.ask(cx.now);
+            self.doubted.0.extend(self.members.drain(..).filter(|&it| !common.clears(it)));
+            let standing = common.keys.book.seats().standing().iter();
+            self.members.extend(standing.filter(|&&it| common.clears(it)));
         }
-        let (audits, aim) = &mut self.audits;
-        if self.audit_at <= cx.now {
-            (self.audit_at, self.round) = (cx.now + tuning::AUDIT_INTERVAL, self.round + 1);
-            audits.due_at.get_or_insert(cx.now);
+        if self.next_audit_at().is_some_and(|at| at <= cx.now) {
+            let next = (BTreeSet::new(), cx.now + tuning::FILE_GRACE);
+            self.audits.1 = Occasion::Loss(std::mem::replace(&mut self.doubted, next).0);
+            self.audits.0.ask(cx.now);
+            if self.audit_at <= cx.now {
+                (self.audit_at, self.round) = (cx.now + tuning::AUDIT_INTERVAL, self.round + 1);
+                self.audits.1 = Occasion::Routine;
+                self.duties.ask(cx.now);
+            }
         }
         let is_gone = |records: &Records, origin| match origin {
             Origin::Draft(cursor) => records.logged(cursor).is_none(),
@@ -110,16 +149,16 @@ impl Review {
         if canvasses.is_busy() {
             return;
         }
-        for entry in audits.step(cx, common, tuning::AUDITS_AT_ONCE) {
-            let id = entry.label.id();
-            if cx.vault.is_whole(id)
-                && (*aim == Aim::Leave || is_audit_due(cx, common, &entry, self.round))
-            {
-                canvasses.begin(cx.now, id, *aim);
-            }
-        }
-        if audits.due_at.is_none() {
-            *aim = Aim::Audit;
+        for entry in self.audits.0.step(cx, common, tuning::AUDITS_AT_ONCE) {
+            let aim = match &self.audits.1 {
+                _ if !cx.vault.is_whole(entry.label.id()) => continue,
+                Occasion::Deletion => Aim::Leave,
+                _ if !common.clears(cx.me) => continue,
+                Occasion::Routine if is_audit_due(cx, common, &entry, self.round) => Aim::Audit,
+                Occasion::Loss(people) if may_have_kept(cx, common, &entry, people) => Aim::Audit,
+                _ => continue,
+            };
+            canvasses.begin(cx.now, entry.label.id(), aim);
         }
     }
 }
@@ -155,7 +194,21 @@ fn is_audit_due(cx: &Context, common: &Common, entry: &Entry, round: u64) -> boo
     let id = entry.label.id();
     let period = || (1 + rank(cx, common, entry) / tuning::KEEPERS).pow(2) as u64;
     let turn = round + u64::from(u32::from_le_bytes(codec::prefix(&id.0)));
-    common.clears(cx.me) && (cx.vault.is_keeper(id) || turn.is_multiple_of(period()))
+    cx.vault.is_keeper(id) || turn.is_multiple_of(period())
+}
+
+/// Whether this node keeps a file, and one of these people ranks near enough to have done so too.
+fn may_have_kept(
+    cx: &Context,
+    common: &Common,
+    entry: &Entry,
+    people: &BTreeSet<PersonId>,
+) -> bool {
+    let (id, readers) = (entry.label.id(), ranks::readers(cx, common, entry));
+    let own = readers.iter().take_while(|&&it| it != cx.me).count();
+    let bound = readers.get(2 * (own + tuning::KEEPERS)).map(|&it| ranks::lot(id, it));
+    (own < tuning::KEEPERS || cx.vault.is_keeper(id))
+        && people.iter().any(|&it| bound.is_none_or(|bound| ranks::lot(id, it) < bound))
 }
 
 fn rank(cx: &Context, common: &Common, entry: &Entry) -> usize {
