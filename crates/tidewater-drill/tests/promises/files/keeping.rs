@@ -33,7 +33,13 @@ fn a_file_is_read_after_its_holders_are_wiped_restored_and_removed_one_by_one_wh
         }
         files.extend([0; 2].map(|_| save(&mut mesh, 0, group, PHOTO)));
         mesh.run_for(secs(120));
-        assert!(files.iter().all(|it| it.holders(&mesh).len() >= 3), "in turn {turn}");
+        for (at, file) in files.iter().enumerate() {
+            let states = Vec::from_iter((0..12).map(|it| file.state(&mesh, it)));
+            assert!(
+                file.holders(&mesh).len() >= 3,
+                "file {at}, turn {turn}, victim {victim}: {states:?}"
+            );
+        }
     }
     assert!(
         members.iter().all(|&node| blobs(&mesh, node) < files.len() - 2),
@@ -55,6 +61,20 @@ fn keepers_who_are_destroyed_and_never_removed_are_replaced_after_an_hour() {
     }
     let reader = (0..9).find(|&it| sent.state(&mesh, it) == Some(FileState::Absent)).unwrap();
     sent.open(&mut mesh, reader);
+}
+
+#[test]
+fn the_file_of_a_sender_who_has_since_been_removed_still_gets_new_keepers() {
+    let (mut mesh, group) = accepted(9, 9);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    let holders = sent.holders(&mesh);
+    let remover = (0..9).find(|it| !holders.contains(it)).unwrap();
+    for holder in holders {
+        mesh.remove(remover, group, holder);
+        mesh.inflict(holder, NodeFault::Destroy);
+        mesh.run_for(secs(90));
+        assert_eq!(sent.holders(&mesh).len(), 3);
+    }
 }
 
 #[test]
