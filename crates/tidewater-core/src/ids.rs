@@ -141,7 +141,6 @@ pub struct Number {
 impl PersonId {
     /// A number that orders a person's peers in a way of that person's own. It is the same in both
     /// directions and in all groups, so that those who choose by it need few sessions.
-    #[cfg_attr(feature = "next-mesh", expect(dead_code))]
     pub(crate) fn affinity(self, other: PersonId) -> u64 {
         let word = |id: PersonId| u64::from_le_bytes(crate::codec::prefix(&id.0[8..]));
         let mixed = (word(self) ^ word(other)).wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -108,9 +108,7 @@ impl Node {
                 net::Event::Echo(peer, token, echo) => {
                     groups.with(cx, token.group, |group, cx| group.on_echo(cx, peer, echo));
                 }
-                net::Event::Sounded(peer, token) => {
-                    groups.with(cx, token.group, |group, cx| group.on_sounded(cx, peer));
-                }
+                net::Event::Heard(peer) => groups.with_those_of(cx, peer, Group::on_heard),
                 net::Event::Silent(peer) => groups.with_those_of(cx, peer, Group::on_silent),
                 net::Event::Down(peer) => {
                     tracing::debug!(?peer, "down");

@@ -129,13 +129,20 @@ pub const ROUNDS_PER_WIDE_ONE: u32 = 6;
 pub const HEAP_WIDTH: usize = 4;
 /// The least time between two knocks for a group's missing, and between two at one of them.
 pub const CALL_GAPS: (Duration, Duration) = (ms(300), s(1));
-/// A member who has heard nobody for so long knocks at its partners, while the group has fresh news.
+/// A member who has heard nobody for so long knocks at its seniors, while the group has fresh news.
 /// That is a little more than the network leaves between the knocks of whoever watches it.
 pub const LONGEST_HUSH: Duration = ms(3200);
 /// The time between two knocks when all are called.
 pub const ROLL_GAP: Duration = ms(20);
-/// Between two knocks of all who sweep for one group. On a bridged mesh each may cost an ARP broadcast.
-pub const SWEEP_GAP: Duration = ms(5);
+/// A group is split if more than one member in so many is unheard.
+pub const SPLIT_SHARE: usize = 6;
+/// A split may have begun this long before it is found, and for this long after that its links are new.
+pub const FRESH_SPLIT: Duration = s(10);
+/// Between two knocks of a whole side: while any mesh can be asked to bear it, for a few who stay cut off,
+/// and when nothing is promised. On a bridged mesh each costs ARP broadcasts.
+pub const SWEEP_GAPS: [Duration; 3] = [Duration::from_micros(2500), ms(10), ms(40)];
+/// The laps of a sweep: one that fits twice in the ten seconds, with time to agree, and one that fits once.
+pub const SWEEP_LAPS: (Duration, Duration) = (s(3), ms(6500));
 /// How long what is abroad is left to the head: keys, and messages.
 pub const HEAD_STARTS: (Duration, Duration) = (ms(1500), s(5));
 /// What each member of a place adds to the span in which they then take turns at messages, and its longest.

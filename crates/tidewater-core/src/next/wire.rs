@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ids::PersonId, positions::Positions, surroundings::SiteLabel};
+use crate::{
+    epochs::header::EpochTag, ids::PersonId, positions::Positions, surroundings::SiteLabel,
+};
 
 /// What the receiver of an item is to do for others.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -20,8 +22,29 @@ pub struct Duty {
 pub enum MeshTalk {
     /// "I don't hear these members. If you do, name them as your neighbours."
     WhoHears(Vec<PersonId>),
-    /// "Someone here hears none of these. Try them." With a byte of the hash of those who stand.
-    Unheard(u8, Positions),
+    /// "I miss this member, or hear hardly anyone. See whether there is a split."
+    Missed(Option<PersonId>),
+    /// "The caller hears none of these. Try them."
+    Unheard(Unheard),
+    /// "That list no longer holds."
+    Heard(u16),
+    /// "I hear this one of your list."
+    Found(PersonId),
+    /// "I don't, so hold on to that link."
+    Rare,
+}
+
+/// Those whom one side of a split does not hear.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unheard {
+    /// Drawn by lot for each list.
+    pub id: u16,
+    /// The epoch whose roster is meant.
+    pub epoch: EpochTag,
+    /// Their positions in that.
+    pub people: Positions,
+    /// In what time each member is to try them all.
+    pub lap_ms: u32,
 }
 
 impl MeshTalk {
@@ -29,7 +52,10 @@ impl MeshTalk {
     pub(crate) fn kind(&self) -> &'static str {
         match self {
             MeshTalk::WhoHears(_) => "who hears",
-            MeshTalk::Unheard(..) => "unheard",
+            MeshTalk::Missed(_) => "missed",
+            MeshTalk::Unheard(_) | MeshTalk::Heard(_) => "unheard",
+            MeshTalk::Found(_) => "found",
+            MeshTalk::Rare => "rare",
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use tidewater_core::{
     PersonId, SiteLabel, codec,
-    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk, Trip},
+    epochs::header::EpochTag,
+    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk, Trip, Unheard},
 };
 
 use crate::fuzz::nonsense::{edge, few, maybe, positions};
@@ -53,9 +54,18 @@ pub fn odd_claim(u: &mut Unstructured, claim: Claim) -> Result<Claim> {
     Ok(Claim { bands, joins, trips, sites, is_split: u.arbitrary()?, ..claim })
 }
 
-pub fn odd_talk(u: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {
+pub fn odd_talk(u: &mut Unstructured, people: &[PersonId], epoch: EpochTag) -> Result<Talk> {
     if u.arbitrary()? {
-        return Ok(Talk::Mesh(MeshTalk::Unheard(u.arbitrary()?, positions(u)?)));
+        let (id, whom) = (u.arbitrary()?, *u.choose(people)?);
+        let list = Unheard { id, epoch, people: positions(u)?, lap_ms: u.arbitrary()? };
+        let all = [
+            MeshTalk::Unheard(list),
+            MeshTalk::Heard(id),
+            MeshTalk::Missed(Some(whom)),
+            MeshTalk::Found(whom),
+            MeshTalk::Rare,
+        ];
+        return Ok(Talk::Mesh(u.choose(&all)?.clone()));
     }
     Ok(errand(&few(u, |u| u.choose(people).copied())?))
 }

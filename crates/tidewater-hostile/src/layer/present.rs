@@ -5,6 +5,7 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use tidewater_core::{
     PersonId, codec,
+    epochs::header::EpochTag,
     wire::{Claim, Duty, Label, MeshTalk, Positions, Talk},
 };
 
@@ -49,6 +50,6 @@ pub fn odd_claim(_: &mut Unstructured, claim: Claim) -> Result<Claim> {
 }
 
 /// Any talk of the network's own.
-pub fn odd_talk(_: &mut Unstructured, people: &[PersonId]) -> Result<Talk> {
+pub fn odd_talk(_: &mut Unstructured, people: &[PersonId], _: EpochTag) -> Result<Talk> {
     Ok(errand(people))
 }

@@ -11,7 +11,7 @@ use std::{
 
 use rand::seq::IteratorRandom;
 
-use super::{link, places::Places, push::Copy, ring::Ring};
+use super::{Mesh, link, places::Places, push::Copy, ring::Ring};
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
@@ -239,6 +239,18 @@ impl Detours {
     pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
         self.asked.retain(|&it| is_member(it));
         self.helpers.retain(|&reader, helper| is_member(reader) && is_member(*helper));
+    }
+}
+
+/// A node that misses many, and has only a way or two out, leaves them to whoever is at the other end.
+pub fn pass_outwards(mesh: &Mesh, copies: &mut [Copy], absent: &mut Vec<PersonId>) {
+    let is_way_out = |it: &Copy| {
+        mesh.ring.is_lonely && mesh.ring.partners.contains(&it.to) && mesh.sweep.is_told()
+            || mesh.gossip.is_thread(it.to) && mesh.sweep.lists(it.to)
+    };
+    if absent.len() > tuning::FEW && copies.iter().any(is_way_out) {
+        copies.iter_mut().filter(|it| is_way_out(it)).for_each(|it| it.readers.extend(&*absent));
+        absent.clear();
     }
 }
 

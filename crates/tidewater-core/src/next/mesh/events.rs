@@ -2,7 +2,7 @@
 
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{link, parking::Pushed, spreading};
+use super::{link, parking::Pushed, spreading, sweep};
 use crate::{
     context::Context,
     group::Group,
@@ -35,18 +35,19 @@ impl Group {
             let mesh = &mut self.common.mesh;
             mesh.census.on_echo(cx.now, peer, echo);
             mesh.sites.on_echo(cx.now, peer, echo);
-            mesh.ring.on_echo(cx.now, peer);
-            mesh.sweep.on_echo(cx.now, peer);
-            mesh.detours.on_echo(cx, self.common.id, peer);
-            mesh.on_sign(cx, peer);
-            link::pardon(cx, peer);
+            self.on_heard(cx, peer);
         }
     }
 
-    /// Someone has knocked who had not answered a knock.
-    pub fn on_sounded(&mut self, cx: &mut Context, peer: PersonId) {
-        if self.common.mesh.ring.is_lonely {
-            link::try_knock(cx, self.common.id, peer);
+    /// Someone has echoed a knock, of this group's or of another's.
+    pub fn on_heard(&mut self, cx: &mut Context, peer: PersonId) {
+        if self.seats(peer) {
+            let mesh = &mut self.common.mesh;
+            mesh.ring.on_echo(cx.now, peer);
+            mesh.detours.on_echo(cx, self.common.id, peer);
+            mesh.on_sign(cx, peer);
+            link::pardon(cx, peer);
+            sweep::on_echo(cx, &mut self.common, peer);
         }
     }
 
@@ -55,6 +56,15 @@ impl Group {
             let mesh = &mut self.common.mesh;
             mesh.gossip.has_rumour |= mesh.gossip.was_told_rumour(peer);
             mesh.duties.doubt(cx.now, peer, None, false);
+            // When a relay dies hundreds miss it, so that is left to its neighbours.
+            let is_next = mesh.ring.partners.first() == Some(&peer)
+                || mesh.ring.bridges.contains(&peer)
+                || link::knocked_at(cx, peer).is_some();
+            if (is_next || mesh.has_committed || mesh.sweep.has_told(peer))
+                && !mesh.sweep.lists(peer)
+            {
+                mesh.muster.doubt(cx.now, Some(peer));
+            }
             mesh.ring.on_silent(peer);
             mesh.census.on_silent(cx, &mesh.places, &mesh.ring, peer);
         }

@@ -66,6 +66,12 @@ pub fn timeout(cx: &Context, peer: PersonId) -> Duration {
     cx.transport.net.timeout(cx.now, peer)
 }
 
+/// How long its echo may take if no queue stands. A node that has lost its links suspects one, with no proof.
+pub fn echo_wait(cx: &Context, peer: PersonId) -> Duration {
+    let usual = cx.transport.distance(peer).max(cx.transport.net.round_trip());
+    timeout(cx, peer).min(3 * usual).max(crate::tuning::ECHO_WAITS.0)
+}
+
 /// Whether no queue stands on the way to a peer.
 pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
@@ -96,6 +102,17 @@ pub fn call(cx: &mut Context, group: GroupId, peer: PersonId) {
 /// The same, unless air is too short for it.
 pub fn try_knock(cx: &mut Context, group: GroupId, peer: PersonId) {
     cx.transport.knock(group, peer);
+}
+
+/// Knocks for all of the node's groups at someone who may well be gone, unless one has done so within `rest`.
+/// Says whether the node's allowance had room.
+pub fn sound(cx: &mut Context, peer: PersonId, rest: Duration) -> bool {
+    cx.transport.sound(peer, rest, false)
+}
+
+/// The same, unless air is too short for it, or the peer's place has had its share.
+pub fn try_sound(cx: &mut Context, peer: PersonId, rest: Duration) {
+    cx.transport.sound(peer, rest, true);
 }
 
 /// A silent peer has echoed, so it is worth trying again.

@@ -10,7 +10,7 @@
 //! | [`events`] | What the transport tells a group. |
 //! | [`link`] | All that the mesh knows and asks of the node's network. |
 //! | [`places`], [`sites`], [`survey`], [`census`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
-//! | [`ring`], [`calls`], [`sweep`] | Who answers, and whom this node keeps in step with. |
+//! | [`ring`], [`calls`], [`muster`], [`sweep`] | Who answers, and whom this node keeps in step with. |
 //! | [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
 //! | [`tips`] | Whom to tell of which messages by name. |
@@ -33,6 +33,7 @@ mod greetings;
 mod leaves;
 mod link;
 mod lookout;
+mod muster;
 mod parking;
 mod places;
 mod pulse;
@@ -90,6 +91,7 @@ pub struct Mesh {
     census: Census,
     ring: Ring,
     calls: Calls,
+    muster: muster::Muster,
     sweep: sweep::Sweep,
     duties: Duties,
     detours: Detours,
@@ -129,6 +131,7 @@ impl Mesh {
             census: Census::default(),
             ring: Ring::default(),
             calls: Calls::default(),
+            muster: Default::default(),
             sweep: Default::default(),
             duties: Duties::default(),
             detours: Detours::default(),
@@ -287,11 +290,17 @@ impl Driver {
         tips::poll(cx, common);
         self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
         let has_news = rounds::is_fresh(cx, common);
-        sweep::poll(cx, common, has_news);
-        let swept_at = common.mesh.sweep.deadline();
+        let Mesh { calls, ring, muster, sweep, .. } = &mut common.mesh;
+        if calls.take_hush(cx, ring, has_news) && !sweep.is_told() {
+            muster.doubt(cx.now, None);
+        }
+        muster::poll(cx, common);
+        sweep::poll(cx, common);
+        rounds::follow_ring(cx, common);
+        let swept_at = earliest([common.mesh.muster.deadline(), common.mesh.sweep.deadline()]);
         let Mesh { census, sites, ring, calls, duties, detours, gossip, receipts, .. } =
             &mut common.mesh;
-        calls.poll(cx, common.id, ring, (has_news, gossip.followers().count()));
+        calls.poll(cx, ring, has_news);
         earliest([
             receipts.deadline(),
             cx.transport.yields_until(),
@@ -356,9 +365,16 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
             let people = Vec::from_iter(people.iter().copied().take(tuning::FEW).filter(may_hear));
             detours.on_question(cx, common.id, peer, people);
         }
-        Talk::Mesh(MeshTalk::Unheard(check, people)) if common.seats(peer) => {
-            sweep::on_unheard(cx, common, peer, (*check, people))
+        Talk::Mesh(MeshTalk::Unheard(list)) if common.seats(peer) => {
+            sweep::on_unheard(cx, common, peer, list)
         }
+        &Talk::Mesh(MeshTalk::Heard(id)) if common.seats(peer) => sweep::on_end(cx, common, id),
+        &Talk::Mesh(MeshTalk::Missed(whom)) if common.seats(peer) => {
+            let whom = whom.filter(|&it| it != cx.me && common.seats(it));
+            common.mesh.muster.doubt(cx.now, whom)
+        }
+        &Talk::Mesh(MeshTalk::Found(whom)) => sweep::on_found(cx, &mut common.mesh, peer, whom),
+        Talk::Mesh(MeshTalk::Rare) => sweep::on_rare(cx, &mut common.mesh, peer),
         Talk::WhoElse => receipts::name_neighbours(cx, common, peer),
         Talk::Neighbours(people) if common.seats(peer) => {
             let Mesh { census, detours, places, ring, .. } = &mut common.mesh;

@@ -7,7 +7,7 @@
 //! | *bridges* | each place's *head*, its senior who answers, and other heads | both |
 //!
 //! A node walks along the ring until someone answers. Those whom it passes are *missing*, and it
-//! alone knocks for them. That finds the end of a partition. Nobody tells another who is absent.
+//! alone knocks for them. That finds the end of a partition.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +31,8 @@ pub struct Ring {
     others: Vec<PersonId>,
     /// Those who have used up their tries, and have given no sign since.
     absent: BTreeSet<PersonId>,
+    /// Those whom a muster has not heard, and who have given none either.
+    unheard: BTreeSet<PersonId>,
     /// When each has last echoed a knock.
     echoed_at: BTreeMap<PersonId, Instant>,
     /// The next few who answer. The first is greeted in each round.
@@ -57,7 +59,9 @@ impl Ring {
     }
 
     pub fn is_absent(&self, cx: &Context, person: PersonId) -> bool {
-        self.absent.contains(&person) || link::is_silent(cx, person)
+        self.absent.contains(&person)
+            || self.unheard.contains(&person)
+            || link::is_silent(cx, person)
     }
 
     pub fn absent(&self) -> impl Iterator<Item = PersonId> {
@@ -74,9 +78,15 @@ impl Ring {
         self.walked_for.take_if(|_| is_new);
     }
 
+    /// These are beyond a split, and no others are said to be.
+    pub fn take_word(&mut self, people: impl IntoIterator<Item = PersonId>) {
+        let before = std::mem::replace(&mut self.unheard, people.into_iter().collect());
+        self.walked_for.take_if(|_| before != self.unheard);
+    }
+
     /// There is a sign of a member. Says whether it had been absent.
     pub fn on_sign(&mut self, person: PersonId) -> bool {
-        let is_back = self.absent.remove(&person);
+        let is_back = self.absent.remove(&person) | self.unheard.remove(&person);
         self.walked_for.take_if(|_| is_back || self.missing.contains(&person));
         is_back
     }
@@ -91,7 +101,7 @@ impl Ring {
         cx: &Context,
         people: impl IntoIterator<Item = PersonId>,
     ) -> Option<PersonId> {
-        let mut people = people.into_iter().enumerate();
+        let mut people = people.into_iter().filter(|it| !self.unheard.contains(it)).enumerate();
         people.find(|&(passed, it)| self.is_there(cx, it, passed)).map(|(_, person)| person)
     }
 
@@ -167,7 +177,7 @@ impl Ring {
                 passed = if passed < tuning::TRIED_UNHEARD { 0 } else { passed };
             } else {
                 missing.push(person);
-                passed += 1;
+                passed += usize::from(!self.unheard.contains(&person));
             }
         }
         self.is_lonely = partners.len() < tuning::COMPANY && !missing.is_empty();

@@ -211,7 +211,7 @@ impl Rounds {
 
 /// Walks the ring if anything has changed, and has new partners greeted.
 pub fn follow_ring(cx: &mut Context, common: &mut Common) {
-    let Mesh { ring, places, gossip, calls, census, .. } = &mut common.mesh;
+    let Mesh { ring, places, gossip, census, .. } = &mut common.mesh;
     if !ring.is_stale(places) {
         return;
     }
@@ -229,9 +229,6 @@ pub fn follow_ring(cx: &mut Context, common: &mut Common) {
     // Those whom it no longer follows have to be told so.
     let followed = Vec::from_iter(gossip.followed());
     followed.into_iter().for_each(|it| gossip.plan(it, cx.now + wait, Reason::Rumour));
-    if ring.is_lonely && !was_lonely {
-        calls.on_lonely(cx);
-    }
     if 4 * ring.absent().count().max(ring.missing.len()) > ring.others().len() {
         census.split_at = Some(cx.now);
     }

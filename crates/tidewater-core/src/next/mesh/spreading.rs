@@ -235,7 +235,7 @@ fn send_all(
     cx: &mut Context,
     common: &mut Common,
     parcel: &Arc<Parcel>,
-    (mut copies, absent): (Vec<Copy>, Vec<PersonId>),
+    (mut copies, mut absent): (Vec<Copy>, Vec<PersonId>),
     (duty, begun_at): (impl Fn(PersonId) -> Duty, Instant),
 ) {
     let mesh = &mut common.mesh;
@@ -245,6 +245,7 @@ fn send_all(
         .iter()
         .filter(|&&it| mesh.places.are_together(cx.me, it))
         .for_each(|&it| mesh.gossip.forget(it));
+    super::detours::pass_outwards(mesh, &mut copies, &mut absent);
     mesh.detours.add_to(cx, (&mesh.places, &mesh.ring), parcel, &mut copies, absent);
     for copy in copies {
         let duty = duty(copy.to);

@@ -1,154 +1,298 @@
 //! Finding the few links across a split.
 //!
-//! The ring knocks only from the edge of a gap, and any one pair may be all that joins two parts. So
-//! whoever misses much of the group tells the rest whom, and each of them tries those in turn. All of
-//! them together keep to one rate. A pair that works where the next few don't is a *thread*, whose ends
-//! follow each other. If those work too, the ring will find a way by itself.
+//! Any one pair may be all that joins two sides. So a [muster](super::muster)'s list of the unheard goes
+//! down a tree of the rest, and each of those tries them in turn. Whoever hears one tells its parent. If
+//! the parent hears that one too, the find is the parent's, and so a heal comes to the caller, who ends
+//! the sweep. If not, the pair is a *thread*, whose ends follow each other.
 
-use rand::seq::SliceRandom;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use super::{Mesh, link};
+use rand::RngExt;
+
+use super::{Mesh, link, places::Places};
 use crate::{
-    codec,
     context::Context,
-    group::common::Common,
+    group::{common::Common, pushes},
     ids::PersonId,
     positions::Positions,
     seam::Class,
     time::{Instant, earliest},
     tuning,
-    wire::{MeshTalk, Talk},
+    wire::{MeshTalk, Talk, Unheard},
 };
 
-/// One group's sweep.
+/// One node's part in one group's sweep.
 #[derive(Default)]
 pub struct Sweep {
-    /// Those who are said to be unheard, in an order of this node's own.
-    people: Vec<PersonId>,
-    /// When that was last said, and of how many.
-    told: Option<(Instant, usize)>,
-    turn: usize,
+    list: Option<List>,
+    /// The latest lists, which may come again by another way.
+    seen: VecDeque<u16>,
+    /// Where its lap has got to, in an order of this node's own. A new list goes on from there.
+    cursor: u64,
     due_at: Option<Instant>,
-    /// Who has echoed, and how many more are to be tried before it is taken for a thread.
-    found: Option<(PersonId, usize)>,
-    /// When this node is to tell of those whom it misses itself.
-    tell_at: Option<Instant>,
-    /// Whether it has, and has yet to say that they are back.
-    has_told: bool,
-    /// Whether the last word was that some are unheard.
-    is_on: bool,
+    /// The knocks since the last echo.
+    misses: usize,
+    /// Another's word on who is absent counts once a few of those have had their time.
+    is_borne_out: bool,
+    borne_out_at: Option<Instant>,
+    /// The finds that it is looking into, by who has made them.
+    checks: BTreeMap<PersonId, Check>,
+    /// When its threads end, unless another list comes.
+    threads_until: Option<Instant>,
+}
+
+struct List {
+    id: u16,
+    people: Vec<PersonId>,
+    gap: Duration,
+    /// Who has told this node, unless it is the caller, and whom it has told.
+    parent: Option<PersonId>,
+    children: Vec<PersonId>,
+    /// Who has last echoed.
+    found: Option<PersonId>,
+}
+
+struct Check {
+    person: PersonId,
+    since: Instant,
+    knocks_left: usize,
+    due_at: Instant,
 }
 
 impl Sweep {
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([self.due_at, self.tell_at])
+        earliest([
+            self.due_at,
+            self.borne_out_at,
+            self.checks.values().map(|it| it.due_at).min(),
+            self.threads_until,
+        ])
     }
 
-    /// A member has echoed.
-    pub fn on_echo(&mut self, now: Instant, person: PersonId) {
-        match self.found {
-            _ if !self.people.contains(&person) => {}
-            None => (self.found, self.due_at) = (Some((person, tuning::FEW)), Some(now)),
-            Some((first, _)) if first == person => {}
-            Some(_) => (self.found, self.people) = Default::default(),
+    /// Whether it has been told of a split.
+    pub fn is_told(&self) -> bool {
+        self.list.as_ref().is_some_and(|it| !it.people.is_empty())
+    }
+
+    /// Whether it has passed that on to this member.
+    pub fn has_told(&self, person: PersonId) -> bool {
+        self.list.as_ref().is_some_and(|it| it.children.contains(&person))
+    }
+
+    /// Whether someone is said to be beyond that.
+    pub fn lists(&self, person: PersonId) -> bool {
+        self.list.as_ref().is_some_and(|it| it.people.contains(&person))
+    }
+}
+
+/// Has all of this side try these people once in each `lap`.
+pub fn begin(cx: &mut Context, common: &mut Common, people: Vec<PersonId>, lap: Duration) {
+    let id = cx.rng.random();
+    take(cx, common, None, (id, lap), people);
+}
+
+/// A member passes on a list.
+pub fn on_unheard(cx: &mut Context, common: &mut Common, from: PersonId, list: &Unheard) {
+    let Mesh { sweep, claims, places, .. } = &mut common.mesh;
+    let is_caller = sweep.list.as_ref().is_some_and(|it| it.parent.is_none());
+    let Ok(epoch) = pushes::epoch_of(&common.keys, list.epoch) else { return };
+    if !is_caller && !sweep.seen.contains(&list.id) && claims.take(cx.now) {
+        let people = list.people.within(epoch.roster.len()).map(|at| epoch.roster[usize::from(at)]);
+        let people = Vec::from_iter(people.filter(|&it| it != cx.me && places.of(it).is_some()));
+        let lap = Duration::from_millis(list.lap_ms.into()).max(tuning::RESTLESS_ROUND);
+        take(cx, common, Some(from), (list.id, lap), people);
+    }
+}
+
+fn take(
+    cx: &mut Context,
+    Common { id: group, keys, mesh, .. }: &mut Common,
+    parent: Option<PersonId>,
+    (id, lap): (u16, Duration),
+    mut people: Vec<PersonId>,
+) {
+    let Mesh { ring, places, sweep, gossip, .. } = mesh;
+    people.sort_unstable();
+    let is_there = |it| people.binary_search(&it).is_err() && !link::is_silent(cx, it);
+    let mut children = neighbours(cx.me, places, parent.is_none(), is_there);
+    children.retain(|&it| Some(it) != parent);
+    if let Some(head) = keys.head.epoch() {
+        let positions = Vec::from_iter(people.iter().filter_map(|&it| head.roster.position(it)));
+        let (epoch, lap_ms) = (head.tag(), lap.as_millis() as u32);
+        let list = Unheard { id, epoch, people: Positions::new(&positions), lap_ms };
+        for &child in &children {
+            let talk = Talk::Mesh(MeshTalk::Unheard(list.clone()));
+            cx.transport.talk(child, Class::Request, *group, talk);
+        }
+    }
+    people.sort_by_key(|&it| cx.me.affinity(it));
+    ring.take_word(
+        people.iter().copied().filter(|&it| sweep.is_borne_out && !gossip.is_thread(it)),
+    );
+    let gap = lap / people.len().max(1) as u32;
+    sweep.due_at = earliest([sweep.due_at, Some(cx.now + gap.mul_f32(cx.rng.random()))]);
+    sweep.seen.truncate(tuning::FEW);
+    sweep.seen.push_front(id);
+    sweep.list = Some(List { id, people, gap, parent, children, found: None });
+    sweep.threads_until = None;
+}
+
+/// This node's neighbours in a tree of those who are there: a heap in each place, and one of their seniors.
+/// The caller tells a few directly, since they may not hear each other.
+fn neighbours(
+    me: PersonId,
+    places: &Places,
+    is_caller: bool,
+    is_there: impl Fn(PersonId) -> bool,
+) -> Vec<PersonId> {
+    let there = |place| places.members(place).iter().copied().filter(|&it| is_there(it));
+    let all = Vec::from_iter((0..places.count()).flat_map(there).filter(|&it| it != me));
+    if all.len() <= tuning::FEW {
+        return if is_caller { all } else { Vec::new() };
+    }
+    let home = Vec::from_iter(places.of(me).into_iter().flat_map(there));
+    let seniors = Vec::from_iter((0..places.count()).filter_map(|it| there(it).next()));
+    let mut people = Vec::new();
+    for heap in [home, seniors] {
+        let Some(own) = heap.iter().position(|&it| it == me) else { continue };
+        people.extend(own.checked_sub(1).map(|at| heap[at / tuning::HEAP_WIDTH]));
+        people.extend(heap.iter().skip(own * tuning::HEAP_WIDTH + 1).take(tuning::HEAP_WIDTH));
+    }
+    people
+}
+
+/// Ends the sweep that this node has begun.
+pub fn end(cx: &mut Context, common: &mut Common) {
+    let own = common.mesh.sweep.list.as_ref().filter(|it| it.parent.is_none());
+    own.map(|it| it.id).into_iter().for_each(|id| on_end(cx, common, id));
+}
+
+/// A list no longer holds.
+pub fn on_end(cx: &mut Context, common: &mut Common, id: u16) {
+    let Mesh { sweep, ring, .. } = &mut common.mesh;
+    let Some(list) = sweep.list.take_if(|it| it.id == id) else { return };
+    for child in list.children {
+        cx.transport.talk(child, Class::Keys, common.id, Talk::Mesh(MeshTalk::Heard(id)));
+    }
+    (sweep.due_at, sweep.misses, sweep.is_borne_out, sweep.borne_out_at) = Default::default();
+    sweep.threads_until = Some(cx.now + tuning::FRESH_SPLIT);
+    sweep.checks.remove(&cx.me);
+    ring.take_word([]);
+}
+
+/// A member has echoed.
+pub fn on_echo(cx: &mut Context, common: &mut Common, person: PersonId) {
+    let Mesh { sweep, ring, gossip, muster, .. } = &mut common.mesh;
+    let is_find = |it: &&mut List| it.people.contains(&person) && !gossip.is_thread(person);
+    let Some(list) = sweep.list.as_mut().filter(is_find) else { return };
+    let (misses, last) = (std::mem::take(&mut sweep.misses), list.found.replace(person));
+    let is_wide = last.is_some_and(|it| it != person) && misses <= tuning::FEW;
+    (sweep.is_borne_out, sweep.borne_out_at) = (sweep.is_borne_out && !is_wide, None);
+    match list.parent {
+        // Whoever hears many of them is no longer on this side.
+        Some(_) if is_wide => {
+            list.people.clear();
+            sweep.threads_until = Some(cx.now + 2 * tuning::FRESH_NEWS);
+            ring.take_word([]);
+        }
+        Some(_) if last == Some(person) && misses == 0 => {}
+        Some(parent) => {
+            cx.transport.talk(parent, Class::Keys, common.id, Talk::Mesh(MeshTalk::Found(person)));
+            // At a heal everyone finds someone, and the end is on its way.
+            sweep.due_at =
+                sweep.due_at.max(sweep.is_borne_out.then(|| cx.now + tuning::RESTLESS_ROUND));
+        }
+        None if is_wide => {
+            muster.on_heal(cx.now);
+            end(cx, common);
+        }
+        None => {
+            let check = Check { person, since: cx.now, knocks_left: tuning::FEW, due_at: cx.now };
+            sweep.checks.entry(cx.me).or_insert(check);
         }
     }
 }
 
-/// Tells of a split, and knocks, if either is due.
-pub fn poll(cx: &mut Context, common: &mut Common, has_news: bool) {
-    let Mesh { ring, sweep, .. } = &mut common.mesh;
-    let (now, others) = (cx.now, ring.others().len());
-    let is_split = 4 * ring.missing.len() > others && others > tuning::FEW;
-    // The ring takes some to be missing before it has knocked for them.
-    let told_until = sweep.told.map_or(now, |(at, _)| at + tuning::IDLE_ROUND);
-    let tell_at = *sweep.tell_at.get_or_insert(now + tuning::CALL_GAPS.1);
-    sweep.tell_at = is_split.then_some(tell_at.max(told_until));
-    if sweep.tell_at.take_if(|at| *at <= now).is_some() && link::is_calm(cx, cx.me) {
-        let is_unheard = |it| ring.sign_at(cx, it).is_none_or(|at| now - at > tuning::CALL_GAPS.1);
-        let unheard = Vec::from_iter(ring.missing.iter().copied().filter(|&it| is_unheard(it)));
-        sweep.has_told = true;
-        take(cx, common, cx.me, unheard);
-    } else if !is_split && std::mem::take(&mut sweep.has_told) {
-        // At a heal every sweeper finds someone, and each false thread would carry all news across again.
-        take(cx, common, cx.me, Vec::new());
-    }
-    knock(cx, common, has_news);
-}
-
-/// A member does not hear these.
-pub fn on_unheard(cx: &mut Context, common: &mut Common, from: PersonId, list: (u8, &Positions)) {
-    let standing = common.keys.book.seats().standing();
-    if list.0 == check_of(standing) {
-        let people = list.1.within(standing.len()).map(|at| standing[usize::from(at)]).collect();
-        take(cx, common, from, people);
+/// A member whom this node has told of the unheard hears one.
+pub fn on_found(cx: &Context, mesh: &mut Mesh, child: PersonId, person: PersonId) {
+    let is_child = mesh.sweep.list.as_ref().is_some_and(|it| it.children.contains(&child));
+    if is_child && mesh.places.of(person).is_some() {
+        let knocks_left = usize::from(link::tries(cx)) + 1;
+        let check = Check { person, since: cx.now, knocks_left, due_at: cx.now };
+        mesh.sweep.checks.entry(child).or_insert(check);
     }
 }
 
-/// Sweeps for these, and passes them on at home, unless that has lately been done for about as many.
-fn take(cx: &mut Context, common: &mut Common, from: PersonId, mut people: Vec<PersonId>) {
-    let Mesh { ring, places, sweep, .. } = &mut common.mesh;
-    let is_old = |(at, count)| cx.now - at < tuning::IDLE_ROUND / 2 && people.len() <= 2 * count;
-    let is_known = if people.is_empty() { !sweep.is_on } else { sweep.told.is_some_and(is_old) };
-    if is_known || people.contains(&cx.me) {
-        return;
+/// This node's parent does not hear whom it has found. Either link may be the rare one.
+pub fn on_rare(cx: &Context, Mesh { sweep, gossip, .. }: &mut Mesh, from: PersonId) {
+    let list = sweep.list.as_ref().filter(|it| it.parent == Some(from));
+    if let Some(found) = list.and_then(|it| it.found) {
+        tracing::debug!(?found, "holds a thread");
+        [found, from].into_iter().for_each(|it| gossip.add_thread(it, cx.now));
     }
-    // An end does not make the last list news again, or the two would chase each other round.
-    let count = if people.is_empty() { usize::MAX / 2 } else { people.len() };
-    (sweep.told, sweep.due_at) = (Some((cx.now, count)), sweep.due_at.or(Some(cx.now)));
-    sweep.is_on = !people.is_empty();
-    let standing = common.keys.book.seats().standing();
-    let positions = (0..).zip(standing).filter(|(_, it)| people.contains(it)).map(|(at, _)| at);
-    let list = MeshTalk::Unheard(check_of(standing), Positions::new(&Vec::from_iter(positions)));
-    let mut next = ring.heap(cx, places, |it| !people.contains(&it));
-    next.extend(ring.partners.first().filter(|it| !next.contains(it)));
-    next.retain(|&it| it != from);
-    for peer in next {
-        cx.transport.talk(peer, Class::Request, common.id, Talk::Mesh(list.clone()));
-    }
-    // A lap that is under way goes on.
-    sweep.people.retain(|it| people.contains(it));
-    people.retain(|it| !sweep.people.contains(it));
-    people.shuffle(&mut cx.rng);
-    sweep.people.extend(people);
 }
 
-fn knock(cx: &mut Context, common: &mut Common, has_news: bool) {
-    let Mesh { ring, sweep, gossip, .. } = &mut common.mesh;
-    let (now, count) = (cx.now, sweep.people.len());
-    if sweep.due_at.take_if(|at| *at <= now).is_none() {
-        return;
+/// Knocks, if that is due.
+pub fn poll(cx: &mut Context, common: &mut Common) {
+    let (now, Mesh { sweep, gossip, ring, .. }) = (cx.now, &mut common.mesh);
+    if sweep.threads_until.take_if(|at| *at <= now).is_some() {
+        gossip.drop_threads(now);
     }
-    if count == 0 || sweep.told.is_none_or(|(at, _)| now - at > 2 * tuning::IDLE_ROUND) {
-        (sweep.found, sweep.people, sweep.turn) = Default::default();
-        return gossip.drop_threads(now);
-    }
-    let sweepers = (ring.others().len() + 1).saturating_sub(count) as u32;
-    let lap = tuning::LONGEST_HUSH * u32::from(sweep.turn >= count);
-    let gap = (tuning::SWEEP_GAP * sweepers).max(lap / count as u32);
-    let mut gap = gap.max(tuning::ROLL_GAP) * if has_news { 1 } else { 3 };
-    // Behind a queue, or with knocks held back, silence is no sign that a link is rare.
-    sweep.found.take_if(|it| !(link::is_calm(cx, cx.me) && link::is_calm(cx, it.0)));
-    match &mut sweep.found {
-        Some((thread, 0)) => {
-            gossip.add_thread(*thread, now);
-            sweep.found = None;
+    if sweep.due_at.take_if(|at| *at <= now).is_some() {
+        sweep.due_at = sweep.knock(cx).map(|wait| now + wait);
+        if !sweep.is_borne_out && sweep.misses > usize::from(link::tries(cx)).max(tuning::COMPANY) {
+            sweep.borne_out_at.get_or_insert(now + 2 * link::echo_wait(cx, cx.me));
         }
-        Some((thread, left)) => {
-            *left -= 1;
-            gap = if *left == 0 { link::timeout(cx, *thread) } else { tuning::ROLL_GAP };
+    }
+    if let Some((_, list)) = sweep.borne_out_at.take_if(|at| *at <= now).zip(sweep.list.as_ref()) {
+        sweep.is_borne_out = true;
+        ring.take_word(
+            list.people
+                .iter()
+                .copied()
+                .filter(|&it| !gossip.is_thread(it) && Some(it) != list.found),
+        );
+    }
+    for (finder, check) in Vec::from_iter(sweep.checks.extract_if(.., |_, it| it.due_at <= now)) {
+        let Check { person, since, knocks_left, .. } = check;
+        let (is_own, wait) = (finder == cx.me, link::echo_wait(cx, person));
+        let is_shared = !is_own && ring.sign_at(cx, person).is_some_and(|at| since - at < wait);
+        // Behind a queue, silence is no sign that a link is rare.
+        if is_shared || !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
+            continue;
         }
-        None => {}
+        if let Some(knocks_left) = knocks_left.checked_sub(1) {
+            match is_own {
+                true => _ = sweep.knock(cx),
+                false => link::call(cx, common.id, person),
+            }
+            let due_at = now + if knocks_left == 0 { 2 * wait } else { wait / 3 };
+            sweep.checks.insert(finder, Check { knocks_left, due_at, ..check });
+        } else if is_own {
+            tracing::debug!(found = ?person, "holds a thread");
+            gossip.add_thread(person, now);
+        } else {
+            cx.transport.talk(finder, Class::Keys, common.id, Talk::Mesh(MeshTalk::Rare));
+        }
     }
-    sweep.turn += 1;
-    let person = sweep.people[sweep.turn % count];
-    if link::is_calm(cx, cx.me) && !gossip.is_thread(person) {
-        link::call(cx, common.id, person);
-    }
-    sweep.due_at = Some(now + gap);
 }
 
-/// Positions mean something only among the same members.
-fn check_of(standing: &[PersonId]) -> u8 {
-    codec::hash::<1, _>("standing", &standing)[0]
+impl Sweep {
+    /// Tries the next of the unheard, and says how long to wait after that.
+    fn knock(&mut self, cx: &mut Context) -> Option<Duration> {
+        let List { people, gap, .. } = self.list.as_ref()?;
+        let next = people.partition_point(|&it| cx.me.affinity(it) <= self.cursor);
+        let &person = people.get(next).or(people.first())?;
+        if !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
+            return Some(tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>()).max(*gap));
+        }
+        // Another of this node's groups may just have tried the same person.
+        if link::sound(cx, person, *gap * people.len() as u32 / 2) {
+            (self.cursor, self.misses) = (cx.me.affinity(person), self.misses + 1);
+        }
+        Some(*gap)
+    }
 }

@@ -6,10 +6,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
+    time::Duration,
 };
 
 use super::{
     Class, Echo, Event, Net,
+    bucket::Bucket,
     peer::{Kind, Parcel},
     route::Way,
     session::noise::{self, Index},
@@ -21,7 +23,8 @@ use crate::{entropy::Entropy, ids::PersonId, surroundings::SiteLabel, time::Inst
 struct Knock<T> {
     person: PersonId,
     address: SocketAddr,
-    token: T,
+    /// None for a *sounding*: a knock at someone who may well be gone, whose loss says nothing of the way.
+    token: Option<T>,
     slot: Slot,
     is_padded: bool,
     /// When it is overdue, and after that when it is forgotten.
@@ -35,12 +38,15 @@ pub struct Knocks<T> {
     timers: BTreeSet<(Instant, Index)>,
     /// The last that each address has missed, until anything comes from there.
     latest: BTreeMap<SocketAddr, Index>,
+    /// For the soundings of all groups. One that is echoed costs nothing.
+    allowance: Bucket,
     rng: Entropy,
 }
 
 impl<T> Knocks<T> {
     pub fn new(rng: Entropy) -> Knocks<T> {
-        Knocks { open: BTreeMap::new(), timers: BTreeSet::new(), latest: BTreeMap::new(), rng }
+        let (open, timers, latest) = Default::default();
+        Knocks { open, timers, latest, allowance: Bucket::new(tuning::SOUNDINGS), rng }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -48,11 +54,8 @@ impl<T> Knocks<T> {
     }
 
     /// Whose knock this is, if it is still open and went to this address.
-    pub fn get(&self, index: Index, address: SocketAddr) -> Option<(PersonId, &T)> {
-        self.open
-            .get(&index)
-            .filter(|it| it.address == address)
-            .map(|knock| (knock.person, &knock.token))
+    pub fn get(&self, index: Index, address: SocketAddr) -> Option<PersonId> {
+        self.open.get(&index).filter(|it| it.address == address).map(|knock| knock.person)
     }
 
     fn insert(&mut self, index: Index, knock: Knock<T>) {
@@ -88,6 +91,24 @@ impl<T: Clone> Net<T> {
 
     /// Knocks at each address that a peer may have: at once, or not at all. It counts as missed until it is echoed.
     pub fn knock(&mut self, now: Instant, person: PersonId, is_padded: bool, token: T) {
+        self.knock_at_each(now, person, is_padded, Some(token));
+    }
+
+    /// Sounds a peer, unless it has missed a sounding within `rest`. Says whether the allowance had room.
+    pub fn sound(&mut self, now: Instant, person: PersonId, rest: Duration) -> bool {
+        let last = self.table.get(person).and_then(|peer| peer.record.sounded_at);
+        if last.is_some_and(|at| now - at < rest) {
+            return true;
+        }
+        let is_allowed = self.knocks.allowance.take(now, 1);
+        if is_allowed {
+            self.table.change(person, |peer, _| peer.record.sounded_at = Some(now));
+            self.knock_at_each(now, person, false, None);
+        }
+        is_allowed
+    }
+
+    fn knock_at_each(&mut self, now: Instant, person: PersonId, is_padded: bool, token: Option<T>) {
         let Some(route) = self.table.get(person).map(|peer| &peer.route) else { return };
         let ways = route.direct().into_iter().chain(route.other_addresses().filter(|_| !is_padded));
         for address in Vec::from_iter(ways.filter_map(|way| way.address())) {
@@ -100,16 +121,13 @@ impl<T: Clone> Net<T> {
         now: Instant,
         (person, address): (PersonId, SocketAddr),
         is_padded: bool,
-        token: T,
+        token: Option<T>,
     ) -> Option<Index> {
         self.set_time(now);
         let mut indexes = std::iter::repeat_with(|| Index::unused(&mut self.knocks.rng));
         let index = indexes.find(|it| !self.knocks.open.contains_key(it))?;
-        let bytes = noise::knock(
-            person,
-            index,
-            if is_padded { tuning::PADDED_BYTES } else { noise::SITE_KNOCK_BYTES },
-        );
+        let length = if is_padded { tuning::PADDED_BYTES } else { noise::SITE_KNOCK_BYTES };
+        let bytes = noise::knock(person, index, if token.is_some() { length } else { 0 });
         let parcel = Parcel { way: Way::Direct(address), bytes, kind: Kind::Probe };
         let (slot, timer, is_main) = self.table.change(person, |peer, shared| {
             let (place, is_main) = (peer.lane(&shared.ways), peer.route.address == Some(address));
@@ -120,10 +138,11 @@ impl<T: Clone> Net<T> {
             peer.record.knocks = peer.record.knocks.saturating_add(is_main.into());
             (slot, shared.ways.due_at(now, slot, peer.distance, 2), is_main)
         })?;
-        let timer = if is_main { timer } else { now + tuning::MEMORY };
+        let is_awaited = is_main && token.is_some();
+        let timer = if is_awaited { timer } else { now + tuning::MEMORY };
         self.knocks.insert(
             index,
-            Knock { person, address, token, slot, is_padded, timer, is_overdue: !is_main },
+            Knock { person, address, token, slot, is_padded, timer, is_overdue: !is_awaited },
         );
         Some(index)
     }
@@ -142,10 +161,11 @@ impl<T: Clone> Net<T> {
         }
     }
 
-    /// Tells of a knock from an address that has missed one.
-    pub(super) fn on_sounded(&mut self, from: SocketAddr) {
-        let open = self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
-        self.table.events.extend(open.map(|(who, token)| Event::Sounded(who, token.clone())));
+    /// A knock has come from an address. If that has missed one, it is worth another.
+    pub(super) fn on_sounded(&mut self, now: Instant, from: SocketAddr) {
+        let missed =
+            self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
+        missed.map(|person| self.sound(now, person, self.timeout(now, person)));
     }
 
     /// Returns whose echo it is, if it is one.
@@ -160,7 +180,7 @@ impl<T: Clone> Net<T> {
         self.table.change(person, |peer, shared| {
             let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
             shared.ways.on_trip(now, (home, &mut peer.distance), (slot, trip), was_away);
-            (peer.echoed_at, peer.record.knocks) = (Some(now), 0);
+            (peer.echoed_at, peer.record.knocks, peer.record.sounded_at) = (Some(now), 0, None);
             peer.trip = peer.trip.filter(|_| is_padded).or(Some(trip));
             if peer.record.strikes >= tuning::SUSPECT_STRIKES && !peer.route.is_usurped() {
                 peer.route.direct().inspect(|way| peer.route.on_hint(way, peer.record.is_silent));
@@ -168,11 +188,11 @@ impl<T: Clone> Net<T> {
                 peer.start_over(shared);
             }
         });
-        self.table.events.push_back(Event::Echo(
-            person,
-            token,
-            Echo { trip, is_padded, site, routers: self.routers },
-        ));
+        let echo = Echo { trip, is_padded, site, routers: self.routers };
+        self.knocks.allowance.earn(now, token.is_none().into());
+        self.table
+            .events
+            .push_back(token.map_or(Event::Heard(person), |it| Event::Echo(person, it, echo)));
         Some(person)
     }
 

@@ -175,8 +175,8 @@ pub enum Event<T> {
     Silent(PersonId),
     /// A knock has been answered.
     Echo(PersonId, T, Echo),
-    /// A peer who has not answered a knock seems to have sent one.
-    Sounded(PersonId, T),
+    /// So has one that was for all groups.
+    Heard(PersonId),
     /// A peer has stopped answering.
     Down(PersonId),
     /// A handshake showed a peer at a new address, or at which of several it is.

@@ -109,7 +109,7 @@ impl<T: Clone> Net<T> {
         index: Index,
         site: Option<[u8; 4]>,
     ) -> Option<()> {
-        if let Some((person, _)) = way.address().and_then(|from| self.knocks.get(index, from)) {
+        if let Some(person) = way.address().and_then(|from| self.knocks.get(index, from)) {
             self.on_way(person, way);
             let site = site.map(|it| SiteLabel(noise::mask(it, person, index)));
             return self.on_echo(now, index, site).map(drop);
@@ -143,7 +143,7 @@ impl<T: Clone> Net<T> {
             }
             None => {
                 self.refuse(now, way, index, length - noise::KNOCK_TAG_BYTES);
-                way.address().inspect(|&from| self.on_sounded(from));
+                way.address().inspect(|&from| self.on_sounded(now, from));
             }
         }
         Some(())

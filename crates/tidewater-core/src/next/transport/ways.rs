@@ -27,6 +27,14 @@ impl Transport {
         self.net.knock(self.now, peer, is_padded, token);
     }
 
+    /// Knocks for all groups. A caller who `is_unpaced` is held to the brake, and to the place's share.
+    pub fn sound(&mut self, peer: PersonId, rest: std::time::Duration, is_unpaced: bool) -> bool {
+        self.introduce(peer);
+        let (net, now) = (&mut self.net, self.now);
+        (!is_unpaced || net.may_knock(now, peer) && net.admits_knock(now, peer))
+            && net.sound(now, peer, rest)
+    }
+
     /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
     pub fn is_calm(&self, peer: PersonId) -> bool {
         !self.net.ways().is_congested(self.now, self.net.lane(peer))

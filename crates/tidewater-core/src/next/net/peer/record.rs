@@ -21,6 +21,8 @@ pub struct Record {
     calm_strikes: u8,
     /// The knocks that it has not echoed. Those are only hints.
     pub knocks: u8,
+    /// When it was last sounded, unless it has been heard since.
+    pub sounded_at: Option<Instant>,
     /// When it missed its first try and its last.
     first_struck_at: Instant,
     pub struck_at: Instant,
@@ -34,6 +36,7 @@ impl Record {
         strikes: 0,
         calm_strikes: 0,
         knocks: 0,
+        sounded_at: None,
         first_struck_at: Instant(0),
         struck_at: Instant(0),
         answered_at: None,
