@@ -12,7 +12,7 @@ use std::{
 use super::{
     Class, Echo, Event, Net,
     bucket::Bucket,
-    peer::{Kind, Parcel},
+    peer::{Kind, Parcel, Peer},
     route::Way,
     session::noise::{self, Index},
     tuning,
@@ -40,13 +40,15 @@ pub struct Knocks<T> {
     latest: BTreeMap<SocketAddr, Index>,
     /// For the soundings of all groups. One that is echoed costs nothing.
     allowance: Bucket,
+    /// When the watch next has a turn to spare, and who had the last.
+    spare: (Instant, PersonId),
     rng: Entropy,
 }
 
 impl<T> Knocks<T> {
     pub fn new(rng: Entropy) -> Knocks<T> {
-        let (open, timers, latest) = Default::default();
-        Knocks { open, timers, latest, allowance: Bucket::new(tuning::SOUNDINGS), rng }
+        let (open, timers, latest, spare) = Default::default();
+        Knocks { open, timers, latest, spare, allowance: Bucket::new(tuning::SOUNDINGS), rng }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -202,10 +204,28 @@ impl<T: Clone> Net<T> {
         for &person in std::mem::replace(&mut self.watched, new.clone()).difference(&new) {
             self.table.change(person, |peer, _| peer.watch.set(None));
         }
+        if (1..tuning::FEW_WATCHED).contains(&new.len()) && self.knocks.spare.0 <= now {
+            self.take_spare_turn(now);
+        }
         for person in new {
             // Many start together.
             let first_at = now + tuning::KNOCK_LAP * u32::from(person.0[0]) / 512;
             self.table.change(person, |peer, _| peer.watch.set(Some(first_at)));
+        }
+    }
+
+    /// Or else one lossy link, or a dead watcher, might be a wiped node's only chance.
+    fn take_spare_turn(&mut self, now: Instant) {
+        let is_fit = |it: &&Peer<T>| {
+            it.route.is_known
+                && it.is_neighbour()
+                && !self.watched.contains(&it.id)
+                && self.ways().is_calm(now, it.lane(self.ways()))
+        };
+        let next = self.table.iter_after(self.knocks.spare.1).find(is_fit).map(|it| it.id);
+        if let Some(person) = next {
+            self.knocks.spare = (now + tuning::KNOCK_LAP, person);
+            self.table.change(person, |peer, shared| peer.knock_at_session(shared));
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct Record {
     /// The tries that it has missed since its last answer, and those of them that no queue explains.
     pub strikes: u8,
     calm_strikes: u8,
+    /// How often a hint has ended its silence since then. Its way may be far lossier than the others.
+    pardons: u8,
     /// The knocks that it has not echoed. Those are only hints.
     pub knocks: u8,
     /// When it was last sounded, unless it has been heard since.
@@ -35,6 +37,7 @@ impl Record {
         is_silent: false,
         strikes: 0,
         calm_strikes: 0,
+        pardons: 0,
         knocks: 0,
         sounded_at: None,
         first_struck_at: Instant(0),
@@ -75,7 +78,7 @@ impl Record {
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(count), now);
         self.calm_strikes = self.calm_strikes.saturating_add(count * u8::from(!is_congested));
         self.is_silent |= self.strikes >= patience;
-        if self.calm_strikes >= patience + tuning::SUSPECT_STRIKES
+        if self.calm_strikes >> self.pardons >= patience + tuning::SUSPECT_STRIKES
             && now - self.first_struck_at
                 >= tuning::LEAST_SILENCE.max(trip * (patience + tuning::SUSPECT_STRIKES).into())
         {
@@ -92,7 +95,8 @@ impl Record {
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         let (verdict, answered_at) = (self.verdict.min(Reach::Unknown), self.answered_at);
-        *self = Record { verdict, struck_at: now, answered_at, ..Record::NEW };
+        let pardons = (self.pardons + u8::from(self.is_silent)).min(2);
+        *self = Record { verdict, pardons, struck_at: now, answered_at, ..Record::NEW };
     }
 }
 

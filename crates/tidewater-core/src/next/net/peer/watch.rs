@@ -33,8 +33,8 @@ impl Watch {
     /// It has knocked. Only one who does so regularly is a ward.
     pub fn on_knock(&mut self, now: Instant) {
         let last = self.knocked_at.replace(now);
-        if self.missed_at.is_some() || last.is_some_and(|at| now - at < 3 * tuning::KNOCK_LAP) {
-            self.missed_at = Some(now + tuning::KNOCK_LAP * 7 / 6);
+        if self.missed_at.is_some() || last.is_some_and(|at| now - at < tuning::KNOCK_LAP * 8 / 7) {
+            self.missed_at = Some(now + tuning::KNOCK_LAP * 12 / 11);
         }
     }
 }
@@ -47,13 +47,13 @@ impl<T: Clone> Peer<T> {
         if self.watch.knock_at.is_some_and(|at| at <= now) {
             self.watch.knock_at = Some(now + tuning::KNOCK_LAP);
             // Its death would leave this node unwatched, and the next in line too.
-            (is_due, is_doubted) = (true, is_quiet_for(tuning::SEARCH_LIFE));
+            (is_due, is_doubted) = (true, is_quiet_for(tuning::WARD_LIFE));
         }
         if self.watch.missed_at.take_if(|at| *at <= now).is_some()
             && is_quiet_for(tuning::KNOCK_LAP)
         {
             let is_kept = now - self.watch.knocked_at.unwrap_or_default() < tuning::WARD_LIFE;
-            self.watch.missed_at = is_kept.then(|| now + tuning::KNOCK_LAP / 2);
+            self.watch.missed_at = is_kept.then(|| now + tuning::KNOCK_LAP);
             (is_due, is_doubted) = (is_due || self.record.is_silent, true);
         }
         if !self.is_idle() || shared.ways.rested_at(now, place, Class::Request) > now {
@@ -62,7 +62,15 @@ impl<T: Clone> Peer<T> {
         // Behind a queue knocks are thinned out, so their lack says nothing.
         if is_doubted && !self.record.is_silent && !shared.ways.is_congested(now, place) {
             self.begin_doubt(now);
-        } else if let Some(way) = self.route.way().filter(|_| is_due) {
+        } else if is_due {
+            self.knock_at_session(shared);
+        }
+    }
+
+    /// Draws no answer, unless the session is unknown there.
+    pub fn knock_at_session(&self, shared: &mut Shared) {
+        let (now, place) = (shared.now, self.place(&shared.ways));
+        if let Some(way) = self.route.way() {
             let bytes = noise::knock(self.id, self.sessions.remote_index(), 0);
             shared.ways.rest(now, place, Class::Request, 0, 0);
             shared.enqueue(Parcel { way, bytes, kind: Kind::Probe });

@@ -287,7 +287,7 @@ fn a_knock_is_no_proof_of_life_but_has_a_peer_who_is_down_tried() {
 
 #[test]
 fn watching_costs_a_knock_for_each_peer_in_three_seconds_and_finds_a_node_that_knows_nobody() {
-    for (peers, most_bytes_per_s) in [(1, 16), (3, 48), (8, 128), (24, 384)] {
+    for (peers, most_bytes_per_s) in [(1, 16), (3, 35), (8, 88), (24, 264)] {
         let mut mesh = Mesh::acquainted(peers + 1);
         mesh.nets[0].watch(mesh.ids[1..].to_vec());
         mesh.wake(0, mesh.now);
@@ -363,6 +363,19 @@ fn a_crowd_of_absent_peers_neither_starves_a_retry_nor_has_backlog_kept_for_one_
     assert_eq!(mesh.frames(1), [[1]]);
     mesh.run(s(5));
     assert_eq!(mesh.nets[0].backlog_bytes(), 0);
+}
+
+#[test]
+fn a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it() {
+    let mut mesh = Mesh::acquainted(4);
+    mesh.ids.clone().into_iter().for_each(|person| mesh.nets[0].recognise(person));
+    mesh.wipe(3);
+    for _ in 0..5 {
+        mesh.nets[0].watch(vec![mesh.ids[1]]);
+        mesh.wake(0, mesh.now);
+        mesh.run(s(2));
+    }
+    assert_eq!(mesh.reach(3, 0), Reach::Up);
 }
 
 #[test]
