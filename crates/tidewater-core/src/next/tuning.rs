@@ -131,7 +131,7 @@ pub const HEAP_WIDTH: usize = 4;
 pub const CALL_GAPS: (Duration, Duration) = (ms(300), s(1));
 /// A member who has heard nobody for so long knocks at its seniors, while the group has fresh news.
 /// That is a little more than the network leaves between the knocks of whoever watches it.
-pub const LONGEST_HUSH: Duration = ms(3450);
+pub const LONGEST_HUSH: Duration = ms(3500);
 /// The time between two knocks when all are called.
 pub const ROLL_GAP: Duration = ms(20);
 /// A group is split if more than one member in so many is unheard.

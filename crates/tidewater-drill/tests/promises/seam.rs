@@ -91,11 +91,10 @@ fn a_start_in_a_small_group_takes_nobodys_word_that_a_witness_is_down() {
     }
 }
 
-/// Two echoes of the witness, each followed by silence, pass for a stranger at its address. On a
-/// sound link a start waits four seconds for a member who is silent.
+/// Two echoes of the witness, each followed by silence, once passed for a stranger at its address.
+/// On a sound link a start waits four seconds for a member who is silent.
 #[test]
-#[should_panic(expected = "it was sealed too soon")]
-fn known_issue_an_image_waits_as_long_for_a_lossy_witness_as_for_a_silent_one() {
+fn an_image_waits_as_long_for_a_lossy_witness_as_for_a_silent_one() {
     for seed in 1..=60 {
         let (mut mesh, group) = seeded(seed, 6, 6);
         forget_a_removal(&mut mesh, group);

@@ -43,7 +43,8 @@ impl Calls {
             self.check_at = None;
         } else if self.check_at.is_none_or(|at| at <= cx.now) {
             let sign_at = |&it: &PersonId| ring.sign_at(cx, it).max(link::knocked_at(cx, it));
-            let last = ring.others().iter().filter_map(sign_at).max().unwrap_or(cx.now);
+            let last = ring.others().iter().filter_map(sign_at).max();
+            let last = last.unwrap_or(self.check_at.map_or(cx.now, |_| Instant::default()));
             let is_hushed = last + tuning::LONGEST_HUSH <= cx.now;
             self.check_at = Some(if is_hushed { cx.now } else { last } + tuning::LONGEST_HUSH);
             return is_hushed;

@@ -242,16 +242,26 @@ impl Detours {
     }
 }
 
-/// A node that misses many, and has only a way or two out, leaves them to whoever is at the other end.
-pub fn pass_outwards(mesh: &Mesh, copies: &mut [Copy], absent: &mut Vec<PersonId>) {
-    let is_way_out = |it: &Copy| {
-        mesh.ring.is_lonely && mesh.ring.partners.contains(&it.to) && mesh.sweep.is_told()
-            || mesh.gossip.is_thread(it.to) && mesh.sweep.lists(it.to)
-    };
-    if absent.len() > tuning::FEW && copies.iter().any(is_way_out) {
-        copies.iter_mut().filter(|it| is_way_out(it)).for_each(|it| it.readers.extend(&*absent));
-        absent.clear();
+/// Whether this node's side of a split has only a way or two out, and this member is at the end of one.
+pub fn is_way_out(Mesh { ring, sweep, gossip, .. }: &Mesh, person: PersonId) -> bool {
+    sweep.unheard().len() > tuning::FEW
+        && (ring.is_lonely && ring.partners.contains(&person)
+            || gossip.is_thread(person) && sweep.unheard().contains(&person))
+}
+
+/// Leaves the absent to such members, and says to whom.
+pub fn pass_outwards(
+    mesh: &Mesh,
+    copies: &mut [Copy],
+    absent: &mut Vec<PersonId>,
+) -> Vec<PersonId> {
+    let mut exits = Vec::new();
+    for copy in copies.iter_mut().filter(|it| !absent.is_empty() && is_way_out(mesh, it.to)) {
+        copy.readers.extend(&*absent);
+        exits.push(copy.to);
     }
+    absent.retain(|_| exits.is_empty());
+    exits
 }
 
 /// Between two looks at a reader.

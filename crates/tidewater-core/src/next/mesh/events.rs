@@ -61,7 +61,7 @@ impl Group {
                 || mesh.ring.bridges.contains(&peer)
                 || link::knocked_at(cx, peer).is_some();
             if (is_next || mesh.has_committed || mesh.sweep.has_told(peer))
-                && !mesh.sweep.lists(peer)
+                && !mesh.sweep.unheard().contains(&peer)
             {
                 mesh.muster.doubt(cx.now, Some(peer));
             }

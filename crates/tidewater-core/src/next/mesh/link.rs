@@ -115,6 +115,11 @@ pub fn try_sound(cx: &mut Context, peer: PersonId, rest: Duration) {
     cx.transport.sound(peer, rest, true);
 }
 
+/// A peer has missed several soundings, so its frames are to wait out of line.
+pub fn step_aside(cx: &mut Context, peer: PersonId) {
+    cx.transport.net.step_aside(cx.now, peer);
+}
+
 /// A silent peer has echoed, so it is worth trying again.
 pub fn pardon(cx: &mut Context, peer: PersonId) {
     cx.transport.net.pardon(cx.now, peer);

@@ -199,6 +199,8 @@ impl Mesh {
             let is_beside = |&it: &PersonId| self.places.are_together(it, follower);
             if is_beside(&me) {
                 people.push(follower);
+                let is_exit = !sources.contains(&follower) && detours::is_way_out(self, follower);
+                people.extend(self.sweep.unheard().iter().filter(|_| is_exit));
             } else if self.ring.head.is_some() && !sources.iter().any(is_beside) {
                 // A head who follows this node has only passed its seniors by, and is served along the trunks.
                 let place = self.places.around(follower);

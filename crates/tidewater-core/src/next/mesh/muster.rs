@@ -209,23 +209,22 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         has_echoed(cx, it) || senior.is_some_and(|&it| has_echoed(cx, it))
     };
     let mut echoed = call.people.iter().enumerate().filter(|it| has_echoed(cx, *it.1));
-    if call.stage == Stage::Company
-        && let Some((passed, _)) = echoed.nth(tuning::COMPANY - 1)
-    {
-        let is_well = passed < tuning::FEW && call.cause.is_none() && mesh.muster.split.is_none();
-        return (!is_well).then(|| Call::new(cx, mesh, (call.since, call.cause), Stage::Seniors));
+    if call.stage == Stage::Company && echoed.nth(tuning::COMPANY - 1).is_some() {
+        return Some(Call::new(cx, mesh, (call.since, call.cause), Stage::Seniors));
     } else if call.stage == Stage::Seniors
         && let Some((passed, &senior)) = echoed.next()
     {
-        let talk = Talk::Mesh(MeshTalk::Missed(call.cause));
-        cx.transport.talk(senior, Class::Request, common.id, talk);
+        if call.cause.is_some() || passed >= tuning::TRIED_UNHEARD {
+            let talk = Talk::Mesh(MeshTalk::Missed(call.cause));
+            cx.transport.talk(senior, Class::Request, common.id, talk);
+        }
         common.mesh.muster.is_expecting |= passed >= tuning::FEW;
         return conclude(cx, common, Vec::new());
     }
     let width = match (call.stage, call.passes) {
         (Stage::Seniors, 0) => 1,
-        (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::FEW / 2,
-        (Stage::Company, 1) => 2 * tuning::FEW,
+        (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::COMPANY,
+        (Stage::Company, 1) => tuning::CHECKED_SAMPLE,
         _ => usize::MAX,
     };
     let left = call.people.iter().copied().enumerate().take(width).skip(call.next);
@@ -276,6 +275,7 @@ fn conclude(cx: &mut Context, common: &mut Common, unheard: Vec<PersonId>) -> Op
         return None;
     }
     tracing::debug!(count = unheard.len(), "finds some unheard");
+    unheard.iter().for_each(|&it| link::step_aside(cx, it));
     let since = before.map_or(now, |it| it.since);
     muster.split = Some(Split { since, unheard, lap: None });
     let again = (now + (now - since).clamp(tuning::IDLE_ROUND, tuning::FRESH_NEWS), None);
@@ -305,7 +305,7 @@ fn lap(
     let worth = pairs.min(2 * side.min(unheard).pow(2) as u32).max(1);
     let lap = (quick * worth).clamp(shortest, longest) * pairs / worth;
     Some(match (is_few, is_fresh) {
-        (true, true) => lap.min((quick * pairs).max(tuning::RESTLESS_ROUND)),
+        (true, true) => lap.min((quick * pairs).max(tuning::SETTLING)),
         (true, false) => lap.min((steady * pairs).max(shortest)),
         (false, _) => lap,
     })

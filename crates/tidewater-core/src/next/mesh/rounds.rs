@@ -269,8 +269,11 @@ fn spread_rumour(cx: &Context, common: &mut Common) {
         peers.truncate(usize::from(ring.head.is_some()));
     }
     peers.extend(ring.bridges.iter().copied().chain(mesh.followers(cx)));
-    let count =
-        if ring.is_lonely { tuning::COMPANY } else { usize::from(!ring.missing.is_empty()) };
+    let count = if ring.is_lonely {
+        tuning::COMPANY
+    } else {
+        usize::from(!is_merging || !ring.missing.is_empty())
+    };
     peers.extend(ring.partners.iter().take(count));
     mesh.gossip.has_rumour = false;
     mesh.gossip.tell_rumour(peers, cx.now);

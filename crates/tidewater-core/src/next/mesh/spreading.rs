@@ -245,10 +245,12 @@ fn send_all(
         .iter()
         .filter(|&&it| mesh.places.are_together(cx.me, it))
         .for_each(|&it| mesh.gossip.forget(it));
-    super::detours::pass_outwards(mesh, &mut copies, &mut absent);
+    let exits = super::detours::pass_outwards(mesh, &mut copies, &mut absent);
     mesh.detours.add_to(cx, (&mesh.places, &mesh.ring), parcel, &mut copies, absent);
     for copy in copies {
-        let duty = duty(copy.to);
+        let mut duty = duty(copy.to);
+        // The item may well have come from that side.
+        duty.is_repeat |= exits.contains(&copy.to);
         send(cx, common, parcel, (copy, duty), begun_at);
     }
 }

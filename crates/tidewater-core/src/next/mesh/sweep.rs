@@ -74,7 +74,7 @@ impl Sweep {
 
     /// Whether it has been told of a split.
     pub fn is_told(&self) -> bool {
-        self.list.as_ref().is_some_and(|it| !it.people.is_empty())
+        !self.unheard().is_empty()
     }
 
     /// Whether it has passed that on to this member.
@@ -82,9 +82,9 @@ impl Sweep {
         self.list.as_ref().is_some_and(|it| it.children.contains(&person))
     }
 
-    /// Whether someone is said to be beyond that.
-    pub fn lists(&self, person: PersonId) -> bool {
-        self.list.as_ref().is_some_and(|it| it.people.contains(&person))
+    /// Those who are said to be beyond that.
+    pub fn unheard(&self) -> &[PersonId] {
+        self.list.as_ref().map_or(&[], |it| &it.people)
     }
 }
 
@@ -102,7 +102,7 @@ pub fn on_unheard(cx: &mut Context, common: &mut Common, from: PersonId, list: &
     if !is_caller && !sweep.seen.contains(&list.id) && claims.take(cx.now) {
         let people = list.people.within(epoch.roster.len()).map(|at| epoch.roster[usize::from(at)]);
         let people = Vec::from_iter(people.filter(|&it| it != cx.me && places.of(it).is_some()));
-        let lap = Duration::from_millis(list.lap_ms.into()).max(tuning::RESTLESS_ROUND);
+        let lap = Duration::from_millis(list.lap_ms.into()).max(tuning::SETTLING);
         take(cx, common, Some(from), (list.id, lap), people);
     }
 }

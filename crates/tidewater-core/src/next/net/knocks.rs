@@ -110,6 +110,12 @@ impl<T: Clone> Net<T> {
         is_allowed
     }
 
+    /// A peer has missed all the soundings of a muster.
+    pub fn step_aside(&mut self, now: Instant, person: PersonId) {
+        self.set_time(now);
+        self.table.change(person, Peer::step_aside);
+    }
+
     fn knock_at_each(&mut self, now: Instant, person: PersonId, is_padded: bool, token: Option<T>) {
         let Some(route) = self.table.get(person).map(|peer| &peer.route) else { return };
         let ways = route.direct().into_iter().chain(route.other_addresses().filter(|_| !is_padded));
@@ -225,7 +231,7 @@ impl<T: Clone> Net<T> {
         let next = self.table.iter_after(self.knocks.spare.1).find(is_fit).map(|it| it.id);
         if let Some(person) = next {
             self.knocks.spare = (now + tuning::KNOCK_LAP, person);
-            self.table.change(person, |peer, shared| peer.knock_at_session(shared));
+            self.table.change(person, |peer, shared| peer.knock_at_session(shared, false));
         }
     }
 }

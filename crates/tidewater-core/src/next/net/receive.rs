@@ -138,7 +138,9 @@ impl<T: Clone> Net<T> {
         let owner = owner.filter(|peer| peer.route.may_have_come(peer.id, way));
         match owner.map(|peer| (peer.id, peer.is_up())) {
             Some((person, is_up)) => {
-                self.table.change(person, |peer, _| peer.watch.on_knock(now));
+                if length == noise::KNOCK_BYTES {
+                    self.table.change(person, |peer, _| peer.watch.on_knock(now));
+                }
                 (!is_up).then(|| self.search.hurry(now, person));
             }
             None => {

@@ -76,7 +76,7 @@ pub const BRIEF_SEARCH_LIFE: Duration = s(2);
 pub const LOSSY_HASTE: u32 = 3;
 /// Between two knocks at a watched peer. Two laps and a recovery fit in the ten seconds, and a peer
 /// costs under 11 bytes a second.
-pub const KNOCK_LAP: Duration = ms(3300);
+pub const KNOCK_LAP: Duration = ms(3400);
 /// A node that watches fewer has a turn to spare in each lap, for each of its other peers in turn.
 pub const FEW_WATCHED: usize = 3;
 /// How long a ward is knocked for after its last knock. After that it is left to whoever watches it,

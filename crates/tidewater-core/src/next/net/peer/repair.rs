@@ -173,6 +173,7 @@ impl<T: Clone> Peer<T> {
         let price = match is_idle {
             true => Price::Knock,
             false if self.may_be_unlucky(ways) => Price::Probe,
+            false if self.echoed_at.is_some_and(|at| now - at < tuning::MEMORY) => Price::Probe,
             false => Price::Doubt,
         };
         doubt.probe_at = ways.rested_at(now, place, class);

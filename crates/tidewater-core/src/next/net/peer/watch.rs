@@ -18,6 +18,8 @@ pub struct Watch {
     pub knocked_at: Option<Instant>,
     /// If it is a ward, when it is next missed.
     missed_at: Option<Instant>,
+    /// From when it may be probed again for being quiet.
+    probe_at: Instant,
 }
 
 impl Watch {
@@ -30,12 +32,9 @@ impl Watch {
         self.knock_at = first_at.map(|at| self.knock_at.unwrap_or(at));
     }
 
-    /// It has knocked. Only one who does so regularly is a ward.
+    /// It has knocked, and so is a ward.
     pub fn on_knock(&mut self, now: Instant) {
-        let last = self.knocked_at.replace(now);
-        if self.missed_at.is_some() || last.is_some_and(|at| now - at < tuning::KNOCK_LAP * 8 / 7) {
-            self.missed_at = Some(now + tuning::KNOCK_LAP * 12 / 11);
-        }
+        (self.knocked_at, self.missed_at) = (Some(now), Some(now + tuning::KNOCK_LAP * 17 / 16));
     }
 }
 
@@ -47,7 +46,10 @@ impl<T: Clone> Peer<T> {
         if self.watch.knock_at.is_some_and(|at| at <= now) {
             self.watch.knock_at = Some(now + tuning::KNOCK_LAP);
             // Its death would leave this node unwatched, and the next in line too.
-            (is_due, is_doubted) = (true, is_quiet_for(tuning::WARD_LIFE));
+            is_due = true;
+            if is_quiet_for(tuning::SEARCH_LIFE) && self.watch.probe_at <= now {
+                (is_doubted, self.watch.probe_at) = (true, now + tuning::WARD_LIFE);
+            }
         }
         if self.watch.missed_at.take_if(|at| *at <= now).is_some()
             && is_quiet_for(tuning::KNOCK_LAP)
@@ -63,15 +65,24 @@ impl<T: Clone> Peer<T> {
         if is_doubted && !self.record.is_silent && !shared.ways.is_congested(now, place) {
             self.begin_doubt(now);
         } else if is_due {
-            self.knock_at_session(shared);
+            self.knock_at_session(shared, self.watch.knock_at.is_some());
         }
     }
 
-    /// Draws no answer, unless the session is unknown there.
-    pub fn knock_at_session(&self, shared: &mut Shared) {
+    /// It has missed knock after knock, so what waits for it is to hold up nobody else. That makes nobody down.
+    pub fn step_aside(&mut self, shared: &mut Shared) {
+        if !self.outbox.is_empty() && !self.route.is_relayed() {
+            self.record.is_silent = true;
+            self.begin_doubt(shared.now);
+        }
+    }
+
+    /// Draws no answer, unless the session is unknown there. Unless it `is_regular`, a byte of padding says so.
+    pub fn knock_at_session(&self, shared: &mut Shared, is_regular: bool) {
         let (now, place) = (shared.now, self.place(&shared.ways));
         if let Some(way) = self.route.way() {
-            let bytes = noise::knock(self.id, self.sessions.remote_index(), 0);
+            let length = noise::KNOCK_BYTES + usize::from(!is_regular);
+            let bytes = noise::knock(self.id, self.sessions.remote_index(), length);
             shared.ways.rest(now, place, Class::Request, 0, 0);
             shared.enqueue(Parcel { way, bytes, kind: Kind::Probe });
         }

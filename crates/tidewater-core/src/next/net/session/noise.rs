@@ -110,6 +110,8 @@ pub fn knock(to: PersonId, index: Index, length: usize) -> Vec<u8> {
     padded([&head, &opening_mac(to, &head)[..KNOCK_TAG_BYTES]].concat(), length)
 }
 
+/// A knock with no padding.
+pub const KNOCK_BYTES: usize = 4 + KNOCK_TAG_BYTES;
 /// A knock of this length has room for a site in its echo.
 pub const SITE_KNOCK_BYTES: usize = 10;
 
