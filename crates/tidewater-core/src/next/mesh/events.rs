@@ -2,7 +2,7 @@
 
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{link, parking::Pushed, spreading, sweep};
+use super::{link, parking::Pushed, spreading};
 use crate::{
     context::Context,
     group::Group,
@@ -47,7 +47,6 @@ impl Group {
             mesh.detours.on_echo(cx, self.common.id, peer);
             mesh.on_sign(cx, peer);
             link::pardon(cx, peer);
-            sweep::on_echo(cx, &mut self.common, peer);
         }
     }
 

@@ -217,6 +217,7 @@ impl Mesh {
             return self.places.of(person).map_or((), |_| self.ring.on_silent(person));
         }
         self.detours.on_sign(person);
+        self.sweep.on_sign(person);
         if self.ring.on_sign(person) {
             if self.gossip.owed().any(|it| it == person) && self.places.are_together(cx.me, person)
             {

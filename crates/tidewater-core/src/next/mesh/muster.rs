@@ -46,6 +46,8 @@ struct Split {
     unheard: Vec<PersonId>,
     /// The lap that the sweep was last given for them.
     lap: Option<Duration>,
+    /// Whether a way to them is known, so that there is no hurry. Many may lie on several sides.
+    is_bridged: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -133,12 +135,15 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let call = muster.call.take().or_else(|| begin(cx, &mut common.mesh));
         common.mesh.muster.call = call.and_then(|call| step(cx, common, call));
     }
-    let Mesh { muster, gossip, .. } = &mut common.mesh;
+    let Mesh { muster, gossip, sweep, .. } = &mut common.mesh;
     if let Some(split) = muster.split.as_mut().filter(|_| muster.call.is_none()) {
         let is_news = |at| split.since - at < tuning::FRESH_SPLIT;
         let news = (is_news(muster.head.1), gossip.message_at.is_some_and(is_news));
-        let count = split.unheard.len();
-        let lap = lap((others + 1).saturating_sub(count), count, now - split.since, news);
+        let (count, age) = (split.unheard.len(), now - split.since);
+        split.is_bridged |=
+            sweep.is_bridged() && age > tuning::FRESH_SPLIT && 2 * count <= others + 1;
+        let age = if split.is_bridged { tuning::FRESH_NEWS } else { age };
+        let lap = lap((others + 1).saturating_sub(count), count, age, news);
         if let Some(lap) = lap.filter(|&it| split.lap.replace(it) != Some(it)) {
             let unheard = split.unheard.clone();
             sweep::begin(cx, common, unheard, lap);
@@ -258,7 +263,8 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         Stage::Sample if call.people.len() < ring.others().len() => Stage::All,
         _ => {
             // One who is heard here, and missed on this side, is on the other.
-            let stray = call.cause.filter(|&it| has_echoed(cx, it));
+            let stray =
+                call.cause.filter(|&it| has_echoed(cx, it) && 2 * silent.len() > call.people.len());
             stray.inspect(|&it| common.mesh.gossip.add_thread(it, now));
             return conclude(cx, common, silent);
         }
@@ -277,7 +283,7 @@ fn conclude(cx: &mut Context, common: &mut Common, unheard: Vec<PersonId>) -> Op
     tracing::debug!(count = unheard.len(), "finds some unheard");
     unheard.iter().for_each(|&it| link::step_aside(cx, it));
     let since = before.map_or(now, |it| it.since);
-    muster.split = Some(Split { since, unheard, lap: None });
+    muster.split = Some(Split { since, unheard, lap: None, is_bridged: false });
     let again = (now + (now - since).clamp(tuning::IDLE_ROUND, tuning::FRESH_NEWS), None);
     muster.due = muster.due.filter(|it| it.1.is_some() && !muster.explains(it.1)).or(Some(again));
     muster.rested_at = now + tuning::RESTLESS_ROUND;

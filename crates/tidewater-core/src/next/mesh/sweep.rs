@@ -38,6 +38,8 @@ pub struct Sweep {
     /// Another's word on who is absent counts once a few of those have had their time.
     is_borne_out: bool,
     borne_out_at: Option<Instant>,
+    /// Those of whom there has been a sign since it was last polled.
+    signs: Vec<PersonId>,
     /// The finds that it is looking into, by who has made them.
     checks: BTreeMap<PersonId, Check>,
     /// When its threads end, unless another list comes.
@@ -52,7 +54,9 @@ struct List {
     parent: Option<PersonId>,
     children: Vec<PersonId>,
     /// Who has last echoed.
-    found: Option<PersonId>,
+    found: Option<(PersonId, Instant)>,
+    /// Whether a find has been settled here: as one that this node shares, or as a thread.
+    is_bridged: bool,
 }
 
 struct Check {
@@ -70,6 +74,18 @@ impl Sweep {
             self.checks.values().map(|it| it.due_at).min(),
             self.threads_until,
         ])
+    }
+
+    /// There is a sign of a member, with no relay between.
+    pub fn on_sign(&mut self, person: PersonId) {
+        if self.unheard().contains(&person) && !self.signs.contains(&person) {
+            self.signs.push(person);
+        }
+    }
+
+    /// Whether a way across is known.
+    pub fn is_bridged(&self) -> bool {
+        self.list.as_ref().is_some_and(|it| it.is_bridged)
     }
 
     /// Whether it has been told of a split.
@@ -136,7 +152,7 @@ fn take(
     sweep.due_at = earliest([sweep.due_at, Some(cx.now + gap.mul_f32(cx.rng.random()))]);
     sweep.seen.truncate(tuning::FEW);
     sweep.seen.push_front(id);
-    sweep.list = Some(List { id, people, gap, parent, children, found: None });
+    sweep.list = Some(List { id, people, gap, parent, children, found: None, is_bridged: false });
     sweep.threads_until = None;
 }
 
@@ -183,35 +199,33 @@ pub fn on_end(cx: &mut Context, common: &mut Common, id: u16) {
     ring.take_word([]);
 }
 
-/// A member has echoed.
-pub fn on_echo(cx: &mut Context, common: &mut Common, person: PersonId) {
-    let Mesh { sweep, ring, gossip, muster, .. } = &mut common.mesh;
+/// Looks into a sign of one of the unheard.
+fn on_find(cx: &mut Context, common: &mut Common, person: PersonId) {
+    let (now, Mesh { sweep, ring, gossip, muster, .. }) = (cx.now, &mut common.mesh);
     let is_find = |it: &&mut List| it.people.contains(&person) && !gossip.is_thread(person);
     let Some(list) = sweep.list.as_mut().filter(is_find) else { return };
-    let (misses, last) = (std::mem::take(&mut sweep.misses), list.found.replace(person));
-    let is_wide = last.is_some_and(|it| it != person) && misses <= tuning::FEW;
-    (sweep.is_borne_out, sweep.borne_out_at) = (sweep.is_borne_out && !is_wide, None);
-    match list.parent {
-        // Whoever hears many of them is no longer on this side.
-        Some(_) if is_wide => {
+    let last = list.found.filter(|it| now - it.1 < tuning::BUSY_ROUND).map(|it| it.0);
+    if last == Some(person) {
+        return;
+    }
+    (list.found, sweep.misses, sweep.borne_out_at) = (Some((person, now)), 0, None);
+    match (list.parent, last) {
+        (Some(parent), None) => {
+            cx.transport.talk(parent, Class::Keys, common.id, Talk::Mesh(MeshTalk::Found(person)));
+        }
+        // Whoever hears several of them is no longer on this side.
+        (Some(_), Some(_)) => {
             list.people.clear();
-            sweep.threads_until = Some(cx.now + 2 * tuning::FRESH_NEWS);
+            (sweep.is_borne_out, sweep.threads_until) = (false, Some(now + 2 * tuning::FRESH_NEWS));
             ring.take_word([]);
         }
-        Some(_) if last == Some(person) && misses == 0 => {}
-        Some(parent) => {
-            cx.transport.talk(parent, Class::Keys, common.id, Talk::Mesh(MeshTalk::Found(person)));
-            // At a heal everyone finds someone, and the end is on its way.
-            sweep.due_at =
-                sweep.due_at.max(sweep.is_borne_out.then(|| cx.now + tuning::RESTLESS_ROUND));
-        }
-        None if is_wide => {
-            muster.on_heal(cx.now);
-            end(cx, common);
-        }
-        None => {
-            let check = Check { person, since: cx.now, knocks_left: tuning::FEW, due_at: cx.now };
+        (None, None) => {
+            let check = Check { person, since: now, knocks_left: tuning::FEW, due_at: now };
             sweep.checks.entry(cx.me).or_insert(check);
+        }
+        (None, Some(_)) => {
+            muster.on_heal(now);
+            end(cx, common);
         }
     }
 }
@@ -229,7 +243,13 @@ pub fn on_found(cx: &Context, mesh: &mut Mesh, child: PersonId, person: PersonId
 /// This node's parent does not hear whom it has found. Either link may be the rare one.
 pub fn on_rare(cx: &Context, Mesh { sweep, gossip, .. }: &mut Mesh, from: PersonId) {
     let list = sweep.list.as_ref().filter(|it| it.parent == Some(from));
-    if let Some(found) = list.and_then(|it| it.found) {
+    let has_thread = gossip.followers().any(|it| {
+        gossip.is_thread(it) && sweep.unheard().contains(&it) && !link::is_silent(cx, it)
+    });
+    if let Some((found, _)) =
+        list.filter(|it| !it.is_bridged && !has_thread).and_then(|it| it.found)
+    {
+        gossip.drop_threads(cx.now);
         tracing::debug!(?found, "holds a thread");
         [found, from].into_iter().for_each(|it| gossip.add_thread(it, cx.now));
     }
@@ -237,12 +257,18 @@ pub fn on_rare(cx: &Context, Mesh { sweep, gossip, .. }: &mut Mesh, from: Person
 
 /// Knocks, if that is due.
 pub fn poll(cx: &mut Context, common: &mut Common) {
+    for person in std::mem::take(&mut common.mesh.sweep.signs) {
+        on_find(cx, common, person);
+    }
     let (now, Mesh { sweep, gossip, ring, .. }) = (cx.now, &mut common.mesh);
     if sweep.threads_until.take_if(|at| *at <= now).is_some() {
         gossip.drop_threads(now);
     }
     if sweep.due_at.take_if(|at| *at <= now).is_some() {
         sweep.due_at = sweep.knock(cx).map(|wait| now + wait);
+        if sweep.misses == 0 && std::mem::take(&mut sweep.is_borne_out) {
+            ring.take_word([]);
+        }
         if !sweep.is_borne_out && sweep.misses > usize::from(link::tries(cx)).max(tuning::COMPANY) {
             sweep.borne_out_at.get_or_insert(now + 2 * link::echo_wait(cx, cx.me));
         }
@@ -253,13 +279,15 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
             list.people
                 .iter()
                 .copied()
-                .filter(|&it| !gossip.is_thread(it) && Some(it) != list.found),
+                .filter(|&it| !gossip.is_thread(it) && list.found.is_none_or(|(one, _)| one != it)),
         );
     }
     for (finder, check) in Vec::from_iter(sweep.checks.extract_if(.., |_, it| it.due_at <= now)) {
         let Check { person, since, knocks_left, .. } = check;
         let (is_own, wait) = (finder == cx.me, link::echo_wait(cx, person));
         let is_shared = !is_own && ring.sign_at(cx, person).is_some_and(|at| since - at < wait);
+        let is_settled = is_shared || knocks_left == 0;
+        sweep.list.iter_mut().for_each(|it| it.is_bridged |= is_settled);
         // Behind a queue, silence is no sign that a link is rare.
         if is_shared || !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
             continue;
@@ -267,7 +295,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         if let Some(knocks_left) = knocks_left.checked_sub(1) {
             match is_own {
                 true => _ = sweep.knock(cx),
-                false => link::call(cx, common.id, person),
+                false => _ = link::sound(cx, person, Duration::ZERO),
             }
             let due_at = now + if knocks_left == 0 { 2 * wait } else { wait / 3 };
             sweep.checks.insert(finder, Check { knocks_left, due_at, ..check });
@@ -287,6 +315,8 @@ impl Sweep {
         let next = people.partition_point(|&it| cx.me.affinity(it) <= self.cursor);
         let &person = people.get(next).or(people.first())?;
         if !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
+            // It may be the queue of a heal.
+            self.misses = 0;
             return Some(tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>()).max(*gap));
         }
         // Another of this node's groups may just have tried the same person.
