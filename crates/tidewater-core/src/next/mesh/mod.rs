@@ -371,7 +371,9 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
         Talk::Mesh(MeshTalk::Unheard(list)) if common.seats(peer) => {
             sweep::on_unheard(cx, common, peer, list)
         }
-        &Talk::Mesh(MeshTalk::Heard(id)) if common.seats(peer) => sweep::on_end(cx, common, id),
+        &Talk::Mesh(MeshTalk::Heard(id)) if common.seats(peer) => {
+            sweep::on_end(cx, common, peer, id)
+        }
         &Talk::Mesh(MeshTalk::Missed(whom)) if common.seats(peer) => {
             let whom = whom.filter(|&it| it != cx.me && common.seats(it));
             common.mesh.muster.doubt(cx.now, whom)

@@ -27,6 +27,8 @@ pub struct Muster {
     /// When the next begins, and whose silence is the reason.
     due: Option<(Instant, Option<PersonId>)>,
     rested_at: Instant,
+    /// Its rest after the last sweep.
+    rest: Duration,
     /// When this node stops waiting for a senior, if it misses many and has been told nothing.
     impatient_at: Option<Instant>,
     /// Whether it has passed so many on its way to that senior that there must be a split.
@@ -43,6 +45,7 @@ pub struct Muster {
 
 struct Split {
     since: Instant,
+    found_at: Instant,
     unheard: Vec<PersonId>,
     /// The lap that the sweep was last given for them.
     lap: Option<Duration>,
@@ -90,9 +93,14 @@ impl Muster {
         }
     }
 
-    /// The sweep has found that many are back.
+    /// The sweep has found that many are heard. If it says so at once, time after time, there is a way round
+    /// the cut, and the caller looks ever less often.
     pub fn on_heal(&mut self, now: Instant) {
-        (self.split, self.due) = (None, Some((now + tuning::BUSY_ROUND, None)));
+        let Some(split) = self.split.take() else { return };
+        let is_vain = now - split.since < tuning::BUSY_ROUND;
+        self.rest =
+            (self.rest * 4 * u32::from(is_vain)).clamp(tuning::BUSY_ROUND, 4 * tuning::IDLE_ROUND);
+        (self.due, self.rested_at) = (Some((now, None)), now + self.rest);
     }
 
     fn explains(&self, cause: Option<PersonId>) -> bool {
@@ -273,20 +281,24 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
 }
 
 /// A split is looked at again once it is twice as old, for the sake of those who were not told.
-fn conclude(cx: &mut Context, common: &mut Common, unheard: Vec<PersonId>) -> Option<Call> {
+fn conclude(cx: &mut Context, common: &mut Common, mut unheard: Vec<PersonId>) -> Option<Call> {
+    unheard.sort_unstable();
     let (now, muster) = (cx.now, &mut common.mesh.muster);
     let before = muster.split.take();
     if unheard.is_empty() {
-        before.inspect(|_| sweep::end(cx, common));
+        before.inspect(|_| sweep::resign(cx, common));
         return None;
     }
     tracing::debug!(count = unheard.len(), "finds some unheard");
     unheard.iter().for_each(|&it| link::step_aside(cx, it));
-    let since = before.map_or(now, |it| it.since);
-    muster.split = Some(Split { since, unheard, lap: None, is_bridged: false });
+    let since = before.as_ref().map_or(now, |it| it.since);
+    let is_told = |it: &Split| it.unheard == unheard && now - it.found_at < tuning::IDLE_ROUND;
+    let new =
+        Split { since, found_at: now, unheard: unheard.clone(), lap: None, is_bridged: false };
+    muster.split = before.filter(is_told).or(Some(new));
     let again = (now + (now - since).clamp(tuning::IDLE_ROUND, tuning::FRESH_NEWS), None);
     muster.due = muster.due.filter(|it| it.1.is_some() && !muster.explains(it.1)).or(Some(again));
-    muster.rested_at = now + tuning::RESTLESS_ROUND;
+    muster.rested_at = now + ((now - since) / 2).clamp(tuning::RESTLESS_ROUND, tuning::IDLE_ROUND);
     None
 }
 

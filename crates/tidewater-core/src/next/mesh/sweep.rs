@@ -181,27 +181,37 @@ fn neighbours(
 }
 
 /// Ends the sweep that this node has begun.
-pub fn end(cx: &mut Context, common: &mut Common) {
-    let own = common.mesh.sweep.list.as_ref().filter(|it| it.parent.is_none());
-    own.map(|it| it.id).into_iter().for_each(|id| on_end(cx, common, id));
+pub fn resign(cx: &mut Context, common: &mut Common) {
+    if common.mesh.sweep.list.as_ref().is_some_and(|it| it.parent.is_none()) {
+        end(cx, common, cx.me);
+    }
 }
 
-/// A list no longer holds.
-pub fn on_end(cx: &mut Context, common: &mut Common, id: u16) {
-    let Mesh { sweep, ring, .. } = &mut common.mesh;
-    let Some(list) = sweep.list.take_if(|it| it.id == id) else { return };
-    for child in list.children {
-        cx.transport.talk(child, Class::Keys, common.id, Talk::Mesh(MeshTalk::Heard(id)));
+/// A neighbour in the tree says that a list no longer holds.
+pub fn on_end(cx: &mut Context, common: &mut Common, from: PersonId, id: u16) {
+    if common.mesh.sweep.list.as_ref().is_some_and(|it| it.id == id) {
+        end(cx, common, from);
     }
+}
+
+fn end(cx: &mut Context, common: &mut Common, from: PersonId) {
+    let Mesh { sweep, ring, muster, .. } = &mut common.mesh;
+    let Some(list) = sweep.list.take() else { return };
+    for &peer in list.children.iter().chain(&list.parent).filter(|&&it| it != from) {
+        cx.transport.talk(peer, Class::Keys, common.id, Talk::Mesh(MeshTalk::Heard(list.id)));
+    }
+    muster.on_heal(cx.now);
     (sweep.due_at, sweep.misses, sweep.is_borne_out, sweep.borne_out_at) = Default::default();
-    sweep.threads_until = Some(cx.now + tuning::FRESH_SPLIT);
-    sweep.checks.remove(&cx.me);
+    // A thread that was found just now is none. An older one may be why the caller has resigned.
+    let is_false = list.found.is_some_and(|(_, at)| cx.now - at < tuning::BUSY_ROUND);
+    sweep.threads_until = Some(cx.now + tuning::FRESH_SPLIT * u32::from(!is_false));
+    sweep.checks.clear();
     ring.take_word([]);
 }
 
 /// Looks into a sign of one of the unheard.
 fn on_find(cx: &mut Context, common: &mut Common, person: PersonId) {
-    let (now, Mesh { sweep, ring, gossip, muster, .. }) = (cx.now, &mut common.mesh);
+    let (now, Mesh { sweep, ring, gossip, .. }) = (cx.now, &mut common.mesh);
     let is_find = |it: &&mut List| it.people.contains(&person) && !gossip.is_thread(person);
     let Some(list) = sweep.list.as_mut().filter(is_find) else { return };
     let last = list.found.filter(|it| now - it.1 < tuning::BUSY_ROUND).map(|it| it.0);
@@ -212,6 +222,9 @@ fn on_find(cx: &mut Context, common: &mut Common, person: PersonId) {
     match (list.parent, last) {
         (Some(parent), None) => {
             cx.transport.talk(parent, Class::Keys, common.id, Talk::Mesh(MeshTalk::Found(person)));
+            // At a heal everyone finds someone, and the end is on its way.
+            sweep.due_at =
+                sweep.due_at.max(sweep.is_borne_out.then(|| now + tuning::RESTLESS_ROUND));
         }
         // Whoever hears several of them is no longer on this side.
         (Some(_), Some(_)) => {
@@ -223,10 +236,7 @@ fn on_find(cx: &mut Context, common: &mut Common, person: PersonId) {
             let check = Check { person, since: now, knocks_left: tuning::FEW, due_at: now };
             sweep.checks.entry(cx.me).or_insert(check);
         }
-        (None, Some(_)) => {
-            muster.on_heal(now);
-            end(cx, common);
-        }
+        (None, Some(_)) => end(cx, common, cx.me),
     }
 }
 
@@ -286,6 +296,10 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let Check { person, since, knocks_left, .. } = check;
         let (is_own, wait) = (finder == cx.me, link::echo_wait(cx, person));
         let is_shared = !is_own && ring.sign_at(cx, person).is_some_and(|at| since - at < wait);
+        // Two who hear several are no thread. There has been a heal, or there is a way round the cut.
+        if is_shared && !sweep.is_told() {
+            return end(cx, common, cx.me);
+        }
         let is_settled = is_shared || knocks_left == 0;
         sweep.list.iter_mut().for_each(|it| it.is_bridged |= is_settled);
         // Behind a queue, silence is no sign that a link is rare.
