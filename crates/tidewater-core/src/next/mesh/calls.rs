@@ -10,6 +10,8 @@ use crate::{context::Context, ids::PersonId, time::Instant, tuning};
 pub struct Calls {
     due_at: Option<Instant>,
     turn: usize,
+    /// Since when anyone has been missing.
+    missing_since: Option<Instant>,
     /// Those who are each to get one knock soon, after a sign of a heal.
     roll: Vec<PersonId>,
     rolled_at: Option<Instant>,
@@ -52,21 +54,33 @@ impl Calls {
         false
     }
 
-    /// Knocks if that is due. It is done seldom unless the group `has_news`.
-    pub fn poll(&mut self, cx: &mut Context, ring: &Ring, has_news: bool) {
+    /// Knocks if that is due. It is done seldom unless there has been news, last at `news_at`, which the missing may lack.
+    pub fn poll(&mut self, cx: &mut Context, ring: &Ring, news_at: Instant) {
         let (least, lap) = tuning::CALL_GAPS;
-        let leisure = if has_news { 1 } else { 3 };
+        self.missing_since =
+            self.missing_since.or(Some(cx.now)).filter(|_| !ring.missing.is_empty());
+        let is_lacked =
+            self.missing_since.is_none_or(|since| since - news_at < tuning::FRESH_SPLIT);
+        let leisure = if (is_lacked || ring.is_lonely) && cx.now - news_at < tuning::FRESH_NEWS {
+            1
+        } else {
+            3
+        };
         if self.due_at.take_if(|at| *at <= cx.now).is_some() {
             self.turn += 1;
             // The first who are passed are the ones whom the ring lacks most.
             let first = if self.turn.is_multiple_of(3) { 2 } else { usize::MAX };
             let at = (self.turn - self.turn / 3) % first.min(ring.missing.len()).max(1);
-            let rest = if self.roll.is_empty() { lap * leisure / 2 } else { tuning::ROLL_GAP };
-            let next = self.roll.pop().or(ring.missing.get(at).copied());
+            let usual = lap * leisure * 3 / 4;
+            let rest = |it| {
+                if ring.is_left_to_others(cx, it) { tuning::FRESH_SPLIT * leisure } else { usual }
+            };
+            let next = ring.missing.get(at).map(|&it| (it, rest(it)));
+            let next = self.roll.pop().map(|it| (it, tuning::ROLL_GAP)).or(next);
             // At the edge of the mesh, the last who was heard may be the only one in reach.
             let latest = || ring.missing.iter().copied().max_by_key(|&it| ring.sign_at(cx, it));
-            let last = ring.is_lonely.then(latest).flatten();
-            for person in next.into_iter().chain(last.or(self.scouted.take())) {
+            let other = self.scouted.take().or_else(|| ring.is_lonely.then(latest)?);
+            for (person, rest) in next.into_iter().chain(other.map(|it| (it, usual))) {
                 link::try_sound(cx, person, rest);
             }
         }

@@ -301,9 +301,9 @@ impl Driver {
         sweep::poll(cx, common);
         rounds::follow_ring(cx, common);
         let swept_at = earliest([common.mesh.muster.deadline(), common.mesh.sweep.deadline()]);
-        let Mesh { census, sites, ring, calls, duties, detours, gossip, receipts, .. } =
+        let Mesh { census, sites, ring, calls, muster, duties, detours, gossip, receipts, .. } =
             &mut common.mesh;
-        calls.poll(cx, ring, has_news);
+        calls.poll(cx, ring, muster.keyed_at().max(gossip.message_at.unwrap_or_default()));
         earliest([
             receipts.deadline(),
             cx.transport.yields_until(),

@@ -35,6 +35,8 @@ pub struct Muster {
     is_expecting: bool,
     /// Whether it was lonely when it last looked, and how many followed it.
     signs: (bool, usize),
+    /// Whether the next is to begin by looking for company.
+    lacks_company: bool,
     /// When to see what has become of the copies of a commit.
     glance_at: Option<Instant>,
     /// What it has found as the caller.
@@ -129,6 +131,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         || signs.1 > followers && muster.split.is_none()
     {
         muster.doubt(now, None);
+        muster.lacks_company = true;
     }
     let others = ring.others().len();
     muster.is_expecting &= is_unexplained;
@@ -166,7 +169,11 @@ fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
     let is_impatient = muster.impatient_at.is_some_and(|at| at <= now);
     muster.impatient_at = is_impatient.then(|| now + tuning::IDLE_ROUND).or(muster.impatient_at);
     let cause = muster.due.take().and_then(|it| it.1);
-    let stage = if is_impatient { Stage::Sample } else { Stage::Company };
+    let stage = match std::mem::take(&mut muster.lacks_company) {
+        _ if is_impatient => Stage::Sample,
+        true => Stage::Company,
+        false => Stage::Seniors,
+    };
     muster.is_expecting &= !is_impatient;
     Some(Call::new(cx, mesh, (now, cause), stage))
 }
@@ -227,6 +234,10 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
     } else if call.stage == Stage::Seniors
         && let Some((passed, &senior)) = echoed.next()
     {
+        let mut company = ring.others().iter().filter(|&&it| has_echoed(cx, it));
+        if passed > tuning::TRIED_UNHEARD && company.nth(tuning::COMPANY - 1).is_none() {
+            return Some(Call::new(cx, mesh, (call.since, call.cause), Stage::Company));
+        }
         if call.cause.is_some() || passed >= tuning::TRIED_UNHEARD {
             let talk = Talk::Mesh(MeshTalk::Missed(call.cause));
             cx.transport.talk(senior, Class::Request, common.id, talk);
@@ -251,7 +262,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         call.due_at = match (is_sent, is_last) {
             (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
-            (true, false) => now + tuning::SWEEP_GAPS[0] * batch.len() as u32,
+            (true, _) => now + tuning::SWEEP_GAPS[0] * batch.len() as u32,
         };
         return Some(call);
     }
@@ -323,7 +334,10 @@ fn lap(
     let worth = pairs.min(2 * side.min(unheard).pow(2) as u32).max(1);
     let lap = (quick * worth).clamp(shortest, longest) * pairs / worth;
     Some(match (is_few, is_fresh) {
-        (true, true) => lap.min((quick * pairs).max(tuning::SETTLING)),
+        (true, true) if unheard > tuning::FEW => lap.min(
+            (quick * pairs)
+                .max(shortest.min(tuning::SETTLING * side.saturating_sub(2).max(1) as u32)),
+        ),
         (true, false) => lap.min((steady * pairs).max(shortest)),
         (false, _) => lap,
     })

@@ -40,6 +40,7 @@ pub struct Ring {
     /// For a head: the head of the next place, and then its neighbours in the tree of places.
     pub bridges: Vec<PersonId>,
     pub missing: Vec<PersonId>,
+    behind_partners: Vec<PersonId>,
     /// The head of this node's place, unless that is this node.
     pub head: Option<PersonId>,
     /// Whether some are missing, and hardly anyone answers.
@@ -62,6 +63,11 @@ impl Ring {
         self.absent.contains(&person)
             || self.unheard.contains(&person)
             || link::is_silent(cx, person)
+    }
+
+    /// Whether someone is absent who comes after a partner, so that it is for that one to knock.
+    pub fn is_left_to_others(&self, cx: &Context, person: PersonId) -> bool {
+        self.behind_partners.contains(&person) && self.is_absent(cx, person)
     }
 
     pub fn absent(&self) -> impl Iterator<Item = PersonId> {
@@ -169,6 +175,7 @@ impl Ring {
         let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
         self.head = seniors.clone().find(|&it| self.is_there(cx, it, 0));
         let (mut partners, mut missing, mut passed) = (Vec::new(), Vec::new(), 0);
+        let mut nearest = 0;
         for &person in &self.others {
             if partners.len() == tuning::COMPANY {
                 break;
@@ -177,10 +184,13 @@ impl Ring {
                 passed = if passed < tuning::TRIED_UNHEARD { 0 } else { passed };
             } else {
                 missing.push(person);
+                nearest += usize::from(partners.is_empty());
                 passed += usize::from(!self.unheard.contains(&person));
             }
         }
         self.is_lonely = partners.len() < tuning::COMPANY && !missing.is_empty();
+        let later = missing[nearest..].iter().copied().filter(|_| !self.is_lonely);
+        self.behind_partners = later.filter(|&it| places.are_together(cx.me, it)).collect();
         self.head = seniors.clone().find(|it| self.is_there(cx, *it, 0) && !missing.contains(it));
         // A relay is the last resort.
         let is_relayed = |it: &&PersonId| link::is_relayed(cx, **it) && !link::is_silent(cx, **it);

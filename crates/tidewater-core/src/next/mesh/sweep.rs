@@ -42,6 +42,8 @@ pub struct Sweep {
     signs: Vec<PersonId>,
     /// The finds that it is looking into, by who has made them.
     checks: BTreeMap<PersonId, Check>,
+    /// When it last left a thread to a child. One is enough.
+    settled_at: Instant,
     /// When its threads end, unless another list comes.
     threads_until: Option<Instant>,
 }
@@ -316,7 +318,8 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         } else if is_own {
             tracing::debug!(found = ?person, "holds a thread");
             gossip.add_thread(person, now);
-        } else {
+        } else if ring.is_lonely || since - sweep.settled_at > tuning::RESTLESS_ROUND {
+            sweep.settled_at = now;
             cx.transport.talk(finder, Class::Keys, common.id, Talk::Mesh(MeshTalk::Rare));
         }
     }

@@ -96,12 +96,13 @@ impl<T: Clone> Net<T> {
         self.knock_at_each(now, person, is_padded, Some(token));
     }
 
-    /// Sounds a peer, unless it has missed a sounding within `rest`. Says whether the allowance had room.
-    pub fn sound(&mut self, now: Instant, person: PersonId, rest: Duration) -> bool {
-        let last = self.table.get(person).and_then(|peer| peer.record.sounded_at);
-        if last.is_some_and(|at| now - at < rest) {
-            return true;
-        }
+    /// Whether a peer has been sounded within this time, and has not echoed.
+    pub fn has_missed_sounding(&self, now: Instant, person: PersonId, time: Duration) -> bool {
+        self.table.get(person).and_then(|it| it.record.sounded_at).is_some_and(|at| now - at < time)
+    }
+
+    /// Sounds a peer, and says whether the allowance had room for that.
+    pub fn sound(&mut self, now: Instant, person: PersonId) -> bool {
         let is_allowed = self.knocks.allowance.take(now, 1);
         if is_allowed {
             self.table.change(person, |peer, _| peer.record.sounded_at = Some(now));
@@ -173,7 +174,8 @@ impl<T: Clone> Net<T> {
     pub(super) fn on_sounded(&mut self, now: Instant, from: SocketAddr) {
         let missed =
             self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
-        missed.map(|person| self.sound(now, person, self.timeout(now, person)));
+        let missed = missed.filter(|&it| !self.has_missed_sounding(now, it, 2 * self.round_trip()));
+        missed.map(|person| self.sound(now, person));
     }
 
     /// Returns whose echo it is, if it is one.

@@ -31,8 +31,9 @@ impl Transport {
     pub fn sound(&mut self, peer: PersonId, rest: std::time::Duration, is_unpaced: bool) -> bool {
         self.introduce(peer);
         let (net, now) = (&mut self.net, self.now);
-        (!is_unpaced || net.may_knock(now, peer) && net.admits_knock(now, peer))
-            && net.sound(now, peer, rest)
+        net.has_missed_sounding(now, peer, rest)
+            || (!is_unpaced || net.may_knock(now, peer) && net.admits_knock(now, peer))
+                && net.sound(now, peer)
     }
 
     /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
