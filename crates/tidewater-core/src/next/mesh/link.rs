@@ -94,11 +94,6 @@ pub fn knock(cx: &mut Context, group: GroupId, peer: PersonId) {
     cx.transport.survey(group, peer, false);
 }
 
-/// The same for a caller who keeps to a budget, even if the peer's whole place answers nothing.
-pub fn call(cx: &mut Context, group: GroupId, peer: PersonId) {
-    cx.transport.call(group, peer, false);
-}
-
 /// The same, unless air is too short for it.
 pub fn try_knock(cx: &mut Context, group: GroupId, peer: PersonId) {
     cx.transport.knock(group, peer);

@@ -88,6 +88,11 @@ impl Muster {
         self.call.as_ref().map(|it| it.due_at).or_else(|| Some(idle()?.max(self.rested_at)))
     }
 
+    /// When the keys last changed.
+    pub fn keyed_at(&self) -> Instant {
+        self.head.1
+    }
+
     /// There is reason to look.
     pub fn doubt(&mut self, now: Instant, cause: Option<PersonId>) {
         if !self.explains(cause) {
@@ -262,7 +267,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         call.due_at = match (is_sent, is_last) {
             (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
-            (true, _) => now + tuning::SWEEP_GAPS[0] * batch.len() as u32,
+            (true, false) => now + tuning::SWEEP_GAPS[0] * batch.len() as u32,
         };
         return Some(call);
     }
@@ -338,7 +343,7 @@ fn lap(
             (quick * pairs)
                 .max(shortest.min(tuning::SETTLING * side.saturating_sub(2).max(1) as u32)),
         ),
-        (true, false) => lap.min((steady * pairs).max(shortest)),
+        (true, _) => lap.min((steady * pairs).max(shortest)),
         (false, _) => lap,
     })
 }

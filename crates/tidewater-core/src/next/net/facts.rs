@@ -37,7 +37,7 @@ impl<T: Clone> Net<T> {
 
     /// Whether someone answers knocks at its address and no opening, which keeps it from being found down.
     pub fn is_usurped(&self, person: PersonId) -> bool {
-        self.table.get(person).is_some_and(|peer| peer.route.is_surely_usurped())
+        self.table.get(person).is_some_and(|peer| peer.record.only_echoes(self.table.shared.now))
     }
 
     /// Whether a frame can go to it without a handshake.

@@ -171,12 +171,6 @@ impl Route {
         self.revivals > 1
     }
 
-    /// Whether that has gone on for longer than any loss explains. Only the peer itself echoes a knock,
-    /// unless someone forges that.
-    pub fn is_surely_usurped(&self) -> bool {
-        self.revivals > tuning::MOST_LOSSES / 2
-    }
-
     /// Takes the addresses, likeliest first, and says whether any is new.
     pub fn learn(&mut self, addresses: &[SocketAddr]) -> bool {
         let is_new = |it| !self.candidates.contains(it) && Some(*it) != self.address;

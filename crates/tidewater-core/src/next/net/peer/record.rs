@@ -21,6 +21,7 @@ pub struct Record {
     calm_strikes: u8,
     /// How often a hint has ended its silence since then. Its way may be far lossier than the others.
     pardons: u8,
+    first_pardoned_at: Instant,
     /// The knocks that it has not echoed. Those are only hints.
     pub knocks: u8,
     /// When it was last sounded, unless it has been heard since.
@@ -38,6 +39,7 @@ impl Record {
         strikes: 0,
         calm_strikes: 0,
         pardons: 0,
+        first_pardoned_at: Instant(0),
         knocks: 0,
         sounded_at: None,
         first_struck_at: Instant(0),
@@ -54,6 +56,11 @@ impl Record {
 
     pub fn is_down(&self) -> bool {
         self.verdict == Reach::Down
+    }
+
+    /// Whether hints have kept it from being down for too long. Anyone at its address can forge those.
+    pub fn only_echoes(&self, now: Instant) -> bool {
+        self.pardons > 2 && now - self.first_pardoned_at > tuning::LEAST_USURPATION
     }
 
     pub fn misses(&self) -> u8 {
@@ -78,7 +85,7 @@ impl Record {
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(count), now);
         self.calm_strikes = self.calm_strikes.saturating_add(count * u8::from(!is_congested));
         self.is_silent |= self.strikes >= patience;
-        if self.calm_strikes >> self.pardons >= patience + tuning::SUSPECT_STRIKES
+        if self.calm_strikes >> self.pardons.min(2) >= patience + tuning::SUSPECT_STRIKES
             && now - self.first_struck_at
                 >= tuning::LEAST_SILENCE.max(trip * (patience + tuning::SUSPECT_STRIKES).into())
         {
@@ -95,8 +102,16 @@ impl Record {
     /// There is reason to think that it is back, and no proof.
     pub fn pardon(&mut self, now: Instant) {
         let (verdict, answered_at) = (self.verdict.min(Reach::Unknown), self.answered_at);
-        let pardons = (self.pardons + u8::from(self.is_silent)).min(2);
-        *self = Record { verdict, pardons, struck_at: now, answered_at, ..Record::NEW };
+        let pardons = self.pardons.saturating_add((self.strikes >= tuning::SUSPECT_STRIKES).into());
+        let first_pardoned_at = if self.pardons == 0 { now } else { self.first_pardoned_at };
+        *self = Record {
+            verdict,
+            pardons,
+            first_pardoned_at,
+            struck_at: now,
+            answered_at,
+            ..Record::NEW
+        };
     }
 }
 

@@ -54,8 +54,9 @@ impl<T: Clone> Peer<T> {
         if self.watch.missed_at.take_if(|at| *at <= now).is_some()
             && is_quiet_for(tuning::KNOCK_LAP)
         {
-            let is_kept = now - self.watch.knocked_at.unwrap_or_default() < tuning::WARD_LIFE;
-            self.watch.missed_at = is_kept.then(|| now + tuning::KNOCK_LAP);
+            let absence = now - self.watch.knocked_at.unwrap_or_default();
+            let wait = (absence / 8).clamp(tuning::KNOCK_LAP / 3, tuning::KNOCK_LAP);
+            self.watch.missed_at = (absence < tuning::WARD_LIFE).then(|| now + wait);
             (is_due, is_doubted) = (is_due || self.record.is_silent, true);
         }
         if !self.is_idle() || shared.ways.rested_at(now, place, Class::Request) > now {
