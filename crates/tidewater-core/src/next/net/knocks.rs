@@ -42,13 +42,23 @@ pub struct Knocks<T> {
     allowance: Bucket,
     /// When the watch next has a turn to spare, and who had the last.
     spare: (Instant, PersonId),
+    /// When a peer was last found to have started anew.
+    pub restart_at: Option<Instant>,
     rng: Entropy,
 }
 
 impl<T> Knocks<T> {
     pub fn new(rng: Entropy) -> Knocks<T> {
-        let (open, timers, latest, spare) = Default::default();
-        Knocks { open, timers, latest, spare, allowance: Bucket::new(tuning::SOUNDINGS), rng }
+        let (open, timers, latest, spare, restart_at) = Default::default();
+        Knocks {
+            open,
+            timers,
+            latest,
+            spare,
+            restart_at,
+            allowance: Bucket::new(tuning::SOUNDINGS),
+            rng,
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -212,8 +222,12 @@ impl<T: Clone> Net<T> {
         for &person in std::mem::replace(&mut self.watched, new.clone()).difference(&new) {
             self.table.change(person, |peer, _| peer.watch.set(None));
         }
-        if (1..tuning::FEW_WATCHED).contains(&new.len()) && self.knocks.spare.0 <= now {
-            self.take_spare_turn(now);
+        // Devices lose their disks together, and on a quiet mesh nobody knows how much is lost.
+        let is_alert = self.knocks.restart_at.is_some_and(|at| now - at < tuning::SEARCH_LIFE);
+        let turns =
+            if is_alert { tuning::FEW_WATCHED } else { usize::from(self.knocks.spare.0 <= now) };
+        if (1..tuning::FEW_WATCHED).contains(&new.len()) {
+            (0..turns).for_each(|_| self.take_spare_turn(now, is_alert));
         }
         for person in new {
             // Many start together.
@@ -223,11 +237,11 @@ impl<T: Clone> Net<T> {
     }
 
     /// Or else one lossy link, or a dead watcher, might be a wiped node's only chance.
-    fn take_spare_turn(&mut self, now: Instant) {
+    fn take_spare_turn(&mut self, now: Instant, is_alert: bool) {
         let is_fit = |it: &&Peer<T>| {
             it.route.is_known
                 && it.is_neighbour()
-                && !self.watched.contains(&it.id)
+                && (is_alert || !self.watched.contains(&it.id))
                 && self.ways().is_calm(now, it.lane(self.ways()))
         };
         let next = self.table.iter_after(self.knocks.spare.1).find(is_fit).map(|it| it.id);

@@ -99,6 +99,8 @@ impl<T: Clone> Net<T> {
         });
         let (moved_to, has_restarted) = news.unwrap_or_default();
         self.table.events.extend(moved_to.map(|to| Event::Moved(person, to)));
+        self.knocks.restart_at =
+            has_restarted.then_some(self.table.shared.now).or(self.knocks.restart_at);
         self.table.events.extend(has_restarted.then_some(Event::Restarted(person)));
     }
 
