@@ -39,7 +39,7 @@ pub const SUSPECT_STRIKES: u8 = 2;
 /// Nobody is down sooner, since a processor may stall for a second.
 pub const LEAST_SILENCE: Duration = ms(1200);
 /// A peer who echoes and answers no opening is given this long, which is more than one who is silent.
-pub const LEAST_USURPATION: Duration = s(5);
+pub const LEAST_USURPATION: Duration = s(6);
 /// Where no queue has shown itself, probes of one peer are no further apart than this.
 pub const CALM_PROBE_GAP: Duration = ms(400);
 /// What has been lost this often, to a peer who answers, will never get through.

@@ -21,7 +21,7 @@ pub struct Record {
     calm_strikes: u8,
     /// How often a hint has ended its silence since then. Its way may be far lossier than the others.
     pardons: u8,
-    first_pardoned_at: Instant,
+    unanswered_since: Instant,
     /// The knocks that it has not echoed. Those are only hints.
     pub knocks: u8,
     /// When it was last sounded, unless it has been heard since.
@@ -39,7 +39,7 @@ impl Record {
         strikes: 0,
         calm_strikes: 0,
         pardons: 0,
-        first_pardoned_at: Instant(0),
+        unanswered_since: Instant(0),
         knocks: 0,
         sounded_at: None,
         first_struck_at: Instant(0),
@@ -60,7 +60,7 @@ impl Record {
 
     /// Whether hints have kept it from being down for too long. Anyone at its address can forge those.
     pub fn only_echoes(&self, now: Instant) -> bool {
-        self.pardons > 2 && now - self.first_pardoned_at > tuning::LEAST_USURPATION
+        self.pardons > 1 && now - self.unanswered_since > tuning::LEAST_USURPATION
     }
 
     pub fn misses(&self) -> u8 {
@@ -103,11 +103,12 @@ impl Record {
     pub fn pardon(&mut self, now: Instant) {
         let (verdict, answered_at) = (self.verdict.min(Reach::Unknown), self.answered_at);
         let pardons = self.pardons.saturating_add((self.strikes >= tuning::SUSPECT_STRIKES).into());
-        let first_pardoned_at = if self.pardons == 0 { now } else { self.first_pardoned_at };
+        let unanswered_since =
+            if self.pardons == 0 { self.first_struck_at } else { self.unanswered_since };
         *self = Record {
             verdict,
             pardons,
-            first_pardoned_at,
+            unanswered_since,
             struck_at: now,
             answered_at,
             ..Record::NEW
