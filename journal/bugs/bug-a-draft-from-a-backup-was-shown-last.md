@@ -1,6 +1,6 @@
 # A draft from a backup was shown after what its sender had since written on another disk
 
-**Partly fixed.** Wrong answer. Found by a tester of the clients.
+**Fixed.** Wrong answer. Found by a tester of the clients.
 
 ## How it showed
 
@@ -33,3 +33,7 @@ The inbox's row on the disk has two more short lists, and such a leftover has on
 
 A tester put back two drafts on real processes after a wipe and after an older backup, with a reader who was away or wiped, with a kill before they were sealed, and twice over. In all six cases both were late, and the app had them in the order of writing.
 Where no other disk had written they were in the inbox.
+
+## How it ended
+
+A backup's draft now [goes back to its user](../drafts-in-backups.md). Its tests are now in `unsent.rs`.

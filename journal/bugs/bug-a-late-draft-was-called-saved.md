@@ -28,3 +28,7 @@ A draft that was in turn, and was saved, also stays `sent` if its backup is put 
 
 On real processes a tester saw the late draft stay `sent` after the second restore in 3 runs of 3. Before the fix it was called saved in 3 of 3.
 But a draft that had been shown in order, and called saved, also stayed `sent` after a second restore if its sender had written again in between (3 of 3). That came with this fix.
+
+## How it ended
+
+A backup's draft now [goes back to its user](../drafts-in-backups.md). Its tests are now in `unsent.rs`.

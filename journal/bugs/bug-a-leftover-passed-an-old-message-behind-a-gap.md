@@ -1,6 +1,6 @@
 # A leftover was shown before its sender's older messages, which had come back behind a gap
 
-**Partly fixed.** Wrong answer. Found by a developer, in random scenarios.
+**Fixed.** Wrong answer. Found by a developer, in random scenarios.
 
 ## How it showed
 
@@ -34,3 +34,7 @@ Such a leftover is offered ahead for as long as the gap lasts, like any other ne
 The first form went by wall clocks alone. A second reader broke it with a clock that was set back by an hour: a plain restart after a wipe gave the wrong order, and after a restore two messages waited for each other for good.
 That reader wrote the second form, to which the marks were added later.
 A tester ran the second form on real processes: a wipe, then one or two kills or a restore, with the clock an hour back, right, or an hour ahead. All six runs, none of them the open case, were in order.
+
+## How it ended
+
+A backup's draft now [goes back to its user](../drafts-in-backups.md). Its tests are now plain ones, in `order.rs`.

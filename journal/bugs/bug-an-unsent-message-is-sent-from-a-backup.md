@@ -1,6 +1,6 @@
 # A message that was called unsent is sent, if every disk forgets its sender's removal
 
-**No fix is possible.** Wrong answer. Found by a developer.
+**Fixed.** Wrong answer. Found by a developer.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ None.
 ## Attempts to break it
 
 A second reader noted that a restored folder, unlike a plain restart, knows that it is a copy, and could hold its drafts back for a tap. But an image does not know, so the case would stay, and a draft can be the last trace of a saved message. It was not built.
+
+## How it ended
+
+A backup's draft now [goes back to its user](../drafts-in-backups.md). Its tests are now plain ones, in `old_disks.rs`.

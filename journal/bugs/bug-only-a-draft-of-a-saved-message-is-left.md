@@ -1,6 +1,6 @@
 # A saved message does not reach all its readers if only a draft of it is left
 
-**No fix is possible.** Loss. Found by a developer.
+**Fixed.** Loss. Found by a developer.
 
 ## How it showed
 
@@ -27,3 +27,7 @@ None.
 ## Attempts to break it
 
 A second reader weighed, on paper, letting a removed sender seal its leftovers under the last epoch that it was in. That epoch lists those who were removed with or after it, and any thief could call a text a leftover. The argument stands.
+
+## How it ended
+
+A backup's draft now [goes back to its user](../drafts-in-backups.md). Its tests are now plain ones, in `old_disks.rs`.

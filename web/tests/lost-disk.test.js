@@ -104,3 +104,32 @@ test("a restored device pins no old alarm, and a message that waits says for who
   await nodes[1].say(group, "Flood", { urgent: true });
   await base.pinned.getByText("Flood").waitFor();
 });
+
+test("what waited in a backup goes back to the user, who sends or discards it at one tap", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  const answers = (node) =>
+    until("it is back", async () => {
+      await mesh.relink(node).catch(() => {});
+      return node.api("GET", "/groups").catch(() => false);
+    });
+  for (const node of nodes) await mesh.kill(node);
+  await mesh.restart(nodes[0]);
+  await answers(nodes[0]);
+  for (const text of ["Cross the bridge", "Bring fuel"]) await nodes[0].say(group, text);
+  await mesh.backUp(nodes[0]);
+  await mesh.restore(nodes[0]);
+  for (const node of nodes) await mesh.restart(node).then(() => answers(node));
+  const base = await openAt(nodes[0], "North sector", { viewport: PHONE });
+  await base.sees("was not sent: “Cross the bridge” (and 1 more)");
+  await inspect(base, "unsent");
+  await base.press("Discard it");
+  await base.stopsSeeing("Cross the bridge");
+  await base.sees("was not sent: “Bring fuel”");
+  await base.press("Send it now");
+  const medic = await openAt(nodes[1], "North sector");
+  await medic.reads("Bring fuel");
+  await base.stopsSeeing("not sent");
+  assert.equal(await base.message("Bring fuel").count(), 1);
+  assert.equal(await medic.message("Cross the bridge").count(), 0);
+});

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, MessageId, PersonId,
-    api::{Addressees, Content, Delivery, DeliveryState, Extension, Position, RollCall},
+    GroupId, MessageId, Node, Now, PersonId,
+    api::{
+        Addressees, Content, Delivery, DeliveryState, Error, Extension, Message, Position, RollCall,
+    },
 };
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -14,6 +16,8 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .with(|| routes!(send))
         .with(|| routes!(delivery))
+        .with(|| routes!(unsent))
+        .with(|| routes!(send_anew, discard))
         .with(|| routes!(roll_call, call_roll))
         .with(|| routes!(acknowledge))
 }
@@ -98,11 +102,22 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
             advice,
         ));
     }
+    accept(api, group, move |node, now| {
+        node.send_with(now, group, content, &extensions, retry_key.as_deref())
+    })
+    .await
+}
+
+async fn accept(
+    api: Api,
+    group: GroupId,
+    send: impl FnOnce(&mut Node, Now) -> Result<MessageId, Error> + Send + 'static,
+) -> Reply<Accepted> {
     let id = api.node.command(move |node, now| {
         if people::is_deserted(node, now, group)? {
             return Ok(None);
         }
-        node.send_with(now, group, content, &extensions, retry_key.as_deref()).map(Some)
+        send(node, now).map(Some)
     });
     Ok(Json(Accepted { id: id.await?.ok_or_else(people::deserted)? }))
 }
@@ -118,6 +133,30 @@ async fn delivery(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Re
         api.node.command(|_, _| Ok(())).await?;
     }
     Ok(Json(delivery))
+}
+
+/// The user's messages that were not sent, and wait for them to send or discard each. Oldest first.
+#[utoipa::path(get, path = "/v1/groups/{group}/unsent", tag = "messages",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Vec<Message>)))]
+async fn unsent(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<Message>> {
+    Ok(Json(api.node.read(move |node, _| node.unsent(group)).await?))
+}
+
+/// Sends one of those as a new message. A second call gives the same ID, and sends nothing more.
+#[utoipa::path(post, path = "/v1/groups/{group}/unsent/{id}", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Accepted)))]
+async fn send_anew(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Accepted> {
+    accept(api, group, move |node, now| node.send_anew(now, group, id)).await
+}
+
+/// Discards one of those.
+#[utoipa::path(delete, path = "/v1/groups/{group}/unsent/{id}", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Done)))]
+async fn discard(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Done> {
+    api.node.command(move |node, now| node.discard(now, group, id)).await?;
+    Ok(Json(Done {}))
 }
 
 /// Whom one of this node's messages is known to have reached, and who has acknowledged it.

@@ -37,11 +37,6 @@ impl RunMark {
         RunMark { run, card, proof }
     }
 
-    /// Whether it is this node's own, and of a run that its disk lacks.
-    pub(crate) fn is_lost(&self, identity: &Identity, records: &Records) -> bool {
-        !records.has(&run_key(self.run)) && *self == RunMark::new(identity, self.run, self.card)
-    }
-
     fn trace(&self) -> Trace {
         codec::prefix(&self.proof)
     }

@@ -31,7 +31,23 @@ const STEPS: &[Step] = &[
     |_| {},
     // To 10: a report ends with the cause of its removal. Those so far are for cause, which is 2.
     |records| records.append_to_all(Table::Report, &[2]),
+    // To 11: an inbox no longer keeps the clocks by which a backup's drafts were placed.
+    |records| records.rewrite_all(Table::Inbox, undate_inbox),
 ];
+
+/// An epoch's height and tag, a sender's position, and a number.
+type Place = ((u64, [u8; 20]), u16, ([u8; 5], u32));
+type Inbox<Unchained> = (u64, u64, Vec<Place>, Unchained, bool);
+type DatedEnd = (Place, (u64, u64), bool, Vec<[u8; 5]>, u64);
+type Dated = (Vec<DatedEnd>, u64, Vec<(u64, u64)>, Vec<([u8; 5], u64)>);
+type Undated = (Vec<(Place, u64, bool)>, u64);
+
+fn undate_inbox(row: Inbox<Dated>) -> Inbox<Undated> {
+    let (clock, steady_unix_s, deferred, (ends, old_at_clock, ..), has_horizons) = row;
+    let ends =
+        ends.into_iter().map(|(place, clocks, is_accepted, ..)| (place, clocks.1, is_accepted));
+    (clock, steady_unix_s, deferred, (ends.collect(), old_at_clock), has_horizons)
+}
 
 /// The version of the disk format that this program writes.
 pub const DISK_VERSION: u32 = OLDEST_VERSION + STEPS.len() as u32;
@@ -40,4 +56,21 @@ pub const DISK_VERSION: u32 = OLDEST_VERSION + STEPS.len() as u32;
 pub fn upgrade(records: &mut Records, found: u32, owner: PersonId) {
     STEPS[(found - OLDEST_VERSION) as usize..].iter().for_each(|step| step(records));
     records.put(&Key::own(Table::Stamp), &(DISK_VERSION, owner));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{codec, messages::inbox};
+
+    #[test]
+    fn an_inbox_of_format_10_keeps_its_early_messages_and_its_backups_clock() {
+        let place = ((300, [1; 20]), 2, ([3; 5], 400));
+        let ends = vec![(place, (1_800_000_000, 7), true, vec![[4; 5]], 5)];
+        let row =
+            undate_inbox((9, 8, vec![place], (ends, 6, vec![(5, 1)], vec![([4; 5], 5)]), true));
+        assert_eq!(row.3, (vec![(place, 7, true)], 6));
+        let read: inbox::Row = codec::decode(&codec::encode(&row)).unwrap();
+        assert_eq!(codec::encode(&read), codec::encode(&row));
+    }
 }

@@ -50,6 +50,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Expired(it) => debug!(?group, it.messages, it.unsaved, "messages expired"),
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
+        Happening::Discarded(id) => debug!(?group, ?id, "discarded"),
         Happening::NamedBy(by) => debug!(?group, ?by, "by a member"),
         Happening::Authority(it) => {
             info!(?group, admins = ?it.admins, claimant = ?it.claimant, "admins")

@@ -5,12 +5,13 @@ import { openReturns } from "../dialogs/returns.js";
 import { openQuestions, openWaiting } from "../dialogs/waiting.js";
 import { api } from "../node/api.js";
 import { bringBack, letIn, letStay, remove } from "../node/commands.js";
-import { useCommand } from "../node/hooks.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
 import { go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
+import { gist } from "../words/entries.js";
 import { hasSeat, isUnderWay, updateSentence } from "../words/network.js";
 import {
   isMe,
@@ -34,7 +35,21 @@ export function Banners({ group }) {
     ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : []),
     ...myUpdates(group),
   ];
-  return html`<${BannerList} all=${all} />`;
+  const hasUnsent = hasSeat(group) && group.unsent.length > 0;
+  return html`<${hasUnsent ? WithUnsent : BannerList} group=${group} all=${all} />`;
+}
+
+/** The same below the oldest of the user's messages that were not sent. */
+function WithUnsent({ group, all }) {
+  const path = `/groups/${group.id}/unsent`;
+  const first = useAnswer(path, group.unsent[0])?.find(({ id }) => id === group.unsent[0]);
+  if (!first) return html`<${BannerList} all=${all} />`;
+  const text = t.handedBack(gist(first.content), group.unsent.length - 1);
+  const choices = [
+    [t.discard, () => api.delete(`${path}/${first.id}`)],
+    [t.sendNow, () => api.post(`${path}/${first.id}`)],
+  ];
+  return html`<${BannerList} all=${[{ icon: "warning", text, choices }, ...all]} />`;
 }
 
 /** What one of the user's messages waits for, with the same way on as above the conversation. */

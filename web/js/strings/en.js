@@ -189,7 +189,12 @@ export default {
     },
   },
   notSent: "Not sent",
-  notSentNote: "You stopped being a member while it waited. No one has it, and no one will.",
+  notSentNote:
+    "You stopped being a member while it waited, or it waited in a backup. It goes out only if you send it again.",
+  handedBack: (text, more) =>
+    `This message of yours was not sent: “${text}”${more > 0 ? ` (and ${number(more)} more)` : ""}`,
+  sendNow: "Send it now",
+  discard: "Discard it",
   unconfirmed: "Sent, not yet confirmed",
   unconfirmedAlone: "Not confirmed: no one else is here",
   unconfirmedNote: "No device has confirmed it yet. It goes out as soon as a member is in reach.",

@@ -189,7 +189,12 @@ export default {
     },
   },
   notSent: "No enviado",
-  notSentNote: "Dejaste de ser miembro mientras esperaba. Nadie lo tiene ni lo tendrá.",
+  notSentNote:
+    "Dejaste de ser miembro mientras esperaba, o esperaba en una copia de seguridad. Solo saldrá si lo envías de nuevo.",
+  handedBack: (text, more) =>
+    `Este mensaje tuyo no se envió: «${text}»${more > 0 ? ` (y ${number(more)} más)` : ""}`,
+  sendNow: "Enviarlo ahora",
+  discard: "Descartarlo",
   unconfirmed: "Enviado, aún sin confirmar",
   unconfirmedAlone: "Sin confirmar: aquí no hay nadie más",
   unconfirmedNote:

@@ -59,6 +59,7 @@ impl Event {
             Happening::Epoch(_)
             | Happening::Update(_)
             | Happening::Acknowledged(_)
+            | Happening::Discarded(_)
             | Happening::Dated(_)
             | Happening::Expired(_) => None,
             what => {

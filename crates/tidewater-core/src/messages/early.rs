@@ -110,6 +110,13 @@ impl Waiting {
         if self.has_any { scan() } else { Vec::new() }
     }
 
+    /// Whether some message lacks this one, or a later one of its run.
+    pub fn lacks_from(&self, records: &Records, sender: PersonId, number: Number) -> bool {
+        let run = Key::of(Table::Early, self.group).and(sender.0).and(number.run);
+        self.has_any
+            && !records.scan_from::<Early>(&run, &self.missing_key(sender, number), 1).is_empty()
+    }
+
     /// The next message that has been withheld for long enough. It stays filed.
     pub fn next_due(&mut self, records: &mut Records, now: Instant) -> Option<Place> {
         while let Some((&sender, _)) = self.due_at.iter().find(|&(_, &at)| at <= now) {

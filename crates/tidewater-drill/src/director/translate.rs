@@ -49,6 +49,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
         api::Happening::Named(_)
+        | api::Happening::Discarded(_)
         | api::Happening::NamedBy(_)
         | api::Happening::Authority(_)
         | api::Happening::RemovalFell(_)

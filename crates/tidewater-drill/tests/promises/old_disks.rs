@@ -18,8 +18,7 @@ fn wait_until(mesh: &mut Script, group: GroupId, message: MessageId, state: Deli
 }
 
 #[test]
-#[should_panic(expected = "it was sent after all")]
-fn known_issue_a_message_stays_unsent_although_every_disk_forgets_its_senders_removal() {
+fn a_message_stays_unsent_although_every_disk_forgets_its_senders_removal() {
     let (mut mesh, group) = settled(3, 3);
     mesh.inflict(0, NodeFault::Kill);
     (1..3).for_each(|node| mesh.inflict(node, NodeFault::Backup));
@@ -34,8 +33,7 @@ fn known_issue_a_message_stays_unsent_although_every_disk_forgets_its_senders_re
 }
 
 #[test]
-#[should_panic(expected = "node 3 never gets it")]
-fn known_issue_a_saved_message_is_read_although_only_a_removed_senders_draft_is_left() {
+fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_they_can_send_it() {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..3, 3..4]);
     let message = back_up_a_waiting_message(&mut mesh, group);
@@ -46,6 +44,11 @@ fn known_issue_a_saved_message_is_read_although_only_a_removed_senders_draft_is_
 
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.run_for(secs(60));
+    assert_eq!(crate::unsent::offered(&mesh, group), ["in the backup"]);
+    mesh.add(3, group, 0);
+    crate::pass_over(&mut mesh, 0, group, &[1, 2]);
+    crate::unsent::send_anew(&mut mesh, group);
     mesh.run_for(secs(60));
     assert!(has(&mesh, 3, group, "in the backup"), "node 3 never gets it");
 }

@@ -373,6 +373,7 @@ fn leave_over_after(
     mesh.restart(0, fault);
     mesh.heal();
     pass_over(&mut mesh, 0, group, &[1, 2]);
+    (fault == NodeFault::Restore).then(|| crate::unsent::send_anew(&mut mesh, group));
     mesh.wait_for(secs(60), |mesh| has(mesh, 4, group, "third"));
     split(&mut mesh, &[&[0, 3], &[1, 4]]);
     mesh.inflict(1, NodeFault::Start);
@@ -410,8 +411,7 @@ fn a_leftover_in_a_backup_does_so_too_if_the_clock_was_set_back() {
 
 /// Members keep only the last run of a disk, and that is no longer the one of "second".
 #[test]
-#[should_panic(expected = "the order of sending")]
-fn known_issue_a_leftover_in_a_backup_does_so_too_if_its_life_never_heard_of_that_run() {
+fn a_draft_from_a_backup_follows_an_older_message_of_a_run_that_its_life_never_heard_of() {
     let restart = |mesh: &mut Script| {
         mesh.restart(0, NodeFault::Kill);
         mesh.run_for(secs(30));
@@ -447,70 +447,6 @@ fn a_leftover_does_not_follow_a_later_message_that_bears_an_earlier_time() {
     pass_over(&mut mesh, 0, group, &[1]);
     mesh.run_for(secs(60));
     assert_eq!(mesh.inbox(2, group), ["first", "second"]);
-}
-
-/// "cross" waits in a backup. A wiped life, which knows nothing of it, writes "do not cross".
-fn put_back_a_draft_after_a_wipe(wrong_by_s: f64) -> (Script, GroupId, MessageId) {
-    let (mut mesh, group) = settled(3, 3);
-    save(&mut mesh, 0, group, "zero");
-    mesh.partition([0..1, 1..3]);
-    mesh.restart(0, NodeFault::Kill);
-    let draft = mesh.send(0, group, "cross");
-    mesh.run_for(secs(2));
-    mesh.inflict(0, NodeFault::Backup);
-    mesh.inflict(0, NodeFault::Clock(wrong_by_s));
-    mesh.restart(0, NodeFault::Wipe);
-    mesh.heal();
-    mesh.wait_for(secs(120), |mesh| mesh.standing(0, group) == Some(Standing::Member));
-    save(&mut mesh, 0, group, "do not cross");
-    mesh.restart(0, NodeFault::Restore);
-    save(&mut mesh, 0, group, "next");
-    mesh.run_for(secs(30));
-    (mesh, group, draft)
-}
-
-#[test]
-fn a_leftover_in_a_backup_is_late_after_what_another_disk_has_sent_since() {
-    let (mesh, group, draft) = put_back_a_draft_after_a_wipe(0.0);
-    assert_eq!(mesh.inbox(1, group), ["zero", "do not cross", "next"]);
-    assert_eq!(late(&mesh, 1, group), ["cross"]);
-    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Sent);
-    let is_lifted = |it: &Happening| matches!(it, Happening::Dated(it) if it.id == draft);
-    assert!(!mesh.events(0, group).iter().any(is_lifted), "its sender's app has it last");
-}
-
-#[test]
-fn nor_is_such_a_leftover_called_saved_when_its_backup_is_put_back_again() {
-    let (mut mesh, group, draft) = put_back_a_draft_after_a_wipe(0.0);
-    mesh.restart(0, NodeFault::Restore);
-    mesh.run_for(secs(60));
-    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Sent);
-}
-
-#[test]
-#[should_panic(expected = "it stays unconfirmed")]
-fn known_issue_a_leftover_that_was_in_turn_is_called_saved_again() {
-    let (mut mesh, group) = settled(3, 3);
-    mesh.partition([0..1, 1..3]);
-    mesh.restart(0, NodeFault::Kill);
-    let draft = mesh.send(0, group, "cross");
-    mesh.run_for(secs(2));
-    mesh.inflict(0, NodeFault::Backup);
-    mesh.restart(0, NodeFault::Restore);
-    mesh.heal();
-    mesh.run_for(secs(30));
-    save(&mut mesh, 0, group, "next");
-    mesh.restart(0, NodeFault::Restore);
-    mesh.run_for(secs(60));
-    assert_eq!(mesh.delivery(0, group, draft).state, DeliveryState::Saved, "it stays unconfirmed");
-}
-
-/// Neither life knew of the other, so only their clocks say which came first.
-#[test]
-#[should_panic(expected = "the order of sending")]
-fn known_issue_a_leftover_in_a_backup_is_late_too_if_the_other_disks_clock_was_set_back() {
-    let (mesh, group, _) = put_back_a_draft_after_a_wipe(-3600.0);
-    assert_eq!(mesh.inbox(1, group), ["zero", "do not cross", "next"], "the order of sending");
 }
 
 /// Only node 3 holds "one" when it is revoked. Node 2 is not enrolled, and node 4 is the officer.

@@ -119,6 +119,16 @@ pub enum Remote {
     Fetch(super::files::FetchArgs),
     /// Show whether one of your messages is saved, and who has confirmed it
     Delivery { group: String, message: MessageId },
+    /// List your messages that were not sent, as after a restore, or send or discard one
+    Unsent {
+        group: String,
+        /// Send this one now, as a new message
+        #[arg(long, value_name = "MESSAGE")]
+        send: Option<MessageId>,
+        /// Discard this one
+        #[arg(long, value_name = "MESSAGE", conflicts_with = "send")]
+        discard: Option<MessageId>,
+    },
     /// Ask whom one of your messages has reached, and who has acknowledged it
     RollCall {
         group: String,

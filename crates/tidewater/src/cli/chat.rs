@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use tidewater_core::{
     MessageId,
-    api::{Delivery, DeliveryState, Group, RollCall},
+    api::{Delivery, DeliveryState, Group, Message, RollCall},
 };
 
 use super::{
@@ -87,8 +87,37 @@ fn describe_delivery(state: DeliveryState, reached: &[String]) -> String {
         DeliveryState::Saved => format!(
             "saved; reached {names}, and perhaps nobody else. `tidewater roll-call` asks everyone"
         ),
-        DeliveryState::Unsent => "not sent: you stopped being a member while it waited".to_owned(),
+        DeliveryState::Unsent => {
+            "not sent: you stopped being a member while it waited, or it waited \
+            in a backup. See `tidewater unsent`"
+                .to_owned()
+        }
     }
+}
+
+pub fn unsent(
+    group: &str,
+    (send, discard): (Option<MessageId>, Option<MessageId>),
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let path = format!("/v1/groups/{}/unsent", lookup::group(client, group)?);
+    if let Some(id) = send {
+        return out
+            .show(client.post(&format!("{path}/{id}"), ())?, |Accepted { id }| id.to_string());
+    }
+    if let Some(id) = discard {
+        return out
+            .show(client.delete(&format!("{path}/{id}"))?, |Done {}| "Discarded.".to_owned());
+    }
+    out.show(client.get(&path)?, |drafts: &Vec<Message>| {
+        let lines = drafts.iter().map(|it| format!("{} {}\n", it.id, super::read::describe(it)));
+        let last = match drafts.is_empty() {
+            true => "Nothing is unsent.",
+            false => "Give an ID to --send or to --discard.",
+        };
+        String::from_iter(lines) + last
+    })
 }
 
 pub fn roll_call(

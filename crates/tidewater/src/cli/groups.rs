@@ -287,6 +287,12 @@ fn details(group: &Group, me: PersonId) -> String {
     for (people, what, answers) in questions.into_iter().filter(|it| !it.0.is_empty()) {
         text.push(format!("{what}: {}. {answers}?", names(group, people)));
     }
+    if !group.unsent.is_empty() {
+        let count = group.unsent.len();
+        text.push(format!(
+            "Messages of yours that were not sent: {count}. See `tidewater unsent`."
+        ));
+    }
     text.extend(group.parted.iter().map(|&person| {
         format!("{} is with the other side of the split. `group remove`?", name(group, person))
     }));

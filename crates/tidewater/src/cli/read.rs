@@ -62,7 +62,11 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
         let (sender, line) = match &event.what {
             Happening::Delivery(it) => {
                 unsealed.recall(client, it, event.cursor)?;
-                let Some(line) = unsealed.line_for(it.id, it.state) else { return Ok(()) };
+                let is_out = || {
+                    let group = client.get::<tidewater_core::api::Group>(&format!("/v1/groups/{}", event.group));
+                    group.is_ok_and(|it| it.standing == tidewater_core::api::Standing::Out)
+                };
+                let Some(line) = unsealed.line_for(it.id, it.state, is_out) else { return Ok(()) };
                 (me(client)?, line)
             }
             Happening::Shown(it) | Happening::Accepted(it) if ahead.remove(&it.id) => {
@@ -153,7 +157,7 @@ impl Unsealed {
             for event in found.events.iter().filter(|event| event.cursor < until) {
                 self.note(&event.what);
                 if let Happening::Delivery(it) = &event.what {
-                    self.line_for(it.id, it.state);
+                    self.line_for(it.id, it.state, || false);
                 }
             }
         }
@@ -161,13 +165,20 @@ impl Unsealed {
     }
 
     /// What has to be said of a message that has come into this state.
-    fn line_for(&mut self, id: MessageId, state: DeliveryState) -> Option<String> {
+    fn line_for(
+        &mut self,
+        id: MessageId,
+        state: DeliveryState,
+        is_out: impl Fn() -> bool,
+    ) -> Option<String> {
         match state {
             DeliveryState::Waiting(_) => None,
             DeliveryState::Unsent => {
                 let text = self.waiting.remove(&id).unwrap_or_else(|| id.to_string());
                 let text = self.unsent.entry(id).or_insert(text);
-                Some(format!("(NOT SENT, SINCE YOU ARE NO MEMBER ANY MORE) {text}"))
+                let why =
+                    if is_out() { "SINCE YOU ARE NO MEMBER ANY MORE" } else { "SEE `unsent`" };
+                Some(format!("(NOT SENT, {why}) {text}"))
             }
             DeliveryState::Sent | DeliveryState::Saved => {
                 self.waiting.remove(&id);
@@ -243,7 +254,7 @@ fn is_of(only: Option<GroupId>, event: &Event) -> bool {
     only.is_none_or(|group| group == event.group)
 }
 
-fn describe(message: &Message) -> String {
+pub(super) fn describe(message: &Message) -> String {
     let Content { text, reply_to, position, urgent, .. } = &message.content;
     let mut parts = Vec::new();
     parts.extend(message.after_removal.then(|| "(PERHAPS SENT AFTER THEIR REMOVAL)".to_owned()));
@@ -347,7 +358,7 @@ mod tests {
         let mut unsealed = Unsealed::default();
         unsealed.waiting.insert(id, "send the boat".to_owned());
         let states = [DeliveryState::Unsent, DeliveryState::Sent, DeliveryState::Saved];
-        let [unsent, sent, saved] = states.map(|state| unsealed.line_for(id, state));
+        let [unsent, sent, saved] = states.map(|state| unsealed.line_for(id, state, || true));
         assert!(unsent.unwrap().starts_with("(NOT SENT"));
         assert_eq!(sent.as_deref(), Some("(IT HAD GONE OUT AFTER ALL) send the boat"));
         assert_eq!(saved, None);

@@ -115,3 +115,23 @@ fn send_says_that_a_message_waits_after_a_restore_and_its_advice_releases_it() {
     base.cli(&Vec::from_iter(command.split(' ').skip(1)));
     medic.await_inbox(&["all is well", "MAYDAY", "MAYDAY again"]);
 }
+
+#[test]
+fn the_drafts_of_a_backup_are_listed_and_each_is_sent_or_discarded_by_one_command() {
+    let [mut base, mut medic] = [(); 2].map(|()| Node::start());
+    let group = base.found(&[&medic]);
+    _ = [&mut base, &mut medic].map(Node::kill);
+    base.start_again();
+    let [first, second] = ["cross", "fuel"].map(|text| base.send(group, text).to_string());
+    restore(&mut base);
+    medic.start_again();
+    eventually("both are back", || base.group(group).is_some_and(|it| it.unsent.len() == 2));
+    assert!(base.cli(&["unsent", "ops"]).starts_with(&format!("{first} cross\n{second} fuel\n")));
+    assert!(base.cli(&["group", "show", "ops"]).contains("were not sent: 2"));
+    assert!(base.cli(&["read"]).ends_with("(NOT SENT, SEE `unsent`) fuel"));
+    base.cli(&["unsent", "ops", "--discard", &first]);
+    let ids = [(); 2].map(|()| base.cli(&["unsent", "ops", "--send", &second]));
+    assert_eq!(ids[0], ids[1]);
+    medic.await_inbox(&["fuel"]);
+    assert_eq!(base.cli(&["unsent", "ops"]), "Nothing is unsent.");
+}

@@ -24,6 +24,8 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             }
             Happening::Accepted(mine) => message(db, conv, cursor, mine, false)?,
             Happening::Cleared(it) => cleared(db, conv, it)?,
+            Happening::Discarded(id) => entry::of_message(db, conv, *id)?
+                .map_or(Ok(()), |it| entry::remove(db, it.arrival))?,
             Happening::Dated(it) => dated(db, conv, it)?,
             Happening::Delivery(delivery) => {
                 db.sql("UPDATE entry INDEXED BY by_id SET delivery = ? WHERE id = ? AND conv = ?")?

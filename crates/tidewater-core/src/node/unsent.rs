@@ -1,0 +1,49 @@
+//! What a client does with the drafts that have [gone back to the user](crate::messages::unsent).
+
+use super::Node;
+use crate::{
+    api::{Error, Message},
+    codec,
+    ids::{GroupId, MessageId},
+    messages::{log, roll_call, unsent},
+    time::Now,
+};
+
+impl Node {
+    /// The messages of [`Group::unsent`](crate::api::Group::unsent).
+    pub fn unsent(&self, group: GroupId) -> Result<Vec<Message>, Error> {
+        self.listed(group)?;
+        let rows = unsent::offered(&self.cx.records, group);
+        Ok(rows.into_iter().filter_map(|row| self.draft(row)).collect())
+    }
+
+    /// Sends one of those as a new message, and returns its ID. So does a second call, which sends nothing.
+    pub fn send_anew(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        id: MessageId,
+    ) -> Result<MessageId, Error> {
+        self.listed(group)?;
+        let (records, tag) = (&self.cx.records, unsent::tag(id));
+        let Some(draft) = unsent::find(records, group, tag).and_then(|row| self.draft(row)) else {
+            let first = records.get::<([u8; 16], Vec<u8>)>(&roll_call::retry_key(group, tag));
+            return first.and_then(|(_, id)| codec::decode(&id)).ok_or(Error::UnknownMessage);
+        };
+        let sent = self.send_tagged(now, group, draft.content, &draft.extensions, Some(tag))?;
+        unsent::discard(&mut self.cx.records, group, tag);
+        Ok(sent)
+    }
+
+    /// Discards one of those. It does nothing to any other message.
+    pub fn discard(&mut self, now: Now, group: GroupId, id: MessageId) -> Result<(), Error> {
+        self.cx.set_time(now);
+        self.delivery(group, id)?;
+        unsent::discard(&mut self.cx.records, group, unsent::tag(id));
+        Ok(())
+    }
+
+    fn draft(&self, (cursor, _): unsent::Row) -> Option<Message> {
+        log::Reader::new(&self.cx.records).event(cursor)?.what.message().cloned()
+    }
+}
