@@ -10,7 +10,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
 | wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
 | wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
-| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
 | wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
 | wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -26,7 +25,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | kind | bug |
 |---|---|
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
-| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
@@ -41,7 +39,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
-| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
 | wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
@@ -67,6 +64,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
+| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
+| security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
 | loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
 | wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
 | wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |

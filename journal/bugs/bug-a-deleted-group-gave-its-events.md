@@ -1,6 +1,6 @@
 # A deleted group still gave its messages as events
 
-**Partly fixed.** Security. Found by a tester of the clients.
+**Fixed.** Security. Found by a tester of the clients.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ One row for each such group.
 
 With the first fix, on real processes, a tester had a client follow the stream while a hidden group fetched saved messages and was then brought back. It never got those, in 4 runs of 14, and random load hit that too.
 With the present fix a tester deleted a group of 700 messages, and read the log in pages of 1, 7 and 500, and as a stream after a restart. Each gave the same 365 events, with none of those texts and both of another group's.
+
+## How it ended
+
+Texts are left out while their group is hidden, and moved to the end of the log if it comes back. So a stream gets each once, from any cursor. To log them twice would have doubled them for whoever reads from 0. Its tests are now `requests::nothing_that_arrives_for_a_declined_group_is_given_as_an_event_until_that_is_back` and the first above.

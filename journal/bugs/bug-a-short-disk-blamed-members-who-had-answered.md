@@ -1,6 +1,6 @@
 # After a lost disk, a node that was short of room named every member as unheard
 
-**Open.** Wrong answer. Found by a tester of the operator's tools.
+**Fixed.** Wrong answer. Found by a tester of the operator's tools.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ None.
 ## Attempts to break it
 
 None yet.
+
+## How it ended
+
+Holders are not named while the disk is short. That takes away no way to go on, since such a node takes no message, and says so. Its tests are now the same, made plain.

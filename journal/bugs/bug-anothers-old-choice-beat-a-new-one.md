@@ -1,6 +1,6 @@
 # After a restore, a new name or time to keep lost to another member's older one
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Fixed.** Wrong answer. Found by a tester of the core.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ What is left: `early_updates::known_issue_nor_is_a_name` and `early_updates::kno
 On real processes a tester ran the first case again, and the longer time held in 5 runs of 6 with three or four members. In a group of two it lost in 3 of 3.
 By reading, the doubt had ended in the turn in which the last ledger came, before the choice was looked at.
 With the mended code the longer time held in 6 runs of 6, two each with two, three and four members.
+
+## How it ended
+
+The ledger can't say which came first, but the members can. Each tells a node in doubt for how long it has had the name, the time and the admins. One that a member had before the user chose is signed over, and a time that it had before a draft was written holds for that draft. A time in the update itself was not possible, since what is signed can't gain a field, and it would compare two devices' clocks. It costs a byte in each reminder, and about 20 in an answer to a node in doubt. Its tests are now the same, made plain.

@@ -2,8 +2,8 @@
 //!
 //! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
 //! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
-//! node's own is made again. Another member's may be the later, and nothing shows whether it is. So after
-//! a lost disk only a longer time to keep messages is made again over one of those: that erases nothing.
+//! node's own is made again. After a lost disk it is also made again over another member's that
+//! is [known to be earlier](super::vintage). So is a longer time to keep messages, which erases nothing.
 
 use super::{commands, common::Common};
 use crate::{
@@ -32,6 +32,7 @@ impl Choices {
     }
 
     pub fn note(&mut self, records: &mut Records, id: UpdateId, action: Action) {
+        records.put(&time_key(self.group, &action), &records.unix_s.unwrap_or_default());
         if let Some(at) = self.row.iter().position(|it| is_same_kind(&it.1, &action)) {
             self.remove(at);
         }
@@ -58,7 +59,9 @@ impl Choices {
         let mut has_renewed = false;
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
-            let is_safe = has_lost_disk && keeps_longer(book, action);
+            let chosen_at = || cx.records.get(&time_key(self.group, action));
+            let is_later = common.vintage.held_at(action).is_some_and(|it| Some(it) < chosen_at());
+            let is_safe = has_lost_disk && (is_later || keeps_longer(book, action));
             let yields = |author| author == cx.me || is_safe;
             if holds(book, action) || !has_lost(book, *id, action, yields) {
                 continue;
@@ -120,6 +123,11 @@ fn is_same_kind(one: &Action, other: &Action) -> bool {
         (Action::Set(one), Action::Set(other)) => one.kind() == other.kind(),
         _ => matches!((one, other), (Action::Rename(_), Action::Rename(_))),
     }
+}
+
+/// Of the wall clock at which the user last chose something of this kind.
+fn time_key(group: GroupId, action: &Action) -> Key {
+    key(group).and([if let Action::Set(it) = action { it.kind() } else { u8::MAX }])
 }
 
 fn key(group: GroupId) -> Key {

@@ -269,7 +269,7 @@ impl Quota {
         self.updates.flooding(now)
     }
 
-    fn is_short_of_disk(&self, cx: &Context) -> bool {
+    pub fn is_short_of_disk(&self, cx: &Context) -> bool {
         let is_touched = self.footing == Footing::Touched;
         cx.records.spare_bytes() <= if is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }

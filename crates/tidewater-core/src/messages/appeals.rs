@@ -131,6 +131,6 @@ fn all_key(group: GroupId) -> Key {
     Key::of(Table::Marked, group).and("appeal")
 }
 
-fn key(group: GroupId, place: Place) -> Key {
+pub(super) fn key(group: GroupId, place: Place) -> Key {
     archive::name_under(all_key(group), place)
 }

@@ -161,6 +161,23 @@ pub(super) fn judge(
     Some(())
 }
 
+/// The event of a message, which had this cursor, is now the last in the log.
+pub(super) fn on_moved(
+    records: &mut Records,
+    group: GroupId,
+    (sender, place): (PersonId, super::twins::Place),
+    cursor: u64,
+) {
+    let (list, last) = (cursors_key(group, sender, place.0), records.last_cursor());
+    let listed = [cursor, last].map(|it| list.clone().and(it.to_be_bytes()));
+    for [old, new] in [listed, [(); 2].map(|()| appeals::key(group, place))] {
+        if let Some((_, written_in)) = records.get(&old).filter(|it: &(u64, u32)| it.0 == cursor) {
+            records.delete(&old);
+            records.put(&new, &(last, written_in));
+        }
+    }
+}
+
 /// An event's mark has been taken off on other grounds.
 pub(super) fn forget(
     records: &mut Records,

@@ -73,6 +73,9 @@ pub const MOST_HEARD_IN_PERSON: usize = 36;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that is on its way.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
+/// Messages wait this long for one whose pages keep coming: about 5 MB at 64 kbit/s. Anyone who knows
+/// the group's ID can send such pages, so there has to be a limit.
+pub const GATHERING_LIMIT: Duration = s(600);
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.
 pub const LISTEN_STEP: Duration = ms(500);

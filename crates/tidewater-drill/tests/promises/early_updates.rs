@@ -446,8 +446,7 @@ fn a_longer_time_to_keep_after_a_restore_is_not_beaten_by_another_members_earlie
 }
 
 #[test]
-#[should_panic(expected = "the earlier name holds")]
-fn known_issue_nor_is_a_name() {
+fn a_name_that_is_chosen_after_a_restore_is_not_beaten_by_another_members_earlier_one() {
     assert_eq!(
         chooses_on_a_disk_that_lacks_anothers_choice().name,
         "new",
@@ -456,8 +455,7 @@ fn known_issue_nor_is_a_name() {
 }
 
 #[test]
-#[should_panic(expected = "it is kept for good")]
-fn known_issue_a_message_that_is_written_on_an_old_disk_expires_as_was_chosen_since() {
+fn a_message_that_is_written_on_an_old_disk_expires_as_was_chosen_since() {
     let (mut mesh, group) = settled(4, 4);
     mesh.run_for(secs(1));
     mesh.inflict(0, NodeFault::Backup);

@@ -366,8 +366,7 @@ fn known_issue_an_invitation_is_heard_by_someone_who_deleted_the_group_in_a_seco
 }
 
 #[test]
-#[should_panic(expected = "its text is given")]
-fn known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event() {
+fn nothing_that_arrives_for_a_declined_group_is_given_as_an_event_until_that_is_back() {
     let (mut mesh, group) = settled(4, 4);
     [1, 3].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
     mesh.partition([0..2, 2..4]);
@@ -379,6 +378,19 @@ fn known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event() 
     let node = mesh.node(2).unwrap().0;
     let mut events = node.events_after(0, usize::MAX).unwrap().into_iter();
     assert!(events.all(|it| it.what.message().is_none() || node.hides(&it)), "its text is given");
+    let cursor = node.cursor();
+    assert_eq!(crate::held(&mesh, 2, group), 1);
+
+    mesh.add(0, group, 2);
+    mesh.send(0, group, "welcome back");
+    mesh.run_for(secs(10));
+    let node = mesh.node(2).unwrap().0;
+    for after in [0, cursor] {
+        let mut events = node.events_after(after, usize::MAX).unwrap();
+        events.retain(|it| !node.hides(it));
+        let texts = events.iter().filter_map(|it| Some(&*it.what.message()?.content.text));
+        assert_eq!(Vec::from_iter(texts), ["evacuate", "welcome back"]);
+    }
 }
 
 /// Node 1 has accepted node 0's group. It is wiped, gets that back, and blocks node 0.
@@ -502,8 +514,7 @@ fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
 }
 
 #[test]
-#[should_panic(expected = "its leave is dropped")]
-fn known_issue_so_it_is_after_a_restart() {
+fn a_leave_that_the_user_has_asked_for_outlasts_a_restart_and_the_end_of_a_block() {
     leaves_and_unblocks(true);
 }
 

@@ -165,8 +165,7 @@ fn a_start_seals_nothing_while_the_ledger_of_a_witness_whom_its_disk_does_not_na
 }
 
 #[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_an_image_seals_nothing_while_a_ledger_takes_over_twenty_seconds_to_come() {
+fn an_image_seals_nothing_while_a_ledger_takes_over_twenty_seconds_to_come() {
     start_while_a_ledger_is_coming(1000);
 }
 

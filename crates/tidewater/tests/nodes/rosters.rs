@@ -169,6 +169,18 @@ fn a_respelled_officer_gets_no_second_kit() {
 }
 
 #[test]
+fn a_wholly_renamed_officer_gets_no_second_kit() {
+    let office = Office::open();
+    let roster = Roster::in_folder(office.0.path());
+    roster.write(&["Base,yes,All", "Luis,,All"]);
+    roster.made(&chartered("kit"));
+    roster.write(&["Command post,yes,All", "Luis,,All"]);
+    fails_saying(&mut roster.provision(&chartered("kit2")), "lacks an earlier one (Base)");
+    roster.write(&["Command post,yes,All", "Base,yes,All", "Luis,,All"]);
+    assert_eq!(names(&roster.made(&chartered("kit2"))["people"]), ["Command post"]);
+}
+
+#[test]
 fn a_register_without_a_list_of_groups_is_extended_by_their_names() {
     let office = Office::open();
     let mut roster = Roster::in_folder(office.0.path());

@@ -7,6 +7,7 @@
 pub mod admit;
 mod folders;
 mod headings;
+mod hidden;
 mod plan;
 mod roster;
 mod sheet;

@@ -81,6 +81,7 @@ impl Plan {
     fn check_newcomers(&mut self, register: &Register) -> Result<()> {
         let listed = BTreeSet::from_iter(self.known.iter().map(|it| key(it)));
         let absent = register.people.iter().filter(|it| !listed.contains(&key(&it.name)));
+        let gone = some_of(absent.clone().filter(|it| it.is_officer).map(|it| &it.name));
         let absent = HashMap::<_, _>::from_iter(absent.map(|it| (likeness(&it.name), &it.name)));
         let alike = self.newcomers.iter().filter_map(|Person { name, .. }| {
             let likeness = Some(likeness(name)).filter(|it| !it.is_empty())?;
@@ -94,6 +95,12 @@ impl Plan {
         );
         let officers = self.newcomers.iter().filter(|it| it.is_officer);
         let officers = some_of(officers.map(|it| &it.name));
+        // A roster with none of the earlier people is a list of newcomers, and leaves nobody out.
+        ensure!(
+            officers.is_empty() || gone.is_empty() || self.known.is_empty(),
+            "nothing was made, since this roster has a new officer ({officers}) and lacks an earlier \
+             one ({gone}). For the same person, spell the name as before. For another, list both"
+        );
         if !officers.is_empty() && !register.people.is_empty() {
             self.notes.push(format!("New officers, beside any of the earlier kits: {officers}."));
         }

@@ -19,6 +19,8 @@ use super::{
 const SWALLOWED: &str = "a quotation mark is not closed, and hides the rows after it; if that is \
                          one cell of several lines, put it on one, or give the workbook itself";
 
+const MAY_HIDE_ROWS: &str = "Any hidden rows were read too. To leave them out, save it as .xlsx.";
+
 /// What a spreadsheet shows for a formula that has failed.
 const FAILED_FORMULAS: [&str; 7] =
     ["#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NUM!", "#NULL!"];
@@ -58,6 +60,7 @@ impl Roster {
         let (above, rows) = table.rows.split_at(headings.end);
         above.iter().filter(|it| it.has_swallowed).for_each(|it| reader.mistake(it, SWALLOWED));
         rows.iter().for_each(|row| reader.take(row));
+        reader.roster.notes.extend(table.may_hide_rows.then(|| MAY_HIDE_ROWS.to_owned()));
         reader.finish()
     }
 }
@@ -141,6 +144,9 @@ impl<'a> Reader<'a> {
     }
 
     fn take(&mut self, row: &'a Row) {
+        if row.is_hidden {
+            return self.remark(row, "Passed over, as hidden or filtered out");
+        }
         // Two rows that stray marks have joined make one of another width than the table's.
         if row.has_swallowed
             || row.has_several_lines && row.cells.len() != self.headings.kinds.len()

@@ -18,6 +18,8 @@ pub struct Table {
     /// The sheet's name.
     pub sheet: Option<String>,
     pub is_hidden: bool,
+    /// Whether its format does not let this program see which rows are hidden.
+    pub may_hide_rows: bool,
     pub rows: Vec<Row>,
 }
 
@@ -30,6 +32,8 @@ pub struct Row {
     pub cells: Vec<String>,
     /// Whether it is only one cell that is merged across columns, as a title is.
     pub is_banner: bool,
+    /// Whether the spreadsheet program does not show it.
+    pub is_hidden: bool,
     /// Whether it takes several lines of a text, which stray quotation marks would also cause.
     pub has_several_lines: bool,
     /// Whether it shows that: a mark is left open, or a cell of several lines has the delimiter.
@@ -54,7 +58,12 @@ pub fn read(bytes: &[u8], encoding: Option<&'static Encoding>) -> Result<Vec<Tab
     // Excel's own hint, which it does not count as a row.
     let hinted = text.split_once('\n').filter(|(first, _)| first.starts_with("sep="));
     let text = hinted.map_or(text.as_str(), |(_, rest)| rest);
-    let table = |delimiter| Table { sheet: None, is_hidden: false, rows: part(text, delimiter) };
+    let table = |delimiter| Table {
+        sheet: None,
+        is_hidden: false,
+        may_hide_rows: false,
+        rows: part(text, delimiter),
+    };
     Ok(DELIMITERS.map(table).into())
 }
 
@@ -98,7 +107,7 @@ fn part(text: &str, delimiter: u8) -> Vec<Row> {
             let has_several_lines = record.iter().any(|it| it.contains('\n'));
             let has_swallowed = record.iter().any(has_a_row)
                 || has_several_lines && is_unclosed(&text.as_bytes()[start..], delimiter);
-            rows.push(Row { number, cells, is_banner: false, has_several_lines, has_swallowed });
+            rows.push(Row { number, cells, has_several_lines, has_swallowed, ..Row::default() });
         }
     }
     rows
@@ -133,6 +142,7 @@ fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
     let mut book = calamine::open_workbook_auto_from_rs(Cursor::new(bytes))?;
     let mut sheets = book.sheets_metadata().to_vec();
     sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet);
+    let hidden = super::hidden::rows(bytes)?;
     let read = |sheet: calamine::Sheet| {
         let merged = match &mut book {
             Sheets::Xlsx(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
@@ -141,8 +151,14 @@ fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
             // The library does not tell of these.
             Sheets::Ods(_) => Vec::new(),
         };
-        let rows = rows_of(&book.worksheet_range(&sheet.name)?, &merged);
+        let mut rows = rows_of(&book.worksheet_range(&sheet.name)?, &merged);
+        for range in hidden.iter().filter_map(|it| it.get(&sheet.name)).flatten() {
+            let [first, end] =
+                [range.start, range.end].map(|at| rows.partition_point(|it| it.number < at));
+            rows[first..end].iter_mut().for_each(|row| row.is_hidden = true);
+        }
         Ok(Table {
+            may_hide_rows: hidden.is_none(),
             sheet: Some(sheet.name),
             is_hidden: sheet.visible != SheetVisible::Visible,
             rows,

@@ -130,10 +130,13 @@ fn a_workbook_is_read_with_its_titles_merged_cells_and_other_sheets() {
 }
 
 #[test]
-#[should_panic(expected = "read with no note")]
-fn known_issue_a_hidden_row_of_a_workbook_is_not_read_unnoticed() {
-    let roster = read(include_bytes!("../../../../tests/rosters/hidden-row.xlsx"));
-    assert!(listed(&roster) == ["Ana: All"] || !roster.notes.is_empty(), "read with no note");
+fn a_hidden_row_of_a_workbook_is_passed_over_with_a_note() {
+    let xlsx = read(include_bytes!("../../../../tests/rosters/hidden-row.xlsx"));
+    let ods = read(include_bytes!("../../../../tests/rosters/hidden-rows.ods"));
+    for (roster, rows) in [(xlsx, "row 3"), (ods, "rows 4, 6")] {
+        assert_eq!(listed(&roster), ["Ana: All"]);
+        assert_eq!(roster.notes, [format!("Passed over, as hidden or filtered out: {rows}.")]);
+    }
 }
 
 #[test]
