@@ -1,6 +1,6 @@
 # After a wipe, blocking someone again left every group to which they had once invited the user
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Fixed.** Wrong answer. Found by a tester of the core.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ On links of 0.2 s it was shown, took a message, and was then left by the waiting
 With the mended code the group stayed, and its members got the message, in 3 runs of 3, on links of 0.02 to 0.2 s.
 But if the user had asked to leave too while that leave waited, an unblock dropped both, as `already_done` (2 of 2). A waiting leave or deletion of a request outlasted a block and an unblock (3 of 3).
 With that mended too, the user's own leave was made (2 of 2), and the wanted group still stayed (3 of 3). But with a restart between that leave and the unblock it is still dropped (2 of 2), since only memory says whose leave it is.
+
+## How it ended
+
+The user's own state now [outlasts a disk](../own-state.md). Its tests are now plain ones, in `requests.rs`.

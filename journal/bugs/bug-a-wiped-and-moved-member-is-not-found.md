@@ -1,6 +1,6 @@
 # A member that is wiped and moved at once does not get back by itself
 
-**No fix is possible.** Hang. Found by a developer.
+**Fixed.** Hang. Found by a developer.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ None.
 ## Attempts to break it
 
 A second reader asked whether addresses could be kept with the identity, by reading only. That comes back from paper or from a backup, so it would be no newer than a card that is carried by hand.
+
+## How it ended
+
+The user's own state now [outlasts a disk](../own-state.md). With a bare secret it is as before. Its tests are now plain ones, with an identity file that has papers.

@@ -1,6 +1,6 @@
 # A wiped or restored reader is shown its messages again
 
-**No fix is possible.** Wrong answer. Found by the review of cd740aa.
+**Fixed.** Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -26,3 +26,7 @@ None.
 
 A second reader weighed, on paper, having members keep a sealed note of what a reader was shown. If it is sent after the showing, a wipe can fall between them. If before, a wipe there hides a message that was never shown, and nothing could be shown in a split.
 The argument stands.
+
+## How it ended
+
+The user's own state now [outlasts a disk](../own-state.md). Messages still come back, as they must, but not as unread. Its tests are now in `keepsakes.rs`.

@@ -37,6 +37,11 @@ impl RunMark {
         RunMark { run, card, proof }
     }
 
+    /// Changes whenever its node knows that it has lost something.
+    pub(crate) fn life(&self) -> [u8; 2] {
+        self.card
+    }
+
     fn trace(&self) -> Trace {
         codec::prefix(&self.proof)
     }

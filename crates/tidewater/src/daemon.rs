@@ -2,6 +2,7 @@
 
 use std::{
     io::{IsTerminal, Write},
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -14,6 +15,7 @@ use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
     sync::watch,
+    task::spawn_blocking,
 };
 
 use crate::{
@@ -21,9 +23,9 @@ use crate::{
     api::{self, app::keeper::IndexKeeper},
     config::Settings,
     discovery::Discovery,
-    driver::{DiskNews, Driver, Recipe},
+    driver::{DiskNews, Driver, NodeHandle, Recipe},
     folder::{Claim, Endpoint, Folder},
-    identity::{IdentityFile, Passphrase, Secret},
+    identity::{self, IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
     server::{self, device::Device},
@@ -32,6 +34,8 @@ use crate::{
 
 /// How long a stop waits for the last answers to reach their clients.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
+/// How often the node's papers are compared with those in its identity file.
+const PAPERS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs a node in `folder`.
 pub fn run(folder: Folder, flags: Settings) -> Result<()> {
@@ -69,7 +73,8 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let identity = load_identity(&folder, &file, settings)?;
     let stop = stop_signal()?;
     let config = settings.for_core(on_card.clone());
-    let config = Config { is_identity_old: !file.is_new(), surroundings, ..config };
+    let papers = identity::papers(file.present());
+    let config = Config { is_identity_old: !file.is_new(), surroundings, papers, ..config };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (mut driver, started) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;
@@ -81,6 +86,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(interfaces.clone().follow(node.clone(), phones.clone()));
     tokio::spawn(api::search::prepare(node.clone()));
+    tokio::spawn(renew_papers(node.clone(), settings.identity_in(&folder)));
     let (is_copy, disk_mark) = started.origin();
     if is_copy && !folder.keeps_births() {
         phones.unpair_all();
@@ -138,6 +144,26 @@ fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> im
             phones.unpair_all();
             claim.distrust_token(&endpoint.token);
             tracing::warn!("the API's token may have been revoked since; a restart replaces it");
+        }
+    }
+}
+
+/// Keeps the papers in the identity file up to date. One that can't be written, as on a stick that has
+/// been pulled, is tried again.
+async fn renew_papers(node: NodeHandle, path: PathBuf) {
+    let (mut kept, mut has_warned) = (identity::papers(&path), false);
+    loop {
+        tokio::time::sleep(PAPERS_INTERVAL).await;
+        let papers = node.read(|node, _| Ok(node.papers())).await.ok().flatten();
+        let Some(papers) = papers.filter(|it| *it != kept) else { continue };
+        let path = path.clone();
+        match spawn_blocking(move || identity::keep_papers(&path, &papers).map(|()| papers)).await {
+            Ok(Ok(papers)) => kept = papers,
+            Ok(Err(error)) if !has_warned => {
+                has_warned = true;
+                tracing::warn!("the identity file lacks the latest cards of colleagues: {error:#}");
+            }
+            _ => {}
         }
     }
 }

@@ -1,11 +1,14 @@
 //! The identity file: a person's one secret, plain or locked with a passphrase.
 //!
-//! The file is one line, so that a backup can be printed and typed in again:
+//! The secret is one line, so that a backup can be printed and typed in again:
 //!
 //! ```text
 //! tidewater-identity 1 plain  BASE64URL(secret, check)
 //! tidewater-identity 1 locked BASE64URL(salt, ChaCha20-Poly1305(secret))
 //! ```
+//!
+//! Format 2 adds a line, `papers BASE64URL`, which the node [seals](tidewater_core::Node::papers) and keeps
+//! up to date. It may be left out, and if it is damaged the secret still counts.
 //!
 //! The database's key is derived from the secret, so locking this file locks everything.
 
@@ -31,6 +34,8 @@ use crate::{
 const MAGIC: &str = "tidewater-identity";
 /// The format's version. It fixes the cost of the passphrase hash too.
 const VERSION: &str = "1";
+/// That of a file with papers.
+const WITH_PAPERS: &str = "2";
 const SALT_BYTES: usize = 16;
 /// Without a check, a slip in typing a backup would silently make another person.
 const CHECK_BYTES: usize = 4;
@@ -80,11 +85,10 @@ impl Secret {
         Ok(secret)
     }
 
-    /// Writes an identity file, locked if a passphrase is given. A link stays, and its target is replaced.
+    /// Writes an identity file, locked if a passphrase is given. It keeps the papers that it has.
     pub fn save(&self, path: &Path, passphrase: Option<&str>) -> Result<()> {
-        let target = if path.is_symlink() { fs::canonicalize(path) } else { Ok(path.to_owned()) };
-        let target = target.with_context(|| format!("{} is a link to nothing", path.display()))?;
-        write_private(&target, self.encode(passphrase).as_bytes())
+        let _turn = take_turn(path);
+        write(path, &self.encode(passphrase), &papers(path))
     }
 
     fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
@@ -107,9 +111,11 @@ impl Secret {
         let damaged = || anyhow!("it is damaged; restore it with `tidewater identity restore`");
         let words: Vec<&str> = text.split_whitespace().collect();
         let (kind, payload) = match words[..] {
-            [MAGIC, VERSION, kind, payload] => (kind, payload),
-            [MAGIC, version, ..] if version != VERSION => bail!(
-                "it has format {version}, and this program reads format {VERSION}; use the \
+            [MAGIC, VERSION, kind, payload] | [MAGIC, WITH_PAPERS, kind, payload, ..] => {
+                (kind, payload)
+            }
+            [MAGIC, version, ..] if ![VERSION, WITH_PAPERS].contains(&version) => bail!(
+                "it has format {version}, and this program reads format {WITH_PAPERS}; use the \
                  version of tidewater that wrote it"
             ),
             _ => return Err(damaged()),
@@ -166,6 +172,43 @@ impl IdentityFile {
     pub fn put_in_place(&self) -> Result<()> {
         self.draft.as_ref().map_or(Ok(()), |draft| rename_durably(draft, &self.path))
     }
+}
+
+/// The papers in an identity file, or nothing.
+pub fn papers(path: &Path) -> Vec<u8> {
+    let text = Zeroizing::new(fs::read_to_string(path).unwrap_or_default());
+    let papers = text.split_whitespace().nth(5).unwrap_or_default();
+    BASE64.decode(papers.as_bytes()).unwrap_or_default()
+}
+
+/// Puts these papers in an identity file. That takes no passphrase.
+pub fn keep_papers(path: &Path, papers: &[u8]) -> Result<()> {
+    let _turn = take_turn(path);
+    ensure!(!fs::metadata(path)?.permissions().readonly(), "it is read-only");
+    write(path, &Zeroizing::new(fs::read_to_string(path)?), papers)
+}
+
+/// Keeps a running node from writing back a secret that `identity lock` has just replaced.
+fn take_turn(path: &Path) -> Option<fs::File> {
+    let folder = fs::File::open(fs::canonicalize(path).ok()?.parent()?).ok()?;
+    folder.lock().ok().map(|()| folder)
+}
+
+/// Writes the secret of this text, with these papers. A link stays, and its target is replaced.
+fn write(path: &Path, text: &str, papers: &[u8]) -> Result<()> {
+    let target = if path.is_symlink() { fs::canonicalize(path) } else { Ok(path.to_owned()) };
+    let target = target.with_context(|| format!("{} is a link to nothing", path.display()))?;
+    let [MAGIC, VERSION | WITH_PAPERS, kind, payload, ..] =
+        Vec::from_iter(text.split_whitespace())[..]
+    else {
+        bail!("{} is no identity file", path.display());
+    };
+    let (version, papers) = match papers {
+        [] => (VERSION, String::new()),
+        _ => (WITH_PAPERS, format!("papers {}\n", BASE64.encode(papers))),
+    };
+    let text = [MAGIC, " ", version, " ", kind, " ", payload, "\n", &papers].concat();
+    write_private(&target, Zeroizing::new(text).as_bytes())
 }
 
 /// Whether the identity file at `path` needs a passphrase.
@@ -259,6 +302,21 @@ mod tests {
     }
 
     #[test]
+    fn papers_outlast_locking_and_are_not_put_in_a_file_that_is_read_only() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, secret) = (dir.path().join("identity"), Secret::generate());
+        secret.save(&path, None).unwrap();
+        keep_papers(&path, b"cards").unwrap();
+        secret.save(&path, Some("high water")).unwrap();
+        fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o400)).unwrap();
+        assert!(keep_papers(&path, b"others").is_err() && papers(&path) == b"cards");
+        let text = fs::read_to_string(&path).unwrap();
+        for typed in [&text, &text[..text.len() - 4], text.lines().next().unwrap()] {
+            assert_eq!(decode(typed, "high water"), Ok(*secret.0));
+        }
+    }
+
+    #[test]
     fn a_slip_in_typing_a_backup_is_caught() {
         let secret = Secret(Zeroizing::new([0; 32]));
         let text = secret.encode(None);
@@ -268,7 +326,7 @@ mod tests {
 
     #[test]
     fn a_later_format_is_named() {
-        let error = decode("tidewater-identity 2 whatever", "").unwrap_err();
-        assert!(error.contains("format 2") && error.contains("format 1"), "{error}");
+        let error = decode("tidewater-identity 3 whatever", "").unwrap_err();
+        assert!(error.contains("format 3") && error.contains("format 2"), "{error}");
     }
 }

@@ -137,10 +137,15 @@ async fn mark_read(
     ensure_listed(&api, group).await?;
     let conversation = api.indexed(move |index| {
         index.mark_late(group, &body.missed)?;
-        index.mark_read(group, &body.seen, body.as_of)?;
-        index.conversation(group)
+        Ok((index.mark_read(group, &body.seen, body.as_of)?, index.conversation(group)?))
     });
-    Ok(Json(conversation.await?))
+    let (read, conversation) = conversation.await?;
+    let note = api.node.inquire(move |node, now| {
+        node.note_read(now, &read);
+        Ok(())
+    });
+    note.await?;
+    Ok(Json(conversation))
 }
 
 /// Unpins an urgent message that the user has seen, or an order of their own. No one else is told.

@@ -64,8 +64,14 @@ impl IndexKeeper {
         // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
         let mut file = self.file.clone().lock_owned().await;
         // It comes first, since while the disk is away a new index would be made under its mount point.
-        let deletions = self.node.read(|node, _| Ok(node.deletions())).await?;
-        let work = move |index: &mut Index| index.forget(&deletions).and_then(|()| work(index));
+        let edition = file.index.as_ref().and_then(|it| it.recalled.edition);
+        let news = self.node.read(move |node, _| Ok((node.deletions(), node.read_marks(edition))));
+        let (deletions, marks) = news.await?;
+        let work = move |index: &mut Index| {
+            // On a full disk they wait until there is room.
+            marks.clone().map(|it| index.recall(it));
+            index.forget(&deletions).and_then(|()| work(index))
+        };
         file.hindsight.get_or_insert_with(|| hindsight::of(self.node.clone(), Handle::current()));
         file.fates.get_or_insert_with(|| fates_at(self.node.clone(), Handle::current()));
         let (node, runtime) = (self.node.clone(), Handle::current());

@@ -11,7 +11,7 @@ use crate::{
     records::{Key, Records, Table},
 };
 
-/// For each of the three: the digest of a choice, and a time or an age in seconds.
+/// For each of the three: the start of the ID of the update that chose it, and a time or an age in seconds.
 pub type Dates = [([u8; 4], u64); 3];
 
 /// One group's.
@@ -35,12 +35,8 @@ impl Vintage {
         if self.ledger.replace(book.digest()) == Some(book.digest()) {
             return;
         }
-        let (before, settings) = (self.own, book.settings());
-        let digests = [
-            codec::hash("choice", &book.name()),
-            codec::hash("choice", &settings.keep_s()),
-            codec::hash("choice", &settings.admins()),
-        ];
+        let before = self.own;
+        let digests = book.choices().map(|it| codec::prefix(&it.unwrap_or_default().0));
         for (own, digest) in self.own.iter_mut().zip(digests).filter(|(own, it)| own.0 != *it) {
             *own = (digest, unix_s);
         }

@@ -26,6 +26,7 @@ impl Cargo {
             Frame::Talk(group, talk) => (kind_of(talk), Some(group.short())),
             Frame::Ping => (("ping", ""), None),
             Frame::Clock(..) => (("clock", ""), None),
+            Frame::Keepsake(..) => (("keepsake", ""), None),
             Frame::Bulletin(_) => (("bulletin", ""), None),
             Frame::Profile(_) => (("profile", ""), None),
         };

@@ -1236,9 +1236,9 @@ fn an_officer_who_starts_hears_at_once_from_whichever_contact_is_on() {
 }
 
 #[test]
-#[should_panic(expected = "it is never told")]
-fn known_issue_a_revoked_device_that_is_wiped_says_that_it_is_lost() {
+fn a_revoked_device_that_is_wiped_says_that_it_is_lost() {
     let (mut mesh, _) = organised(5, 4);
+    mesh.keep_papers(3);
     mesh.revoke(4, 3, 0);
     mesh.run_for(secs(60));
     mesh.restart(3, NodeFault::Wipe);

@@ -54,9 +54,9 @@ fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_t
 }
 
 #[test]
-#[should_panic(expected = "nobody has found node 2")]
-fn known_issue_a_member_that_is_wiped_and_moved_gets_back_by_itself() {
+fn a_member_that_is_wiped_and_moved_gets_back_by_itself() {
     let (mut mesh, group) = settled(3, 3);
+    mesh.keep_papers(2);
     mesh.inflict(2, NodeFault::Wipe);
     mesh.restart(2, NodeFault::Move);
     mesh.run_for(secs(120));

@@ -1,8 +1,8 @@
 //! The order of a sender's messages, when it has lost a disk.
 
 use tidewater_core::{
-    GroupId, MessageId,
-    api::{Content, DeliveryState, Happening, Standing},
+    GroupId,
+    api::{Content, DeliveryState, Standing},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -162,18 +162,6 @@ fn a_restored_sender_follows_a_message_that_it_has_back_although_it_lacks_the_on
     assert_eq!(mesh.inbox(1, group), ["first", "second", "third"]);
 }
 
-/// Its disk was the only record of what it had shown.
-#[test]
-#[should_panic(expected = "it was shown that before")]
-fn known_issue_a_wiped_reader_is_shown_its_messages_again() {
-    let (mut mesh, group) = settled(3, 3);
-    save(&mut mesh, 0, group, "once");
-    mesh.restart(1, NodeFault::Wipe);
-    mesh.wait_for(secs(60), |mesh| held(mesh, 1, group) == 1);
-    mesh.run_for(secs(10));
-    assert_eq!(mesh.inbox(1, group), [""; 0], "it was shown that before");
-}
-
 /// Node 0 is restored `lives` times, and each time only one member hears what it writes. Its last life
 /// writes "first", then gets all those back, and then writes "second".
 fn write_after_many_restores(lives: NodeIndex) {
@@ -297,7 +285,7 @@ fn a_leftover_that_is_newer_than_a_message_of_many_runs_is_shown_although_its_cl
     assert_eq!(mesh.inbox(3, group), ["first", "second"]);
 }
 
-/// A leftover is sealed a second time, for a joiner who has been shown a message of a later run.
+/// An image's leftover is sealed a second time, for a joiner who has been shown a message of a later run.
 fn seal_again_after(runs_between: u32) {
     let (mut mesh, group) = settled(4, 3);
     mesh.restart(0, NodeFault::Kill);
@@ -314,9 +302,15 @@ fn seal_again_after(runs_between: u32) {
     mesh.converge(group, 0..4);
     save(&mut mesh, 0, group, "later");
     mesh.run_for(secs(5));
-    (0..3).for_each(|node| mesh.restart(node, NodeFault::Restore));
+    mesh.partition([0..3, 3..4]);
+    (0..3).for_each(|node| mesh.restore_image(node));
+    (0..3).for_each(|node| mesh.inflict(node, NodeFault::Start));
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "in the backup"));
+    mesh.heal();
     mesh.run_for(secs(60));
     assert_eq!(mesh.inbox(3, group), ["later"]);
+    assert_eq!(late(&mesh, 3, group), ["in the backup"]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tidewater_core::{
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
-use crate::{held, ms, pass_over, secs, settled};
+use crate::{held, ms, secs, settled};
 
 fn try_send(
     mesh: &mut Script,
@@ -151,13 +151,12 @@ fn a_receipt_for_another_sealing_does_not_make_a_message_saved() {
     mesh.run_for(ms(10));
     mesh.inflict(0, NodeFault::Backup);
     mesh.wait_for(secs(30), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
-    mesh.inflict(0, NodeFault::Restore);
+    mesh.restore_image(0);
     // Node 4 is invited, and is off until the end.
     mesh.inflict(4, NodeFault::Kill);
     mesh.add(3, group, 4);
     mesh.partition([[0, 3], [1, 2]]);
     mesh.inflict(0, NodeFault::Start);
-    pass_over(&mut mesh, 0, group, &[1, 2, 4]);
     mesh.wait_for(secs(60), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Sent);
     mesh.inflict(3, NodeFault::Kill);
     mesh.run_for(secs(30));

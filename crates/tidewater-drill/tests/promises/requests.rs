@@ -413,8 +413,7 @@ fn a_block_after_a_wipe_leaves_no_group_in_which_the_user_has_written() {
 }
 
 #[test]
-#[should_panic(expected = "it has left")]
-fn known_issue_nor_one_in_which_they_have_only_read() {
+fn a_block_after_a_wipe_leaves_no_group_that_the_user_had_accepted() {
     blocks_after_a_wipe(false);
 }
 

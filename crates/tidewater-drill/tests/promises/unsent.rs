@@ -106,6 +106,7 @@ fn a_draft_in_an_image_goes_back_once_a_member_gives_that_away() {
     mesh.heal();
     mesh.run_for(secs(60));
     mesh.restore_image(0);
+    mesh.inflict(0, NodeFault::Start);
     mesh.run_for(secs(60));
     assert_eq!(offered(&mesh, group), ["cross"]);
     assert!(!has(&mesh, 1, group, "cross"));

@@ -88,7 +88,8 @@ fn a_message_that_goes_on_waiting_causes_no_commits() {
 
     pass_over(&mut mesh, 0, group, &[3]);
     mesh.wait_for(secs(10), |it| it.delivery(0, group, second).state == DeliveryState::Saved);
-    assert_eq!(mesh.inbox(1, group), ["0 has waited", "second"]);
+    assert_eq!(mesh.inbox(1, group), ["second"]);
+    assert_eq!(crate::unsent::offered(&mesh, group), ["0 has waited"]);
 }
 
 #[test]

@@ -185,7 +185,10 @@ fn nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary() {
 /// Node 2 removes node 3 and is then wiped, with no member in reach. Node 3 has a summary in which it
 /// has been invited again.
 fn wiped_remover() -> (Siege, Enemy, Summary) {
-    let mut siege = Siege::start(4, 4);
+    wiped_remover_in(Siege::start(4, 4))
+}
+
+fn wiped_remover_in(mut siege: Siege) -> (Siege, Enemy, Summary) {
     let (id, thief) = (siege.id, siege.turn(3));
     siege.remove(2, id, 3);
     siege.converge(id, 0..3);
@@ -257,7 +260,22 @@ fn a_thief_gains_nothing_by_telling_a_wiped_member_that_its_true_ledger_is_the_f
     assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "it did not ask");
 }
 
-/// To an empty disk this is just what one side of a schism looks like.
+/// Its papers are from before the removal, so they have the thief too.
+#[test]
+fn a_wiped_member_with_papers_does_not_write_to_a_liar_until_its_user_passes_over_the_real_members()
+{
+    let mut siege = Siege::start(4, 4);
+    siege.keep_papers(2);
+    let (mut siege, mut thief, mut summary) = wiped_remover_in(siege);
+    summary.seats.retain(|it| siege.people(2..4).contains(&it.1.person));
+    tell_summary(&mut siege, &mut thief, 2, &summary);
+    assert!(!reads_what_is_written(&mut siege, &mut thief, &summary), "the thief reads it");
+    let id = siege.id;
+    assert_eq!(siege.command(2, |node, now| node.pass_over_all(now, id)).len(), 2);
+    assert!(reads_what_is_written(&mut siege, &mut thief, &summary), "it can't go on");
+}
+
+/// To an empty disk without papers this is just what one side of a schism looks like.
 #[test]
 #[should_panic(expected = "the thief reads it")]
 fn known_issue_a_wiped_member_does_not_write_to_a_liar_who_lists_no_real_member() {

@@ -120,15 +120,7 @@ pub enum Remote {
     /// Show whether one of your messages is saved, and who has confirmed it
     Delivery { group: String, message: MessageId },
     /// List your messages that were not sent, as after a restore, or send or discard one
-    Unsent {
-        group: String,
-        /// Send this one now, as a new message
-        #[arg(long, value_name = "MESSAGE")]
-        send: Option<MessageId>,
-        /// Discard this one
-        #[arg(long, value_name = "MESSAGE", conflicts_with = "send")]
-        discard: Option<MessageId>,
-    },
+    Unsent(UnsentArgs),
     /// Ask whom one of your messages has reached, and who has acknowledged it
     RollCall {
         group: String,
@@ -410,6 +402,17 @@ impl Retry {
         let escaped = |key: &String| key.bytes().map(|b| format!("%{b:02X}")).collect::<String>();
         self.retry_key.as_ref().map_or(String::new(), |key| format!("?retry_key={}", escaped(key)))
     }
+}
+
+#[derive(Args)]
+pub struct UnsentArgs {
+    pub group: String,
+    /// Send this one now, as a new message
+    #[arg(long, value_name = "MESSAGE")]
+    pub send: Option<MessageId>,
+    /// Discard this one
+    #[arg(long, value_name = "MESSAGE", conflicts_with = "send")]
+    pub discard: Option<MessageId>,
 }
 
 #[derive(Args)]

@@ -9,7 +9,7 @@ use tidewater_core::{
 };
 
 use super::{
-    args::SendArgs,
+    args::{SendArgs, UnsentArgs},
     groups::{describe_unheard, describe_wait, name, why_waiting},
     lookup,
     organisation::revocation_warning,
@@ -95,13 +95,9 @@ fn describe_delivery(state: DeliveryState, reached: &[String]) -> String {
     }
 }
 
-pub fn unsent(
-    group: &str,
-    (send, discard): (Option<MessageId>, Option<MessageId>),
-    client: &Client,
-    out: Output,
-) -> Result<()> {
-    let path = format!("/v1/groups/{}/unsent", lookup::group(client, group)?);
+pub fn unsent(args: UnsentArgs, client: &Client, out: Output) -> Result<()> {
+    let UnsentArgs { group, send, discard } = args;
+    let path = format!("/v1/groups/{}/unsent", lookup::group(client, &group)?);
     if let Some(id) = send {
         return out
             .show(client.post(&format!("{path}/{id}"), ())?, |Accepted { id }| id.to_string());

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     config::Settings,
     folder::Folder,
-    identity::{Passphrase, Secret, is_locked},
+    identity::{Passphrase, Secret, is_locked, keep_papers, papers},
 };
 
 pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
@@ -46,12 +46,14 @@ pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
 fn lock(from: &Path, to: &Path, passphrase: Passphrase) -> Result<Secret> {
     let secret = Secret::load(from, passphrase)?;
     secret.save(to, Some(&passphrase.choose()?))?;
+    keep_papers(to, &papers(from))?;
     Ok(secret)
 }
 
 fn unlock(from: &Path, to: &Path, passphrase: Passphrase) -> Result<Secret> {
     let secret = Secret::load(from, passphrase)?;
     secret.save(to, None)?;
+    keep_papers(to, &papers(from))?;
     Ok(secret)
 }
 

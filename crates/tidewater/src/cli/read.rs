@@ -10,8 +10,8 @@ use jiff::Timestamp;
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{
-        Content, Delivery, DeliveryState, Event, Extension, Happening, Message, Renamed, SeatState,
-        Twins,
+        Content, Delivery, DeliveryState, Event, Extension, Group, Happening, Message, Renamed,
+        SeatState, Standing, Twins,
     },
 };
 use unicode_security::skeleton;
@@ -62,10 +62,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
         let (sender, line) = match &event.what {
             Happening::Delivery(it) => {
                 unsealed.recall(client, it, event.cursor)?;
-                let is_out = || {
-                    let group = client.get::<tidewater_core::api::Group>(&format!("/v1/groups/{}", event.group));
-                    group.is_ok_and(|it| it.standing == tidewater_core::api::Standing::Out)
-                };
+                let is_out = || is_out_of(client, &event);
                 let Some(line) = unsealed.line_for(it.id, it.state, is_out) else { return Ok(()) };
                 (me(client)?, line)
             }
@@ -131,6 +128,10 @@ fn stamp(clock: &Clock, event: &Event) -> String {
         event.at_unix_s.filter(|&at| event.what.message().is_some_and(|it| is_remarkable(at, it)));
     let arrived = arrived.map(|at| format!(" (arrived {})", time(Some(at)))).unwrap_or_default();
     format!("{} {}{arrived}", time(Some(message.sent_at_unix_s)), message.id)
+}
+
+fn is_out_of(client: &Client, Event { group, .. }: &Event) -> bool {
+    client.get(&format!("/v1/groups/{group}")).is_ok_and(|it: Group| it.standing == Standing::Out)
 }
 
 /// The texts of the user's own messages that have not gone out.

@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{Node, PRIVATE, eventually, succeeds, tidewater};
@@ -134,4 +135,47 @@ fn the_drafts_of_a_backup_are_listed_and_each_is_sent_or_discarded_by_one_comman
     assert_eq!(ids[0], ids[1]);
     medic.await_inbox(&["fuel"]);
     assert_eq!(base.cli(&["unsent", "ops"]), "Nothing is unsent.");
+}
+
+#[test]
+fn a_backup_of_an_identity_finds_its_group_from_a_new_address_with_its_blocks_and_read_marks() {
+    let [base, mut boat, pest] = [(); 3].map(|()| Node::start());
+    let group = base.found(&[&boat]);
+    boat.accept(group);
+    base.send(group, "read");
+    boat.await_inbox(&["read"]);
+    let path = format!("/v1/app/conversations/{group}");
+    let page: Value = boat.api.get(&format!("{path}/entries")).unwrap();
+    let seen = Vec::from_iter(page["entries"].as_array().unwrap().iter().map(|it| &it["place"]));
+    let seen = json!({ "seen": seen, "as_of": page["as_of"] });
+    boat.api.post::<Value>(&format!("{path}/read"), seen).unwrap();
+    base.send(group, "unread");
+    boat.cli(&["block", &pest.me().id.to_string()]);
+    // Papers are renewed more slowly than a block sends a copy.
+    for name in ["Boat", "Boat 1"] {
+        let papers = || tidewater::identity::papers(&boat.data.join("identity"));
+        let before = papers();
+        boat.cli(&["name", name]);
+        eventually("it has new papers", || papers() != before);
+    }
+    boat.kill();
+
+    let home = TempDir::new().unwrap();
+    let [words, stick, data] = ["words", "stick", "data"].map(|it| home.path().join(it));
+    fs::write(&words, "dry socks").unwrap();
+    for (data, verb) in [(&boat.data, "backup"), (&data, "restore")] {
+        succeeds(
+            tidewater(data)
+                .args(["identity", "--passphrase-file"])
+                .arg(&words)
+                .arg(verb)
+                .arg(&stick),
+        );
+    }
+    let boat = Node::start_in(&data, &PRIVATE);
+    assert_eq!(boat.me().name.as_deref(), Some("Boat 1"));
+    boat.await_inbox(&["read", "unread"]);
+    eventually("it is no request", || !boat.group(group).unwrap().is_request);
+    assert_eq!(boat.api.get::<Value>("/v1/blocked").unwrap(), json!([pest.me().id]));
+    assert_eq!(boat.conversations()[0]["unread"], 1);
 }

@@ -32,6 +32,7 @@ use crate::{
 const TEAM: [&str; 3] = ["0.1.0/team/ana", "0.1.0/team/ben", "0.1.0/team/cruz"];
 const ORGANISATION: [&str; 3] =
     ["0.1.0/organisation/base", "0.1.0/organisation/boat", "0.1.0/organisation/medic"];
+const GUESTS: [&str; 3] = ["format-10/base", "format-10/medic", "format-10/guest"];
 /// What the team's devices had yet to get out.
 const WAITING: [&str; 3] = ["Waiting for anyone", "Sent, and not yet saved", "Waiting in doubt"];
 
@@ -170,7 +171,7 @@ fn start_together(folders: &[TempDir]) -> Vec<Node> {
 
 #[test]
 fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read() {
-    for name in TEAM.iter().chain(&ORGANISATION).chain(&["0.1.0/team/dee"]) {
+    for name in TEAM.iter().chain(&ORGANISATION).chain(&GUESTS).chain(&["0.1.0/team/dee"]) {
         let folder = as_written(name);
         let (mut node, then) = (Node::start_in(folder.path(), &PRIVATE), shown(folder.path()));
         assert_shows(&node, &then);
@@ -194,6 +195,8 @@ fn the_folders_of_the_release_have_a_folded_ledger_a_doubt_a_draft_and_a_revocat
         (TEAM[1], r#""keep_s":2592000"#),
         (TEAM[2], r#""is_in_doubt":true"#),
         (ORGANISATION[1], r#""reported_by":"Base""#),
+        (GUESTS[0], r#""waiting_list":[""#),
+        (GUESTS[0], r#""is_marked":true"#),
     ] {
         assert!(shown(&kept(name))["answers"].to_string().contains(fact), "{fact}");
     }
@@ -205,6 +208,20 @@ fn the_team_of_a_release_gets_what_was_waiting_and_chats_on() {
     let nodes = start_together(&folders);
     nodes.iter().for_each(|node| await_texts(node, &WAITING));
     assert_they_chat_on(&nodes);
+}
+
+#[test]
+fn a_guest_who_waits_in_folders_of_format_10_is_let_in_and_the_guest_of_the_distrusted_is_not() {
+    let folders = GUESTS.map(as_written);
+    let nodes = start_together(&folders);
+    await_texts(&nodes[1], &["Waiting with an extension"]);
+    let is_extended =
+        |it: &Value| it["what"]["shown"]["extensions"][0]["unknown"]["kind"] == 40_000;
+    assert!(events(&nodes[1]).iter().any(is_extended));
+    nodes[0].cli(&["group", "let-in", "River"]);
+    eventually("the guest is in", || groups(&nodes[2])[0]["standing"] == "member");
+    assert_they_chat_on(&nodes);
+    assert_eq!(groups(&nodes[0])[0]["members"].as_array().unwrap().len(), 3);
 }
 
 #[test]
@@ -369,8 +386,12 @@ fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
     assert!(nodes.iter().all(|it| is_sure(it) && !it.log().contains("old image")));
 
     let data = &nodes[0].data.clone();
+    let file = data.join("identity");
+    eventually("it has papers", || !tidewater::identity::papers(&file).is_empty());
     nodes[0].stop();
     let before = rows_after(data, |_| {});
+    fails_saying(released(data).arg("node").args(PRIVATE), "it has format 2");
+    tidewater::identity::keep_papers(&file, &[]).unwrap();
     fails_saying(released(data).arg("node").args(PRIVATE), "this program reads format 8");
     assert!(rows_after(data, |_| {}) == before);
 }

@@ -12,6 +12,7 @@ mod folding;
 mod pins;
 mod place;
 mod read_marks;
+mod recalled;
 mod record;
 mod search;
 mod send_order;
@@ -73,6 +74,7 @@ pub struct Index {
     lookup: Lookup,
     pub hindsight: Option<Hindsight>,
     pub fates: Option<Fates>,
+    pub recalled: recalled::Recalled,
     has_started_over: bool,
     sieve: RefCell<sieve::Sieve>,
     /// The deletions that it has acted on since it was opened.
@@ -103,7 +105,8 @@ impl Index {
             LAYOUT => {}
             _ => return Ok(None),
         }
-        let (log_path, hindsight, fates, has_started_over, sieve, deletions) = Default::default();
+        let (log_path, hindsight, fates, recalled, has_started_over, sieve, deletions) =
+            Default::default();
         Ok(Some(Index {
             db,
             log_path,
@@ -111,6 +114,7 @@ impl Index {
             lookup,
             hindsight,
             fates,
+            recalled,
             has_started_over,
             sieve,
             deletions,
@@ -203,12 +207,12 @@ impl Index {
     }
 
     /// Marks what was `seen`, and the ordinary messages before it that came on time and by arrival
-    /// `as_of`.
-    pub fn mark_read(&mut self, group: GroupId, seen: &[Place], as_of: i64) -> Result<()> {
+    /// `as_of`. Returns the cursors up to which all is now read of their senders.
+    pub fn mark_read(&mut self, group: GroupId, seen: &[Place], as_of: i64) -> Result<Vec<u64>> {
         let db = self.db.unchecked_transaction()?;
-        read_marks::mark(self, self.conv(group)?, seen, as_of)?;
+        let read = read_marks::mark(self, self.conv(group)?, seen, as_of)?;
         db.commit()?;
-        self.settle()
+        self.settle().map(|()| read)
     }
 
     /// Has these messages stay unread until they are seen. The next mark makes that durable.

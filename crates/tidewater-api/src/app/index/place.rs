@@ -24,6 +24,12 @@ pub(super) fn short(id: &[u8]) -> ShortId {
     *id.last_chunk().expect("every ID is longer")
 }
 
+/// A steady wall clock and a logical one, as a turn has them.
+pub(super) fn cut((steady_unix_s, clock): (u64, u64)) -> [u8; 8] {
+    // The second only orders the messages of one second, so it may wrap.
+    (steady_unix_s.min(u32::MAX.into()) << 32 | u64::from(clock as u32)).to_be_bytes()
+}
+
 /// Where an entry stands in its conversation. Places sort as their hexadecimal strings do.
 ///
 /// Messages go by logical clock, and then by sender. So each comes after all that its sender had
@@ -44,10 +50,8 @@ impl Place {
 
     /// Where a message goes, unless its sender has lost a disk.
     pub(super) fn of_message(message: &Message) -> Place {
-        let steady = u32::try_from(message.steady_unix_s).unwrap_or(u32::MAX);
-        // It only orders the messages of one second, so it may wrap.
-        let [steady, clock] = [steady, message.clock as u32].map(u32::to_be_bytes);
-        let parts = [&message.sender.0[..SENDER_BYTES], &steady, &clock, &short(&message.id.0)];
+        let clocks = cut((message.steady_unix_s, message.clock));
+        let parts = [&message.sender.0[..SENDER_BYTES], &clocks, &short(&message.id.0)];
         Place::new(message.clock, &parts.concat()).expect("the parts add up to a turn")
     }
 

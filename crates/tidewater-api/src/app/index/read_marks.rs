@@ -144,19 +144,24 @@ pub(super) fn mark_one(db: &Index, conv: i64, id: MessageId) -> Result<()> {
     count_unread(db, conv, -(marked as i64))
 }
 
-pub(super) fn mark(db: &Index, conv: i64, seen: &[Place], as_of: i64) -> Result<()> {
-    let Some(furthest) = seen.iter().max() else { return Ok(()) };
+pub(super) fn mark(db: &Index, conv: i64, seen: &[Place], as_of: i64) -> Result<Vec<u64>> {
+    let Some(furthest) = seen.iter().max() else { return Ok(Vec::new()) };
     let mut all = db.sql(
         "UPDATE entry INDEXED BY unread_on_time SET unread = 0
         WHERE conv = ? AND unread AND NOT late AND (clock, turn) <= (?, ?) AND arrival <= ?
-            AND NOT urgent AND NOT for_me",
+            AND NOT urgent AND NOT for_me RETURNING turn, what",
     )?;
-    let mut marked = all.execute(params![conv, furthest.clock, furthest.turn, as_of])?;
-    let mut one =
-        db.sql("UPDATE entry SET unread = 0 WHERE conv = ? AND clock = ? AND turn = ? AND unread")?;
+    let terms = params![conv, furthest.clock, furthest.turn, as_of];
+    let mut marked: Vec<_> = all.query_map(terms, |row| row.try_into())?.collect::<Result<_>>()?;
+    let mut one = db.sql(
+        "UPDATE entry SET unread = 0 WHERE conv = ? AND clock = ? AND turn = ? AND unread
+        RETURNING turn, what",
+    )?;
     for place in seen {
-        marked += one.execute(params![conv, place.clock, place.turn])?;
+        let terms = params![conv, place.clock, place.turn];
+        marked.extend(one.query_one(terms, |row| <(_, _)>::try_from(row)).optional()?);
     }
-    count_unread(db, conv, -(marked as i64))?;
-    raise(db, conv, *furthest)
+    count_unread(db, conv, -(marked.len() as i64))?;
+    raise(db, conv, *furthest)?;
+    super::recalled::furthest(db, conv, marked)
 }

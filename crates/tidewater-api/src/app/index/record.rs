@@ -70,6 +70,7 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
         return send_order::move_to(db, conv, &entry, Place::of_message(message));
     }
     let place = send_order::make_room(db, conv, Place::of_message(message))?;
+    let unread = unread && !db.recalled.covers(conv, &place.turn);
     let late = unread && read_marks::is_late(db, conv, place)?;
     let arrival = db
         .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?

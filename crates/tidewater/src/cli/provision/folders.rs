@@ -88,7 +88,8 @@ pub fn make(
                     node.meet(now, card)?;
                 }
                 groups.iter().filter_map(|it| it.id).for_each(|id| node.accept_in_advance(id));
-                Ok(())
+                let file = Folder::at(&recipe.folder).identity();
+                node.papers().map_or(Ok(()), |it| crate::identity::keep_papers(&file, &it))
             })
         },
     )?;

@@ -1,0 +1,130 @@
+//! The user's own state, in the form in which it outlasts a disk: sealed, with a few colleagues.
+//!
+//! Copies are merged, and never chosen between. All that one says of a group only rises, and of two
+//! words on a block the later holds. So an old copy can leave things out, and can undo nothing.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    codec::{self, Bytes},
+    ids::{GroupId, PersonId},
+    tuning,
+};
+
+/// By the start of each sender's ID: the steady and the logical clock up to which all is read.
+pub type ReadMarks = BTreeMap<[u8; 6], (u64, u64)>;
+
+/// The start of a node's card tag, which changes whenever it knows that it has lost something.
+pub type Life = [u8; 2];
+
+/// The hash of a sealed copy.
+pub type CopyId = [u8; 4];
+
+/// What an owner and a keeper say to each other.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Deposit {
+    /// "Keep this for me, in place of the last."
+    Keep(Bytes),
+    /// "You have lost something since you left this here."
+    Yours(Bytes),
+    /// The answer to the first, once it is on the disk.
+    Kept(CopyId),
+    /// The same for the second.
+    Taken,
+}
+
+/// All of it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Keepsake {
+    pub blocks: BTreeMap<PersonId, Block>,
+    pub groups: BTreeMap<GroupId, Notes>,
+}
+
+/// The user's last word on an inviter.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Block {
+    /// The wall clock then, but above that of every earlier word that was known.
+    pub stamp: u64,
+    pub is_blocked: bool,
+    pub name: Option<String>,
+}
+
+/// What the user has done about one group.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// The generation of the last seat that they accepted,
+    pub accepted: Option<u32>,
+    /// and of the last that they declined or deleted.
+    pub given_up: Option<u32>,
+    pub read: ReadMarks,
+    /// The wall clock at the last change, which only says what to leave out first.
+    pub stamp: u64,
+}
+
+impl Notes {
+    /// Takes in another's, and says whether they had anything new.
+    pub fn merge(&mut self, other: Notes) -> bool {
+        let mut is_new = other.accepted > self.accepted || other.given_up > self.given_up;
+        self.accepted = self.accepted.max(other.accepted);
+        self.given_up = self.given_up.max(other.given_up);
+        for (sender, clocks) in other.read {
+            let mark = self.read.entry(sender).or_default();
+            is_new |= clocks > *mark;
+            *mark = clocks.max(*mark);
+        }
+        self.stamp = if is_new { self.stamp.max(other.stamp) } else { self.stamp };
+        is_new
+    }
+}
+
+impl Keepsake {
+    /// As much as a copy has room for. The oldest read marks go first, and then the oldest of the rest.
+    pub fn abridged(&self) -> Keepsake {
+        let mut copy = self.clone();
+        let mut bytes = codec::encode(&copy).len();
+        let mut groups = Vec::from_iter(copy.groups.values_mut());
+        groups.sort_by_key(|it| it.stamp);
+        for notes in groups {
+            while bytes > tuning::MOST_KEEPSAKE_BYTES
+                && let Some(mark) = notes.read.pop_last()
+            {
+                bytes -= codec::encode(&mark).len();
+            }
+        }
+        let groups = copy.groups.iter().map(|(&id, it)| (it.stamp, Ok(id)));
+        let mut all =
+            Vec::from_iter(groups.chain(copy.blocks.iter().map(|(&id, it)| (it.stamp, Err(id)))));
+        all.sort_unstable_by(|a, b| b.cmp(a));
+        while bytes > tuning::MOST_KEEPSAKE_BYTES
+            && let Some((_, oldest)) = all.pop()
+        {
+            bytes -= match oldest {
+                Ok(id) => codec::encode(&copy.groups.remove_entry(&id)).len() - 1,
+                Err(id) => codec::encode(&copy.blocks.remove_entry(&id)).len() - 1,
+            };
+        }
+        copy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_is_too_long_loses_read_marks_first_and_then_its_oldest_words() {
+        for (count, has_all) in [(100, true), (5000, false)] {
+            let read = ReadMarks::from_iter((0..50).map(|it| ([it; 6], (1 << 31, 9))));
+            let notes =
+                |stamp| Notes { accepted: Some(0), given_up: None, read: read.clone(), stamp };
+            let groups = (0..count).map(|it: u64| (GroupId(codec::hash("", &it)), notes(it)));
+            let copy = Keepsake { groups: groups.collect(), ..Keepsake::default() }.abridged();
+            assert!(codec::encode(&copy).len() <= tuning::MOST_KEEPSAKE_BYTES);
+            let newest = copy.groups.values().max_by_key(|it| it.stamp).unwrap();
+            assert_eq!((newest.stamp, newest.read == read), (count - 1, has_all));
+            assert_eq!(copy.groups.len() as u64 == count, has_all);
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! This node's own [keepsake](crate::keepsake): noting what the user does, leaving copies of that with
+//! its *keepers*, and acting on those that come back.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{
+    Node,
+    consent::{self, Consent},
+    groups::Groups,
+    safe::{Safe, say},
+};
+use crate::{
+    api::Happening,
+    codec::{self, Bytes},
+    context::Context,
+    disk::SyncMark,
+    ids::{GroupId, PersonId},
+    keepsake::{Block, CopyId, Deposit, Keepsake, Life, Notes, ReadMarks},
+    records::{Key, Records, Table},
+    seam::{Demand, Reach, View},
+    time::{Instant, Now},
+    tuning,
+    wire::{Frame, Hello, Talk},
+};
+
+impl Node {
+    /// The user has read the messages of these events, and all before them from the same senders.
+    pub fn note_read(&mut self, now: Now, cursors: &[u64]) {
+        self.cx.set_time(now);
+        let mut marks = BTreeMap::<_, ReadMarks>::new();
+        for event in self.events_at(cursors).into_iter().flatten() {
+            // One that is ahead or late says nothing of those before it.
+            if let Happening::Shown(it) = event.what {
+                let sender = codec::prefix(&it.sender.0);
+                let mark = marks.entry(event.group).or_default().entry(sender).or_default();
+                *mark = (it.steady_unix_s, it.clock).max(*mark);
+            }
+        }
+        for (group, read) in marks {
+            self.keepsakes.note(&mut self.cx, group, Notes { read, ..Notes::default() });
+        }
+    }
+
+    /// After a lost disk: how far each group has been read, and a number to give next time. With
+    /// that there is nothing, until a keeper has brought more.
+    pub fn read_marks(&self, last: Option<u64>) -> Option<(u64, Vec<(GroupId, ReadMarks)>)> {
+        let Keepsakes { own, recalls, .. } = &self.keepsakes;
+        let all = own.groups.iter().map(|(&id, it)| (id, it.read.clone()));
+        (self.cx.lives.has_lost_one() && last != Some(*recalls)).then(|| (*recalls, all.collect()))
+    }
+}
+
+/// By keeper: its life when it last answered, and the copy that it then had.
+type Keepers = BTreeMap<PersonId, (Life, CopyId)>;
+
+/// This node's keepsake, and those of others.
+pub struct Keepsakes {
+    own: Keepsake,
+    safe: Safe,
+    keepers: Keepers,
+    /// Those who were last sent a copy. Nobody else's answer counts.
+    asked: Vec<PersonId>,
+    /// When copies next go out, unless all keepers have the latest; and the wait after that.
+    due_at: Option<Instant>,
+    wait: Duration,
+    /// How long the last copies take at [`tuning::KEEPSAKE_BYTES_PER_S`].
+    rest: Duration,
+    /// Answers that a sync has yet to make true.
+    answers: BTreeMap<PersonId, (SyncMark, Deposit)>,
+    /// Those whom the user has blocked or unblocked in this run, which is later than any copy.
+    decided: BTreeSet<PersonId>,
+    /// Those who have handed back a copy in this run.
+    witnesses: BTreeSet<PersonId>,
+    /// How many copies have brought news in this run.
+    recalls: u64,
+}
+
+impl Keepsakes {
+    pub fn load(records: &Records, now: Instant, consent: &Consent) -> Keepsakes {
+        let blocks = records.scan(&key("block"), usize::MAX).into_iter().collect();
+        let groups = records.scan(&key("group"), usize::MAX).into_iter().collect();
+        let mut own = Keepsake { blocks, groups };
+        for person in consent.blocked() {
+            let name = records.get(&consent::blocked_name_key(person));
+            own.blocks.entry(person).or_insert(Block { stamp: 0, is_blocked: true, name });
+        }
+        Keepsakes {
+            own,
+            safe: Safe::load(records),
+            keepers: records.get(&key("keepers")).unwrap_or_default(),
+            asked: Vec::new(),
+            due_at: Some(now + tuning::KEEPSAKE_LEISURE),
+            wait: tuning::KEEPSAKE_WAITS.0,
+            rest: Duration::ZERO,
+            answers: BTreeMap::new(),
+            decided: BTreeSet::new(),
+            witnesses: BTreeSet::new(),
+            recalls: 0,
+        }
+    }
+
+    /// The user has decided something, which is rare, and is worth copies at once.
+    pub fn hasten(&mut self, now: Instant) {
+        (self.due_at, self.wait) = (Some(now), tuning::KEEPSAKE_WAITS.0);
+    }
+
+    /// The user has blocked someone, or unblocked them.
+    pub fn note_block(&mut self, cx: &mut Context, person: PersonId, is_blocked: bool) {
+        let stamp = self.own.blocks.get(&person).map_or(0, |it| it.stamp.saturating_add(1));
+        let name = cx.records.get(&consent::blocked_name_key(person));
+        self.put_block(cx, person, Block { stamp: stamp.max(cx.unix_s), is_blocked, name });
+        self.decided.insert(person);
+        self.hasten(cx.now);
+    }
+
+    /// Takes what any frame has for it.
+    pub fn on_frame(&mut self, cx: &mut Context, groups: &Groups, peer: PersonId, frame: &Frame) {
+        match frame {
+            Frame::Talk(_, Talk::Hello(Hello { reminder: Some(it), .. })) => {
+                let life = it.run.life();
+                self.safe.on_life(peer, life);
+                self.safe.poll(cx);
+                if self.keepers.get(&peer).is_some_and(|it| it.0 != life) {
+                    self.keepers.remove(&peer);
+                    cx.records.put(&key("keepers"), &self.keepers);
+                    self.send_at_leisure(cx.now);
+                }
+            }
+            Frame::Keepsake(life, deposit) if !cx.organisation.is_revoked(peer) => {
+                if let Some(answer) = self.on_deposit(cx, groups, (peer, *life), deposit) {
+                    self.answers.insert(peer, (cx.records.sync_soon(), answer));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends the answers that are true by now.
+    pub fn on_synced(&mut self, cx: &mut Context) {
+        let due = self.answers.extract_if(.., |_, (mark, _)| cx.records.is_synced(*mark));
+        Vec::from_iter(due).into_iter().for_each(|(peer, (_, answer))| say(cx, peer, answer));
+    }
+
+    /// Brings the keepsake and the node level with each other, and sends what is due.
+    pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups, consent: &mut Consent) {
+        for id in groups.ids() {
+            let accepted = groups.get(id).ok().and_then(|it| it.accepted_seat());
+            self.note(cx, id, Notes { accepted, ..Notes::default() });
+            self.own.groups.get(&id).inspect(|notes| consent.recall_group(cx, groups, id, notes));
+        }
+        for (id, generation) in consent.seats_given_up() {
+            self.note(cx, id, Notes { given_up: Some(generation), ..Notes::default() });
+        }
+        if !self.witnesses.is_empty() {
+            // One keeper may serve an old copy, and one who has not been heard may have a newer.
+            let is_sure = self.witnesses.len() > 1 && !groups.iter().any(|it| it.is_in_doubt());
+            for (&person, block) in &self.own.blocks {
+                consent.recall_block(&mut cx.records, person, block, is_sure);
+            }
+            self.witnesses.retain(|_| !is_sure);
+        }
+        self.safe.poll(cx);
+        let has_air = || cx.view().has_room(Demand::Deferrable) && !cx.view().is_congested();
+        if self.due_at.is_some_and(|at| at <= cx.now) && has_air() {
+            self.send(cx, groups);
+        }
+    }
+
+    /// Returns the answer, if one is due.
+    fn on_deposit(
+        &mut self,
+        cx: &mut Context,
+        groups: &Groups,
+        (peer, life): (PersonId, Life),
+        deposit: &Deposit,
+    ) -> Option<Deposit> {
+        match deposit {
+            Deposit::Keep(copy) => {
+                let is_colleague = |it| groups.is_with(cx.me, it);
+                let is_kept = self.safe.keep(&mut cx.records, (peer, life), copy, is_colleague);
+                return is_kept.then(|| Deposit::Kept(id_of(copy)));
+            }
+            // A copy names its keeper, so that one can't pass for several.
+            Deposit::Yours(copy) => {
+                let (keeper, copy): (PersonId, _) = cx.identity.open_own("keepsake", copy)?;
+                (keeper == peer).then(|| self.merge(cx, copy))?;
+                self.witnesses.insert(peer);
+                return Some(Deposit::Taken);
+            }
+            Deposit::Kept(id) if self.asked.contains(&peer) => {
+                self.asked.retain(|&it| it != peer);
+                self.keepers.insert(peer, (life, *id));
+                if self.asked.is_empty() && self.due_at > Some(cx.now) {
+                    (self.due_at, self.wait) = (None, tuning::KEEPSAKE_WAITS.0);
+                    self.send_at_leisure(cx.now);
+                }
+                cx.records.put(&key("keepers"), &self.keepers);
+            }
+            Deposit::Taken => self.safe.on_taken(&mut cx.records, peer, life),
+            Deposit::Kept(_) => {}
+        }
+        None
+    }
+
+    fn merge(&mut self, cx: &mut Context, copy: Keepsake) {
+        for (id, notes) in copy.groups {
+            self.recalls += u64::from(self.raise(cx, id, notes));
+        }
+        for (person, block) in copy.blocks {
+            match self.own.blocks.get(&person) {
+                Some(own) if *own >= block => {}
+                Some(own) if self.decided.contains(&person) => {
+                    self.put_block(
+                        cx,
+                        person,
+                        Block { stamp: block.stamp.saturating_add(1), ..own.clone() },
+                    );
+                }
+                _ => self.put_block(cx, person, block),
+            }
+        }
+    }
+
+    fn put_block(&mut self, cx: &mut Context, person: PersonId, block: Block) {
+        cx.records.put(&key("block").and(person.0), &(person, &block));
+        self.own.blocks.insert(person, block);
+        self.send_at_leisure(cx.now);
+    }
+
+    fn note(&mut self, cx: &mut Context, id: GroupId, notes: Notes) {
+        if notes != Notes::default() {
+            self.raise(cx, id, Notes { stamp: cx.unix_s, ..notes });
+        }
+    }
+
+    fn raise(&mut self, cx: &mut Context, id: GroupId, notes: Notes) -> bool {
+        let own = self.own.groups.entry(id).or_default();
+        let is_new = own.merge(notes);
+        if is_new {
+            cx.records.put(&key("group").and(id.0), &(id, own));
+            self.send_at_leisure(cx.now);
+        }
+        is_new
+    }
+
+    fn send_at_leisure(&mut self, now: Instant) {
+        self.due_at.get_or_insert(now + tuning::KEEPSAKE_LEISURE.max(self.rest));
+    }
+
+    /// Sends the latest copy to the keepers who lack it, and to colleagues in reach in place of those who are gone.
+    fn send(&mut self, cx: &mut Context, groups: &Groups) {
+        let own = self.own.abridged();
+        let copy_for = |cx: &Context, keeper| {
+            Bytes::from(cx.identity.seal_for_self("keepsake", &(keeper, &own)))
+        };
+        let is_fit = |it| {
+            groups.is_with(cx.me, it)
+                && cx.view().reach(it) != Reach::Down
+                && !self.own.blocks.get(&it).is_some_and(|it| it.is_blocked)
+        };
+        self.keepers.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
+        let mut others = Vec::from_iter(
+            cx.view().in_reach().filter(|&it| is_fit(it) && !self.keepers.contains_key(&it)),
+        );
+        others.sort_by_cached_key(|it| {
+            codec::hash::<8, _>("keeper", &(cx.me, it, self.wait.as_secs()))
+        });
+        others.truncate(tuning::KEEPERS.saturating_sub(self.keepers.len()));
+        let behind = self.keepers.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
+        self.asked = behind
+            .map(|(&it, _)| it)
+            .chain(others)
+            .filter(|_| own != Keepsake::default())
+            .collect();
+        let bytes = codec::encode(&own).len() * tuning::KEEPERS;
+        self.rest = Duration::from_secs((bytes / tuning::KEEPSAKE_BYTES_PER_S) as u64);
+        let is_done = self.asked.is_empty() && self.keepers.len() >= tuning::KEEPERS;
+        self.due_at =
+            (!is_done && own != Keepsake::default()).then_some(cx.now + self.wait.max(self.rest));
+        self.wait = (2 * self.wait).min(tuning::KEEPSAKE_LEISURE);
+        for keeper in self.asked.clone() {
+            say(cx, keeper, Deposit::Keep(copy_for(cx, keeper)));
+        }
+    }
+}
+
+fn id_of(copy: &Bytes) -> CopyId {
+    codec::hash("keepsake", copy)
+}
+
+fn key(name: &str) -> Key {
+    Key::own(Table::Keepsake).and(name)
+}

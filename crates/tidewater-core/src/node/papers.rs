@@ -1,0 +1,103 @@
+//! Writing a node's [papers](crate::papers), and finding its way back by them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Node, groups::Groups, organisation};
+use crate::{
+    context::Context,
+    group::Group,
+    ids::PersonId,
+    papers::{self, Acquaintance, Papers},
+    seam::{Class, Output, View},
+    time::Instant,
+    tuning,
+    wire::Frame,
+};
+
+impl Node {
+    /// What to keep with the identity, for [`Config::papers`](super::Config::papers). The bytes change
+    /// only with what they say. There are none while they would say less than the last.
+    pub fn papers(&self) -> Option<Vec<u8>> {
+        let Node { cx, groups, consent, .. } = self;
+        let mut mine =
+            Vec::from_iter(groups.iter().filter(|it| it.seats(cx.me) && !consent.hides(it)));
+        mine.sort_by_key(|it| !it.is_touched());
+        mine.truncate(tuning::GROUPS_IN_PAPERS);
+        let mut chosen = BTreeMap::new();
+        // Every group gets one member before any gets a second. The choice differs from node to node.
+        for (turn, group) in
+            (0..tuning::KEEPERS).flat_map(|turn| mine.iter().map(move |it| (turn, it)))
+        {
+            let others =
+                group.members().iter().filter(|&&it| it != cx.me && !chosen.contains_key(&it));
+            let next = others.min_by_key(|&&it| (it < cx.me, it)).and_then(|&it| group.card_of(it));
+            if chosen.len() < tuning::CONTACTS
+                && chosen.keys().filter(|&&it| group.seats(it)).count() <= turn
+            {
+                chosen.extend(next.map(|it| (it.profile.person, it.profile)));
+            }
+        }
+        let kit =
+            crate::organisation::colleagues(&cx.records, cx.me, tuning::CONTACTS - chosen.len());
+        kit.into_iter().for_each(|it| _ = chosen.entry(it.person).or_insert(it));
+        let own = cx.own.profile().clone();
+        let is_blank = chosen.is_empty() && (own.certificate.is_none() || cx.lives.has_lost_one());
+        if is_blank || mine.iter().any(|it| it.is_in_doubt()) {
+            return None;
+        }
+        let shared = |person: PersonId| {
+            mine.iter().filter(move |it| it.seats(person)).copied().map(Group::id)
+        };
+        let acquaintances =
+            chosen.into_iter().map(|(person, it)| (it, shared(person).collect())).collect();
+        Some(cx.identity.seal_for_self("papers", &Papers { own, acquaintances }))
+    }
+}
+
+/// An empty disk takes its name, its certificate and its acquaintances from its papers.
+pub fn take(cx: &mut Context, sealed: &[u8]) {
+    if let Some(Papers { own, acquaintances }) = cx.identity.open_own("papers", sealed) {
+        cx.own.recall(&cx.identity, &mut cx.records, &own);
+        cx.own.profile().organisation().inspect(|&id| _ = cx.organisation.join(id));
+        cx.records.put(&papers::key(), &acquaintances);
+    }
+}
+
+/// The calls to those acquaintances. This node may have moved, so that nobody else can begin.
+pub struct Calls {
+    silent: Vec<Acquaintance>,
+    due_at: Instant,
+    wait: Duration,
+}
+
+impl Calls {
+    pub fn load(cx: &Context) -> Calls {
+        Calls {
+            silent: papers::acquaintances(&cx.records),
+            due_at: cx.now,
+            wait: tuning::BULLETIN_WAIT,
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.silent.is_empty()).then_some(self.due_at)
+    }
+
+    /// Calls each until it has been heard, or the groups that the two shared are back.
+    pub fn poll(&mut self, cx: &mut Context, groups: &Groups) {
+        if self.deadline().is_none_or(|at| cx.now < at) {
+            return;
+        }
+        self.due_at = cx.now + self.wait;
+        self.wait = (2 * self.wait).min(tuning::CHECK_IN_INTERVAL * tuning::CONTACTS as u32);
+        self.silent.retain(|(it, shared)| {
+            cx.view().heard_at(it.person).is_none()
+                && (shared.is_empty() || shared.iter().any(|&id| groups.get(id).is_err()))
+        });
+        for (profile, _) in &self.silent {
+            cx.emit(Output::Profile(profile));
+            cx.emit(Output::SayNow(profile.person, Class::Request, &Frame::Ping));
+            organisation::on_hello(cx, profile.person);
+        }
+    }
+}

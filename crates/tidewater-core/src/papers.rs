@@ -1,0 +1,35 @@
+//! What an identity file has beside the secret, so that an empty disk is not alone in the world.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    identity::{Profile, Signed},
+    ids::{GroupId, PersonId},
+    records::{Key, Records, Table},
+};
+
+/// Someone whom the node knew, and some of the groups that the two were in.
+pub(crate) type Acquaintance = (Signed<Profile>, Vec<GroupId>);
+
+/// A node's papers. They are sealed with its own key.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Papers {
+    /// It has the name and the certificate.
+    pub own: Signed<Profile>,
+    pub acquaintances: Vec<Acquaintance>,
+}
+
+/// Those of the papers that this disk began with.
+pub(crate) fn acquaintances(records: &Records) -> Vec<Acquaintance> {
+    records.get(&key()).unwrap_or_default()
+}
+
+/// Who of them was in this group.
+pub(crate) fn members_of(records: &Records, group: GroupId) -> Vec<PersonId> {
+    let all = acquaintances(records).into_iter();
+    all.filter(|(_, groups)| groups.contains(&group)).map(|(it, _)| it.person).collect()
+}
+
+pub(crate) fn key() -> Key {
+    Key::own(Table::Keepsake).and("papers")
+}

@@ -1,0 +1,193 @@
+//! The user's own state, after a lost disk.
+
+use tidewater_core::{GroupId, api::Standing, codec, keepsake::Deposit, wire::Frame};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{organised, reference_link, secs, settled_on, tap};
+
+/// A group that all of its members have accepted. The last node is a stranger.
+fn accepted(seed: u64, members: NodeIndex) -> (Script, GroupId) {
+    let (mut mesh, group) =
+        settled_on(Script::start_with(seed, members + 1, reference_link()), members);
+    (0..members).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    mesh.run_for(secs(5));
+    (mesh, group)
+}
+
+fn set_blocked(mesh: &mut Script, whom: NodeIndex, is_blocked: bool) {
+    let person = mesh.person(whom);
+    mesh.call(1, |node, now| node.set_blocked(now, person, is_blocked));
+    mesh.run_for(secs(5));
+}
+
+fn invite_node_1(mesh: &mut Script, by: NodeIndex) -> GroupId {
+    let group = mesh.command(by, |node, now| node.create_group(now, "Another"));
+    mesh.add(by, group, 1);
+    mesh.run_for(secs(10));
+    group
+}
+
+fn blocks(mesh: &Script) -> usize {
+    mesh.node(1).unwrap().0.blocked().len()
+}
+
+fn read_all(mesh: &mut Script) {
+    mesh.call(1, |node, now| {
+        let events = node.events_after(0, usize::MAX).unwrap();
+        node.note_read(now, &Vec::from_iter(events.iter().rev().take(50).map(|it| it.cursor)));
+    });
+}
+
+#[test]
+fn what_was_accepted_blocked_and_deleted_outlasts_a_wipe_and_a_restore() {
+    for (seed, fault) in (1..=12).zip([NodeFault::Wipe, NodeFault::Restore].into_iter().cycle()) {
+        let (mut mesh, group) = accepted(seed, 5);
+        let left = invite_node_1(&mut mesh, 2);
+        mesh.send(2, left, "old");
+        mesh.inflict(1, NodeFault::Backup);
+        mesh.run_for(secs(5));
+        mesh.remove(1, left, 1);
+        mesh.run_for(secs(5));
+        mesh.command(1, |node, now| node.delete(now, left));
+        set_blocked(&mut mesh, 5, true);
+        mesh.restart(1, fault);
+        mesh.run_for(secs(120));
+        let pests = invite_node_1(&mut mesh, 5);
+        assert!(!mesh.group(1, group).unwrap().is_request, "seed {seed}");
+        assert_eq!(
+            (blocks(&mesh), mesh.group(1, left), mesh.group(1, pests)),
+            (1, None, None),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_wiped_reader_gets_its_messages_back_and_knows_which_it_had_read() {
+    let (mut mesh, group) = accepted(1, 3);
+    mesh.send(0, group, "read");
+    mesh.run_for(secs(5));
+    read_all(&mut mesh);
+    mesh.send(0, group, "unread");
+    mesh.run_for(secs(610));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    let (_, marks) = mesh.node(1).unwrap().0.read_marks(None).unwrap();
+    let mark = marks[0].1[&codec::prefix::<6>(&mesh.person(0).0)];
+    let events = mesh.events(1, group);
+    let unread = events
+        .iter()
+        .filter_map(|it| it.message())
+        .filter(|it| (it.steady_unix_s, it.clock) > mark);
+    assert_eq!(Vec::from_iter(unread.map(|it| &*it.content.text)), ["unread"]);
+    assert_eq!(mesh.inbox(1, group), ["read", "unread"]);
+}
+
+/// Node 2 has the copy with the block, and the others that which lifts it.
+#[test]
+fn a_keepers_old_copy_gives_up_no_seat_and_is_overruled_by_a_newer_whichever_comes_first() {
+    for first in [[1, 2, 4], [0, 1, 4]] {
+        let (mut mesh, group) = accepted(1, 4);
+        set_blocked(&mut mesh, 4, true);
+        mesh.inflict(2, NodeFault::Kill);
+        set_blocked(&mut mesh, 4, false);
+        let theirs = invite_node_1(&mut mesh, 4);
+        mesh.partition([NodeSet::from(first), (0..5).filter(|it| !first.contains(it)).collect()]);
+        mesh.restart(1, NodeFault::Wipe);
+        mesh.inflict(2, NodeFault::Start);
+        mesh.run_for(secs(120));
+        mesh.command(1, |node, now| node.pass_over_all(now, group));
+        mesh.run_for(secs(120));
+        assert_eq!(blocks(&mesh), usize::from(first.contains(&2)));
+        mesh.heal();
+        mesh.run_for(secs(120));
+        assert_eq!((blocks(&mesh), mesh.standing(1, theirs)), (0, Some(Standing::Member)));
+    }
+}
+
+#[test]
+fn a_keeper_who_has_lost_its_disk_is_given_another_copy() {
+    let (mut mesh, group) = accepted(1, 2);
+    set_blocked(&mut mesh, 2, true);
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    mesh.command(0, |node, now| node.accept(now, group));
+    mesh.run_for(secs(700));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    assert_eq!(blocks(&mesh), 1);
+}
+
+#[test]
+fn a_user_who_reads_all_day_sends_few_copies_and_an_idle_one_none_and_they_name_nobody() {
+    let (mut mesh, group) = accepted(1, 12);
+    set_blocked(&mut mesh, 12, true);
+    let taps = Vec::from_iter((0..12).map(|node| tap(&mut mesh, node)));
+    let copies = || {
+        let frames = taps.iter().flat_map(|it| it.try_iter()).filter_map(|it| codec::decode(&it));
+        Vec::from_iter(frames.filter_map(|it| match it {
+            Frame::Keepsake(_, Deposit::Keep(copy)) => Some(copy.to_vec()),
+            _ => None,
+        }))
+    };
+    for turn in 0..120 {
+        mesh.send(turn % 12, group, "status");
+        mesh.run_for(secs(30));
+        read_all(&mut mesh);
+    }
+    mesh.run_for(secs(700));
+    let sent = copies();
+    assert!((15..=24).contains(&sent.len()), "{} copies", sent.len());
+    let bytes = sent.concat();
+    assert!(bytes.len() < 2 * 3600, "{} bytes", bytes.len());
+    assert!(!bytes.windows(20).any(|it| it == group.0 || it == &mesh.person(12).0[..20]));
+    mesh.run_for(secs(3600));
+    assert_eq!(copies().len(), 0);
+}
+
+#[test]
+fn a_wiped_node_has_its_certificate_from_its_papers_and_does_not_replace_them_with_emptier_ones() {
+    let (mut mesh, group) = organised(4, 4);
+    mesh.keep_papers(1);
+    mesh.partition([NodeSet::from([1]), [0, 2, 3].into()]);
+    mesh.inflict(1, NodeFault::Wipe);
+    mesh.restart(1, NodeFault::Move);
+    mesh.run_for(secs(600));
+    mesh.restart(1, NodeFault::Kill);
+    let node = mesh.node(1).unwrap().0;
+    assert!(node.organisation().unwrap().verified.is_some() && node.papers().is_none());
+    mesh.run_for(secs(600));
+    mesh.heal();
+    mesh.wait_for(secs(300), |it| {
+        it.agree(group, 0..4) && it.node(1).unwrap().0.papers().is_some()
+    });
+}
+
+#[test]
+fn a_node_keeps_no_copies_for_strangers_and_only_so_many_for_colleagues() {
+    let mut mesh = Script::start(72);
+    let copies = |mesh: &Script| {
+        mesh.disk(1)
+            .rows()
+            .iter()
+            .filter(|it| it.0[0] == 71 && it.0[21..].starts_with(b"copy"))
+            .count()
+    };
+    let mut counts = Vec::new();
+    invite_node_1(&mut mesh, 0);
+    for guests in [0..0, 2..72] {
+        for guest in guests {
+            let group = mesh.command(1, |node, now| node.create_group(now, "Two"));
+            mesh.add(1, group, guest);
+            mesh.run_for(secs(1));
+            mesh.command(guest, |node, now| node.accept(now, group));
+        }
+        mesh.run_for(secs(if counts.is_empty() { 700 } else { 30 }));
+        counts.push(copies(&mesh));
+    }
+    assert_eq!(counts, [0, 64]);
+}
