@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has a release's own program write the data folders of a team and of an organisation.
 
-    write.py PROGRAM OUT team|organisation [--freeze]
+    write.py PROGRAM OUT team|organisation|guests [--freeze]
 
 Each folder gets a `shown.json`: what its node last answered, and what the tests need to know of it. With
 `--freeze`, the files that mean nothing after a stop are left out. See README.md.
@@ -122,9 +122,9 @@ class Node:
         link = http.client.HTTPSConnection(self.ip, PORT, context=ssl.create_default_context(cadata=authority))
         self.phone = request(link, "POST", "/pair", {"code": code}, "")[1]["token"]
 
-    def note(self):
+    def note(self, *more):
         groups = self.get("/v1/groups")
-        paths = ["/v1/me", "/v1/app/conversations", "/v1/blocked", "/v1/phones", "/v1/organisation/revocations"]
+        paths = ["/v1/me", "/v1/app/conversations", "/v1/blocked", "/v1/phones", "/v1/organisation/revocations", *more]
         for group in groups:
             paths += [f"/v1/groups/{group['id']}", f"/v1/groups/{group['id']}/updates"]
         for retry in self.retries:
@@ -229,9 +229,53 @@ def organisation():
         node.stop()
 
 
+def guests() -> None:
+    """What release 0.1.0 could not store. Boat and Radio each invite a guest while Base removes them."""
+    base, medic, boat, radio, guest, puppet = everyone = [
+        Node(name) for name in ["Base", "Medic", "Boat", "Radio", "Guest", "Puppet"]
+    ]
+    for node in everyone:
+        node.start()
+        node.cli("name", node.name)
+    river = base.found("River", medic, boat, radio)
+    depth = [{"unknown": {"kind": 40000, "bytes": "ZGVwdGg="}}]
+    marked = medic.say(river, [base], "Gauge reading", extensions=depth, acknowledge="everyone")
+    base.acknowledge(river, medic, marked)
+    base.cli("mark", marked)
+    medic.cli("name", "Medic 2")
+    until("Base has the name", lambda: base.get(f"/v1/groups/{river}/renamed"))
+    base.read_all(river)
+    for node in (medic, boat, radio):
+        node.stop()
+    base.cli("group", "remove", "River", "Boat")
+    base.cli("group", "remove", "River", "Radio", "--for-cause")
+    until("both are out", lambda: len(base.group(river)["members"]) == 2)
+    base.stop()
+    for node in (medic, boat, radio):
+        node.start()
+    for host, it in ((boat, guest), (radio, puppet)):
+        host.cli("group", "add", river, it.get("/v1/me")["card"])
+        it.join(river)
+    until("Medic has the guests", lambda: len(medic.group(river)["members"]) == 6)
+    base.start()
+    for node in (base, medic):
+        until("a guest waits", lambda it=node: it.group(river)["waiting_list"] == [guest.id])
+    until("Guest has heard", lambda: guest.group(river)["standing"] == "out")
+    agree(river, base, medic)
+    for node in (guest, medic):
+        node.note()
+    for node in everyone:
+        node.stop()
+    for node in (boat, radio, puppet):
+        shutil.rmtree(node.data)
+    base.start()
+    base.send(river, "Waiting with an extension", extensions=depth)
+    base.note(f"/v1/log/marks/{marked}", f"/v1/groups/{river}/renamed")
+
+
 OUT.mkdir(parents=True)
 try:
-    {"team": team, "organisation": organisation}[sys.argv[3]]()
+    {"team": team, "organisation": organisation, "guests": guests}[sys.argv[3]]()
 finally:
     for process in filter(None, (it.process for it in NODES)):
         process.kill()
