@@ -763,3 +763,20 @@ Three stories of the verdict's [false](bugs/bug-verdict-calls-a-split-group-calm
 
 `past::known_issue_a_member_gets_back_although_every_disk…` stopped failing on the next layer. That notices a split in a group of two as well, and so does not fold 100 updates away.
 With 700 the bug shows as before, and the test now makes those. Its story with 100 stays as a plain test.
+
+## When a backup's drafts began to go back to their user
+
+Tests that had a known backup's draft sent unasked could not stay as they were. [The design](drafts-in-backups.md) is the reason. Nobody else has read these changes yet.
+
+| test | now |
+|---|---|
+| `outbox::a_receipt_for_another_sealing_…`, `twins::a_restored_sender_who_seals_a_message_again_…`, `lost_disks::a_message_from_a_backup_waits_for_a_joiner_…` | The disk is an image that nothing gives away, which still seals twice. The assertions are the same |
+| `order::a_leftover_is_not_shown_after_its_successor_…` (two) | The same, and the reader must also get it as late |
+| `order::a_leftover_follows_an_older_message_…`, `order::a_leftover_in_a_backup_…` | The user taps. The order asserted is the same |
+| `lost_disks::a_message_that_is_sealed_again_…` | Its two cases with runs in between assert that the draft is offered, and that nobody has it |
+| `written_times::a_message_that_goes_on_waiting_causes_no_commits` | Its last line asserts that the draft is offered |
+| Four tests of placing by date, two of them known issues | Two in `unsent.rs` have their stories |
+| `old_disks::…only_a_removed_senders_draft_is_left…` | The sender is invited again, and taps |
+
+With [the user's own state](own-state.md), the known issues of a wiped device that has moved or is revoked got an identity file with papers. That of a wiped reader asserted an empty inbox, which the first promise forbids, and is replaced by one on read marks.
+The upgrade in place also expects the release to refuse the identity file by its format, and the test of a later format names 3.

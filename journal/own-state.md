@@ -16,12 +16,12 @@ None of the others was built.
 | With the organisation's contacts, as a certificate is | Someone who is in no organisation has none |
 | **With three members of the user's groups** | Chosen. They are picked among those who answer, so no new session is needed |
 
-An empty disk does not know whom to ask, and to ask everyone would cost a frame for each member. But its hellos already bear a mark that changes with each loss. So the keeper notices, and a plain restart costs nothing.
+An empty disk does not know whom to ask, and to ask everyone would cost a frame for each member. But its hellos already bear a mark that changes with each loss. So the trustee notices, and a plain restart costs nothing.
 
 ## Old copies
 
 A version number would not do, since an empty disk does not know the last, and two lives can each have written one. So copies are merged. Seats that were accepted or given up, and read marks, only rise.
-A block can be lifted, and can end a seat. So one that comes back counts as one in a backup does, until two keepers have answered and no doubt is open. A deletion that comes back signs no leave, and hides only a seat that has ended.
+A block can be lifted, and can end a seat. So one that comes back counts as one in a backup does, until two trustees have answered and no doubt is open. A deletion that comes back signs no leave, and hides only a seat that has ended.
 
 ## Read marks
 

@@ -22,7 +22,7 @@ pub type Life = [u8; 2];
 /// The hash of a sealed copy.
 pub type CopyId = [u8; 4];
 
-/// What an owner and a keeper say to each other.
+/// What an owner and a trustee say to each other.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Deposit {
     /// "Keep this for me, in place of the last."

@@ -1,5 +1,5 @@
 //! This node's own [keepsake](crate::keepsake): noting what the user does, leaving copies of that with
-//! its *keepers*, and acting on those that come back.
+//! its *trustees*, and acting on those that come back.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,7 +45,7 @@ impl Node {
     }
 
     /// After a lost disk: how far each group has been read, and a number to give next time. With
-    /// that there is nothing, until a keeper has brought more.
+    /// that there is nothing, until a trustee has brought more.
     pub fn read_marks(&self, last: Option<u64>) -> Option<(u64, Vec<(GroupId, ReadMarks)>)> {
         let Keepsakes { own, recalls, .. } = &self.keepsakes;
         let all = own.groups.iter().map(|(&id, it)| (id, it.read.clone()));
@@ -53,17 +53,17 @@ impl Node {
     }
 }
 
-/// By keeper: its life when it last answered, and the copy that it then had.
-type Keepers = BTreeMap<PersonId, (Life, CopyId)>;
+/// By trustee: its life when it last answered, and the copy that it then had.
+type Trustees = BTreeMap<PersonId, (Life, CopyId)>;
 
 /// This node's keepsake, and those of others.
 pub struct Keepsakes {
     own: Keepsake,
     safe: Safe,
-    keepers: Keepers,
+    trustees: Trustees,
     /// Those who were last sent a copy. Nobody else's answer counts.
     asked: Vec<PersonId>,
-    /// When copies next go out, unless all keepers have the latest; and the wait after that.
+    /// When copies next go out, unless all trustees have the latest; and the wait after that.
     due_at: Option<Instant>,
     wait: Duration,
     /// How long the last copies take at [`tuning::KEEPSAKE_BYTES_PER_S`].
@@ -90,7 +90,7 @@ impl Keepsakes {
         Keepsakes {
             own,
             safe: Safe::load(records),
-            keepers: records.get(&key("keepers")).unwrap_or_default(),
+            trustees: records.get(&key("trustees")).unwrap_or_default(),
             asked: Vec::new(),
             due_at: Some(now + tuning::KEEPSAKE_LEISURE),
             wait: tuning::KEEPSAKE_WAITS.0,
@@ -123,9 +123,9 @@ impl Keepsakes {
                 let life = it.run.life();
                 self.safe.on_life(peer, life);
                 self.safe.poll(cx);
-                if self.keepers.get(&peer).is_some_and(|it| it.0 != life) {
-                    self.keepers.remove(&peer);
-                    cx.records.put(&key("keepers"), &self.keepers);
+                if self.trustees.get(&peer).is_some_and(|it| it.0 != life) {
+                    self.trustees.remove(&peer);
+                    cx.records.put(&key("trustees"), &self.trustees);
                     self.send_at_leisure(cx.now);
                 }
             }
@@ -155,7 +155,7 @@ impl Keepsakes {
             self.note(cx, id, Notes { given_up: Some(generation), ..Notes::default() });
         }
         if !self.witnesses.is_empty() {
-            // One keeper may serve an old copy, and one who has not been heard may have a newer.
+            // One trustee may serve an old copy, and one who has not been heard may have a newer.
             let is_sure = self.witnesses.len() > 1 && !groups.iter().any(|it| it.is_in_doubt());
             for (&person, block) in &self.own.blocks {
                 consent.recall_block(&mut cx.records, person, block, is_sure);
@@ -183,21 +183,21 @@ impl Keepsakes {
                 let is_kept = self.safe.keep(&mut cx.records, (peer, life), copy, is_colleague);
                 return is_kept.then(|| Deposit::Kept(id_of(copy)));
             }
-            // A copy names its keeper, so that one can't pass for several.
+            // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let (keeper, copy): (PersonId, _) = cx.identity.open_own("keepsake", copy)?;
-                (keeper == peer).then(|| self.merge(cx, copy))?;
+                let (trustee, copy): (PersonId, _) = cx.identity.open_own("keepsake", copy)?;
+                (trustee == peer).then(|| self.merge(cx, copy))?;
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
             Deposit::Kept(id) if self.asked.contains(&peer) => {
                 self.asked.retain(|&it| it != peer);
-                self.keepers.insert(peer, (life, *id));
+                self.trustees.insert(peer, (life, *id));
                 if self.asked.is_empty() && self.due_at > Some(cx.now) {
                     (self.due_at, self.wait) = (None, tuning::KEEPSAKE_WAITS.0);
                     self.send_at_leisure(cx.now);
                 }
-                cx.records.put(&key("keepers"), &self.keepers);
+                cx.records.put(&key("trustees"), &self.trustees);
             }
             Deposit::Taken => self.safe.on_taken(&mut cx.records, peer, life),
             Deposit::Kept(_) => {}
@@ -250,39 +250,39 @@ impl Keepsakes {
         self.due_at.get_or_insert(now + tuning::KEEPSAKE_LEISURE.max(self.rest));
     }
 
-    /// Sends the latest copy to the keepers who lack it, and to colleagues in reach in place of those who are gone.
+    /// Sends the latest copy to the trustees who lack it, and to colleagues in reach in place of those who are gone.
     fn send(&mut self, cx: &mut Context, groups: &Groups) {
         let own = self.own.abridged();
-        let copy_for = |cx: &Context, keeper| {
-            Bytes::from(cx.identity.seal_for_self("keepsake", &(keeper, &own)))
+        let copy_for = |cx: &Context, trustee| {
+            Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own)))
         };
         let is_fit = |it| {
             groups.is_with(cx.me, it)
                 && cx.view().reach(it) != Reach::Down
                 && !self.own.blocks.get(&it).is_some_and(|it| it.is_blocked)
         };
-        self.keepers.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
+        self.trustees.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
         let mut others = Vec::from_iter(
-            cx.view().in_reach().filter(|&it| is_fit(it) && !self.keepers.contains_key(&it)),
+            cx.view().in_reach().filter(|&it| is_fit(it) && !self.trustees.contains_key(&it)),
         );
         others.sort_by_cached_key(|it| {
-            codec::hash::<8, _>("keeper", &(cx.me, it, self.wait.as_secs()))
+            codec::hash::<8, _>("trustee", &(cx.me, it, self.wait.as_secs()))
         });
-        others.truncate(tuning::KEEPERS.saturating_sub(self.keepers.len()));
-        let behind = self.keepers.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
+        others.truncate(tuning::TRUSTEES.saturating_sub(self.trustees.len()));
+        let behind = self.trustees.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
         self.asked = behind
             .map(|(&it, _)| it)
             .chain(others)
             .filter(|_| own != Keepsake::default())
             .collect();
-        let bytes = codec::encode(&own).len() * tuning::KEEPERS;
+        let bytes = codec::encode(&own).len() * tuning::TRUSTEES;
         self.rest = Duration::from_secs((bytes / tuning::KEEPSAKE_BYTES_PER_S) as u64);
-        let is_done = self.asked.is_empty() && self.keepers.len() >= tuning::KEEPERS;
+        let is_done = self.asked.is_empty() && self.trustees.len() >= tuning::TRUSTEES;
         self.due_at =
             (!is_done && own != Keepsake::default()).then_some(cx.now + self.wait.max(self.rest));
         self.wait = (2 * self.wait).min(tuning::KEEPSAKE_LEISURE);
-        for keeper in self.asked.clone() {
-            say(cx, keeper, Deposit::Keep(copy_for(cx, keeper)));
+        for trustee in self.asked.clone() {
+            say(cx, trustee, Deposit::Keep(copy_for(cx, trustee)));
         }
     }
 }

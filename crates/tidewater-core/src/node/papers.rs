@@ -26,7 +26,7 @@ impl Node {
         let mut chosen = BTreeMap::new();
         // Every group gets one member before any gets a second. The choice differs from node to node.
         for (turn, group) in
-            (0..tuning::KEEPERS).flat_map(|turn| mine.iter().map(move |it| (turn, it)))
+            (0..tuning::TRUSTEES).flat_map(|turn| mine.iter().map(move |it| (turn, it)))
         {
             let others =
                 group.members().iter().filter(|&&it| it != cx.me && !chosen.contains_key(&it));

@@ -89,7 +89,7 @@ fn a_wiped_reader_gets_its_messages_back_and_knows_which_it_had_read() {
 
 /// Node 2 has the copy with the block, and the others that which lifts it.
 #[test]
-fn a_keepers_old_copy_gives_up_no_seat_and_is_overruled_by_a_newer_whichever_comes_first() {
+fn a_trustees_old_copy_gives_up_no_seat_and_is_overruled_by_a_newer_whichever_comes_first() {
     for first in [[1, 2, 4], [0, 1, 4]] {
         let (mut mesh, group) = accepted(1, 4);
         set_blocked(&mut mesh, 4, true);
@@ -110,7 +110,7 @@ fn a_keepers_old_copy_gives_up_no_seat_and_is_overruled_by_a_newer_whichever_com
 }
 
 #[test]
-fn a_keeper_who_has_lost_its_disk_is_given_another_copy() {
+fn a_trustee_who_has_lost_its_disk_is_given_another_copy() {
     let (mut mesh, group) = accepted(1, 2);
     set_blocked(&mut mesh, 2, true);
     mesh.restart(0, NodeFault::Wipe);

@@ -151,3 +151,20 @@ fn a_file_expires_with_its_message() {
         lasting.open(&mut mesh, node);
     }
 }
+
+#[test]
+fn a_draft_from_a_backup_is_sent_anew_with_its_file() {
+    let (mut mesh, group) = super::accepted(3, 3);
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Kill);
+    let mut sent = super::send(&mut mesh, 0, group, 100_000);
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.heal();
+    mesh.run_for(secs(300));
+    assert_eq!(super::blobs(&mesh, 1), 0);
+    sent.id = crate::unsent::send_anew(&mut mesh, group);
+    mesh.wait_for(secs(60), |mesh| sent.is_saved(mesh));
+    assert!(sent.read(&mut mesh, 1) == Ok(sent.bytes.clone()));
+}
