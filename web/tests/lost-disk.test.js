@@ -108,18 +108,19 @@ test("a restored device pins no old alarm, and a message that waits says for who
 test("what waited in a backup goes back to the user, who sends or discards it at one tap", async (t) => {
   const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
   const group = await nodes[0].found("North sector", [nodes[1]]);
-  const answers = (node) =>
-    until("it is back", async () => {
-      await mesh.relink(node).catch(() => {});
-      return node.api("GET", "/groups").catch(() => false);
+  const comes = (what, holds) =>
+    until(what, async () => {
+      await mesh.relink(nodes[0]).catch(() => {});
+      return (await nodes[0].api("GET", "/groups").catch(() => [])).some(holds);
     });
   for (const node of nodes) await mesh.kill(node);
   await mesh.restart(nodes[0]);
-  await answers(nodes[0]);
+  await comes("it is alone", ({ is_alone }) => is_alone);
   for (const text of ["Cross the bridge", "Bring fuel"]) await nodes[0].say(group, text);
   await mesh.backUp(nodes[0]);
   await mesh.restore(nodes[0]);
-  for (const node of nodes) await mesh.restart(node).then(() => answers(node));
+  for (const node of nodes) await mesh.restart(node);
+  await comes("both are handed back", ({ unsent }) => unsent.length === 2);
   const base = await openAt(nodes[0], "North sector", { viewport: PHONE });
   await base.sees("was not sent: “Cross the bridge” (and 1 more)");
   await inspect(base, "unsent");

@@ -11,7 +11,7 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { gist } from "../words/entries.js";
+import { gistOf } from "../words/entries.js";
 import { hasSeat, isUnderWay, updateSentence } from "../words/network.js";
 import {
   isMe,
@@ -44,7 +44,7 @@ function WithUnsent({ group, all }) {
   const path = `/groups/${group.id}/unsent`;
   const first = useAnswer(path, group.unsent[0])?.find(({ id }) => id === group.unsent[0]);
   if (!first) return html`<${BannerList} all=${all} />`;
-  const text = t.handedBack(gist(first.content), group.unsent.length - 1);
+  const text = t.handedBack(gistOf(first), group.unsent.length - 1);
   const choices = [
     [t.discard, () => api.delete(`${path}/${first.id}`)],
     [t.sendNow, () => api.post(`${path}/${first.id}`)],

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{
-    api::{Error, Message},
+    api::{Error, Extension, Message},
     codec,
     ids::{GroupId, MessageId},
     messages::{log, roll_call, unsent},
@@ -26,10 +26,18 @@ impl Node {
     ) -> Result<MessageId, Error> {
         self.listed(group)?;
         let (records, tag) = (&self.cx.records, unsent::tag(id));
-        let Some(draft) = unsent::find(records, group, tag).and_then(|row| self.draft(row)) else {
-            let first = records.get::<([u8; 16], Vec<u8>)>(&roll_call::retry_key(group, tag));
-            return first.and_then(|(_, id)| codec::decode(&id)).ok_or(Error::UnknownMessage);
+        let Some(mut draft) = unsent::find(records, group, tag).and_then(|row| self.draft(row))
+        else {
+            return self.successor(group, id).ok_or(Error::UnknownMessage);
         };
+        // It may answer or withdraw a draft that has a new ID by now.
+        let follow = |id: &mut MessageId| *id = self.successor(group, *id).unwrap_or(*id);
+        draft.content.reply_to.iter_mut().for_each(follow);
+        for extension in &mut draft.extensions {
+            if let Extension::Revise(it) = extension {
+                it.replaces.iter_mut().chain([&mut it.of]).for_each(follow);
+            }
+        }
         let sent = self.send_tagged(now, group, draft.content, &draft.extensions, Some(tag))?;
         unsent::discard(&mut self.cx.records, group, tag);
         Ok(sent)
@@ -41,6 +49,12 @@ impl Node {
         self.delivery(group, id)?;
         unsent::discard(&mut self.cx.records, group, unsent::tag(id));
         Ok(())
+    }
+
+    /// The ID of the message that a draft was sent anew as.
+    fn successor(&self, group: GroupId, id: MessageId) -> Option<MessageId> {
+        let key = roll_call::retry_key(group, unsent::tag(id));
+        codec::decode(&self.cx.records.get::<([u8; 16], Vec<u8>)>(&key)?.1)
     }
 
     fn draft(&self, (cursor, _): unsent::Row) -> Option<Message> {

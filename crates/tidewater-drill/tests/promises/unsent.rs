@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, DeliveryState, Error, Extension, Happening, Part, Standing},
+    api::{Content, DeliveryState, Error, Extension, Happening, Part, Revision, Standing},
     ledger::settings::Setting,
 };
 use tidewater_drill::{scenario::NodeFault, sim::Script};
@@ -167,4 +167,20 @@ fn a_draft_that_was_written_to_expire_is_offered_only_for_that_long() {
     mesh.wait_for(secs(30), |mesh| offered(mesh, group) == ["cross"]);
     mesh.run_for(secs(300));
     assert!(offered(&mesh, group).is_empty() && !has(&mesh, 0, group, "cross"));
+}
+
+#[test]
+fn a_withdrawal_that_is_sent_anew_withdraws_what_its_draft_was_sent_anew_as() {
+    let (mut mesh, group) = settled(3, 3);
+    let of = back_up_a_draft(&mut mesh, group);
+    let more = [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: true })];
+    mesh.command(0, |node, now| node.send_with(now, group, Content::default(), &more, None));
+    mesh.run_for(secs(1));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.heal();
+    let [sent, _] = [(); 2].map(|()| send_anew(&mut mesh, group));
+    mesh.run_for(secs(5));
+    let withdrawn = mesh.events(1, group).iter().find_map(|it| Some(it.message()?.revision()?.of));
+    assert_eq!(withdrawn, Some(sent));
 }
