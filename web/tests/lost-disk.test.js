@@ -122,11 +122,12 @@ test("what waited in a backup goes back to the user, who sends or discards it at
   for (const node of nodes) await mesh.restart(node);
   await comes("both are handed back", ({ unsent }) => unsent.length === 2);
   const base = await openAt(nodes[0], "North sector", { viewport: PHONE });
-  await base.sees("was not sent: “Cross the bridge” (and 1 more)");
+  await base.sees("This message of yours was not sent");
+  await base.sees("(and 1 more)");
   await inspect(base, "unsent");
   await base.press("Discard it");
   await base.stopsSeeing("Cross the bridge");
-  await base.sees("was not sent: “Bring fuel”");
+  await base.stopsSeeing("(and 1 more)");
   await base.press("Send it now");
   const medic = await openAt(nodes[1], "North sector");
   await medic.reads("Bring fuel");

@@ -22,6 +22,7 @@ import {
   partnerIn,
   personIn,
 } from "../words/people.js";
+import { changeOf } from "../words/versions.js";
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
@@ -44,7 +45,8 @@ function WithUnsent({ group, all }) {
   const path = `/groups/${group.id}/unsent`;
   const first = useAnswer(path, group.unsent[0])?.find(({ id }) => id === group.unsent[0]);
   if (!first) return html`<${BannerList} all=${all} />`;
-  const text = t.handedBack(gistOf(first), group.unsent.length - 1);
+  const said = [changeOf(first), gistOf(first)].filter(Boolean).join(": ");
+  const text = t.handedBack(said, group.unsent.length - 1);
   const choices = [
     [t.discard, () => api.delete(`${path}/${first.id}`)],
     [t.sendNow, () => api.post(`${path}/${first.id}`)],
