@@ -30,3 +30,8 @@ The flag by which a leftover went by its date, the reader's rule for it, the sen
 ## What it costs
 
 A tap. And if its user passes over every holder of a draft that had gone out, and sends it again, readers get it twice.
+
+## A retry after passing over
+
+The check of the promises found a related double. A client retried a send after a restore, its user passed over both holders, and every reader was shown one ID twice.
+To look up every ID would add a random read and write to each showing. So for a day after such a doubt the sender marks its messages, in the place of the old flag, and only for those does a reader search its log.

@@ -55,7 +55,7 @@ pub fn has_message(records: &mut Records, group: GroupId, id: MessageId) -> bool
             return true;
         }
     }
-    false
+    records.unsynced().any(|it| it.group == group && it.entry() == Some(id))
 }
 
 /// Outlines the start of what has none: an earlier release logged it, it was the last of a run, or

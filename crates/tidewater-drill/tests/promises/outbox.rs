@@ -271,3 +271,31 @@ fn after_a_lost_disk_a_retry_key_fits_no_other_text_and_a_retry_needs_no_seat() 
         assert_eq!(mesh.inbox(1, group), ["two boats"]);
     }
 }
+
+/// Nodes 1 and 2 get the first sealing first, and node 3 the second.
+#[test]
+fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..3, 3..4]);
+    let id = send_once(&mut mesh, group, "two boats");
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.partition([[0, 3], [1, 2]]);
+    mesh.send(0, group, "between");
+    assert_eq!(send_once(&mut mesh, group, "two boats"), id);
+    crate::pass_over(&mut mesh, 0, group, &[1, 2]);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group).len() == 2);
+    mesh.restart(3, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.send(0, group, "next");
+    mesh.run_for(secs(60));
+    for node in 1..4 {
+        let mut inbox = mesh.inbox(node, group);
+        assert_eq!((inbox.pop().unwrap(), held(&mesh, node, group)), ("next".into(), 4));
+        inbox.sort();
+        assert_eq!(inbox, ["between", "two boats"], "at node {node}");
+    }
+}

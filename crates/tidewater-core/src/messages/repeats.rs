@@ -1,0 +1,76 @@
+//! One message under two numbers.
+//!
+//! A client may retry a send after its node has lost its disk. If the user has passed over all who hold
+//! the first sealing, the node can't know of that, and seals another under the same ID. So it marks what
+//! may be a *repeat*, and a reader gives only the one that comes first.
+
+use super::sealed::{Body, Envelope};
+use crate::{
+    ids::{GroupId, MessageId, Number},
+    records::{Key, Records, Table},
+    time::{Allowance, Instant},
+    tuning,
+};
+
+/// The user of a node that has lost its disk goes on without some members.
+pub fn note_passed_over(records: &mut Records, group: GroupId, unix_s: u64) {
+    records.put(&passed_over_key(group), &unix_s);
+}
+
+/// Whether a lost life may have sealed this too, for those.
+pub fn may_be_one(records: &Records, group: GroupId, body: &Body) -> bool {
+    let is_recent = |at: u64| at.abs_diff(records.unix_s.unwrap_or(at)) < tuning::REPEATS_FOR_S;
+    body.retry_tag.is_some() && records.get(&passed_over_key(group)).is_some_and(is_recent)
+}
+
+/// What a reader knows of one group's.
+pub struct Repeats {
+    group: GroupId,
+    /// Mostly none has been marked, and then no message has to be looked up.
+    has_any: bool,
+    searches: Allowance,
+}
+
+impl Repeats {
+    pub fn load(group: GroupId, records: &Records) -> Repeats {
+        let has_any = !records.scan::<Option<Number>>(&all_key(group), 1).is_empty();
+        Repeats { group, has_any, searches: Allowance::per_second(tuning::REPEAT_SEARCHES_PER_S) }
+    }
+
+    /// Whether the reader has been given this ID under another number.
+    pub fn is_one(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        id: MessageId,
+        envelope: &Envelope,
+    ) -> bool {
+        if !self.has_any && !envelope.may_be_repeat() {
+            return false;
+        }
+        let (key, own) = (all_key(self.group).and(id.0), Some(envelope.number));
+        if let Some(given) = records.get::<Option<Number>>(&key) {
+            return given != own;
+        }
+        envelope.may_be_repeat() && {
+            let is_one =
+                self.searches.take(now) && super::search::has_message(records, self.group, id);
+            records.put(&key, &own.filter(|_| !is_one));
+            self.has_any = true;
+            is_one
+        }
+    }
+
+    /// A message that was marked has expired.
+    pub fn forget(&self, records: &mut Records, id: MessageId) {
+        records.erase_all(&all_key(self.group).and(id.0));
+    }
+}
+
+fn all_key(group: GroupId) -> Key {
+    Key::of(Table::Inbox, group).and("repeat")
+}
+
+fn passed_over_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("passed over")
+}
