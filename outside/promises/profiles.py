@@ -68,7 +68,7 @@ async def chaos(w, seconds, faults, storm):
         await w.calm()
 
 
-@profile(14, cores=2, actors=70)
+@profile(14, cores=2, actors=90)
 async def quick(w):
     """Six groups of 2 to 14 go through three splits with storms, kills, pauses, a restore and a wipe. Beside them play the stories of faults and of clients."""
     rng, loss = w.rng, w.plan.choice([0.02, 0.05, 0.1])

@@ -92,16 +92,16 @@ async def roll_call(s: Stage, sender: Actor, near: Actor, far: Actor, joiner: Ac
 
     async def roll(method: str) -> dict[str, list[str]]:
         lists = await sender.do(method, f"{group}/messages/{order}/roll-call")
-        return {key: sorted(names[person] for person in people) for key, people in lists.items()}
+        return {key: sorted(names[person] for person in people) for key, people in lists.items() if people}
 
     async def counts() -> list[int]:
         await sleep(1)
         lists = await roll("POST")
-        return [len(lists["reached"]), len(lists["acknowledged"])]
+        return [len(lists.get(key, ())) for key in ("reached", "acknowledged")]
 
     await s.eventually("how many it has reached, and how many have acknowledged", counts, [1, 0])
     s.expect("the roll call during the split", await roll("GET"), {
-        "reached": ["near"], "missing": ["far"], "left_out": ["joiner"], "acknowledged": [], "awaited": ["far", "near"],
+        "reached": ["near"], "missing": ["far"], "left_out": ["joiner"], "awaited": ["far", "near"],
     })
     s.cut_off([far], [near])
     await near.do("POST", f"{group}/messages/{order}/acknowledge")
@@ -109,7 +109,7 @@ async def roll_call(s: Stage, sender: Actor, near: Actor, far: Actor, joiner: Ac
     s.cut_off()
     await s.eventually("the same after the heal", counts, [2, 1])
     s.expect("the roll call after the heal", await roll("GET"), {
-        "reached": ["far", "near"], "missing": [], "left_out": ["joiner"], "acknowledged": ["near"], "awaited": ["far"],
+        "reached": ["far", "near"], "left_out": ["joiner"], "acknowledged": ["near"], "awaited": ["far"],
     })
     await s.eventually("who is logged", lambda: [names[it["by"]] for _, it in sender.told("acknowledged")], ["near"])
 
@@ -222,4 +222,42 @@ async def files(s: Stage, sender: Actor, first: Actor, second: Actor, far: Actor
         s.expect("its state at the removed member", await fetch(removed, message), None)
 
 
-STORIES: list[Story] = [bad_requests, strangers_requests, roll_call, gap, log_of_a_shift, files]
+async def corrections(s: Stage, sender: Actor, near: Actor, far: Actor, joiner: Actor) -> None:
+    """An order is answered, corrected and cancelled. One member is away throughout, and one joins in between."""
+    group = await s.found(sender, near, far)
+    s.cut_off([far])
+    order = await sender.write(group, acknowledge="everyone")
+    await s.read(order, near)
+    await near.do("POST", f"{group}/messages/{order}/unable", {})
+
+    async def answers(version: str) -> list[list[str]]:
+        lists = await sender.do("GET", f"{group}/messages/{version}/roll-call")
+        return [lists["acknowledged"], lists.get("unable", [])]
+
+    async def fates(reader: Actor, *messages: str) -> list[str | None]:
+        entries = (await reader.do("GET", f"/v1/app/conversations/{group}/entries"))["entries"]
+        known = {it["what"]["shown"]["id"]: it.get("fate") or {} for it in entries if "shown" in it["what"]}
+        return [known.get(message, {"state": "missing"}).get("state") for message in messages]
+
+    await s.eventually("who has acknowledged, and who is unable", partial(answers, order), [[], [near.person]])
+    await sender.add(group, joiner)
+    await s.eventually("the joiner's standing", partial(joiner.sees, group, "standing"), "member")
+    drafts = await sender.do("GET", f"{group}/messages/{order}/correction")
+    s.expect("the new readers", drafts["new_readers"], [joiner.person])
+    second = await sender.write(group, **{**drafts["correction"], "text": f"{MARK} anew"})
+    await s.eventually("the fates of both", partial(fates, near, order, second), ["corrected", None])
+    s.expect("the answers to the new version", await answers(second), [[], []])
+    s.expect("an answer to the old", await near.error("POST", f"{group}/messages/{order}/acknowledge"), "superseded")
+    await near.do("POST", f"{group}/messages/{second}/acknowledge")
+    await s.eventually("the answers to the new one", partial(answers, second), [[near.person], []])
+    drafts = await sender.do("GET", f"{group}/messages/{order}/correction")
+    await s.read(await sender.write(group, **drafts["withdrawal"]), near, joiner)
+    await near.restart("wipe")
+    s.cut_off()
+    for reader in (far, near):
+        await s.read(second, reader)
+        await s.eventually("their fates in the end", partial(fates, reader, order, second), ["withdrawn"] * 2)
+    s.expect("what the joiner got of the first", joiner.offers(order), [])
+
+
+STORIES: list[Story] = [bad_requests, strangers_requests, roll_call, gap, log_of_a_shift, files, corrections]
