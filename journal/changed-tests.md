@@ -780,3 +780,16 @@ Tests that had a known backup's draft sent unasked could not stay as they were. 
 
 With [the user's own state](own-state.md), the known issues of a wiped device that has moved or is revoked got an identity file with papers. That of a wiped reader asserted an empty inbox, which the first promise forbids, and is replaced by one on read marks.
 The upgrade in place also expects the release to refuse the identity file by its format, and the test of a later format names 3.
+
+## Both judges, for the new rule on taps and schisms
+
+Nobody else has read these yet.
+
+| what | the change |
+|---|---|
+| The verdict's `convergence` | Stricter. A schism that both sides reported was excused for good. Now one is excused only while a running node's question is open, and for ten seconds after the answer. In those seconds it is wider than before, since the sides may list each other's people. The drill no longer removes those |
+| Its `agreement` and `untrue_word` | Stricter. A word binds every side in its starter's reach, and the smaller side makes none true |
+| Four stories in `order` and `old_seats` on words that the smaller side made true | Three are deleted with that excuse. The fourth now demands `untrue_word` in both of its cases |
+| Four more that end in a schism, and held or broke only `untrue_word` | They now break `wrong_roster` too, and demand of `untrue_word` what they did. Two in `calm` and `old_seats` have a question where they had a report. The story of the drill's removal of the parted is deleted with it |
+| The outside check's `schism`, `never_agreed` and `agreed_late` | **Looser, as the format is:** two sides that removals for cause keep apart are excused and counted, where every schism broke. With three removals in ten for cause, nearly every long split has such a removal. So the new profile `reunion` has none, and no excuse |
+| Its `untrue_word` and `removed_and_back` | Stricter without cause: the smaller side's words are judged by the group. With cause, a starter who is out is judged by the side whose members it lists, and not always by the larger |

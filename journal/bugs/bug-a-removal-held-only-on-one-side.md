@@ -12,7 +12,7 @@ Each side refuses all that the other has signed, since it hangs from seats that 
 
 ## Fix
 
-Such a member [signs its user's removals again](../../crates/tidewater-core/src/group/carried.rs), under the join that the other side has given it, once that side has been a rival for 3 s. They are then ordinary removals there.
+Such a member signs its user's removals again, under the join that the other side has given it, once that side has been a rival for 3 s. They are then ordinary removals there.
 They follow the ledger that the rival last offered. At first its next hello had to name that very ledger, which on a side that changes twice a second was a matter of luck.
 The report remembers them, so the word stays true if its own side falls afterwards.
 
@@ -36,3 +36,5 @@ An update and a commit on the other side for each such removal. Someone who was 
 
 On real processes a tester restarted a member who had been told who is with the other side, and removed that person at once. The names were not on the disk, so the removal was carried over. That came with the fix, and is fixed: the names are now kept, and count until that member has been judged anew or has lost its seat.
 `camps::nor_is_it_just_after_a_restart` failed before, and `camps::that_is_forgotten_with_their_seat` holds the limit. A disk that is wiped, or is from before the naming, has no names. A tester then removed such a person at once after one restart, or three, and it was not carried over in 3 runs of 3.
+
+That code is gone. [Any member's word now outweighs an ordinary removal](../membership.md), so such sides unite.

@@ -20,7 +20,7 @@ The node now only names such a person, by the event `parted` and in the group's 
 The removal had also been what told that person of the schism, if only its own join was missing from the other ledger. Now both sides look for the deadlock from either end. A ledger that a whole side goes by is judged once.
 
 The first version of this had two faults of its own, which `churn` showed in 4 of 2,200 seeds. Someone who was out went to and fro between the two ledgers for ever, since each listed a member of the other side: it now
-[stops after the second time](../../crates/tidewater-core/src/ledger/wavering.rs). And a person who was named could go on saying `member`, so a hello now tells them.
+stops after the second time. And a person who was named could go on saying `member`, so a hello now tells them.
 
 ## Cost
 

@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 
 import accounts
 from relay import is_linked, reached_from, resolve
-from world import PASS_OVER_S, SEATED, checksum
+from world import ANSWER_S, PASS_OVER_S, SEATED, checksum
 
 CALM_S = 10
 SLACK_S = 0.25  # For events of two processes, and for the moment at which a fault is written down.
@@ -92,6 +92,7 @@ class Judge:
             self.kinds[entry["k"]].append(entry)
         self.zero, self.is_untimed = record[0]["t"], self.kinds["run"][0].get("untimed")
         self.end = self.kinds["end"][-1]["t"] if self.kinds["end"] else record[-1]["t"]
+        self.quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else math.inf
         self._index_lives()
         self._index_calls()
         self._index_world()
@@ -256,7 +257,7 @@ class Judge:
     def _index_passes(self):
         """The user's step after a lost disk. One that the rule does not allow excuses nothing, and spoils the run."""
         self.passed_over = defaultdict(dict)  # (life, group) -> person -> when.
-        quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else math.inf
+        quiet = self.quiet
         for call in self.calls:
             if call["op"] != "pass_over":
                 continue
@@ -303,10 +304,13 @@ class Judge:
         keep = self.keeps.get(message["call"]["g"])
         return keep and min(message["sealed"].values(), default=math.inf) >= keep["t"]
 
+    @functools.cache
     def side_of(self, group, node):
-        """The final view by which a node's words are judged: its own, if it is on the smaller side of a schism."""
+        """The final view by which a node's words are judged. Where removals for cause keep two sides apart, that of the side whose members it lists."""
         view, winner = self.final[group].get(node), self.winners.get(group)
-        return view if view and view["ep"] and view["standing"] in SEATED and winner and node not in winner["roster"] else winner
+        if not view or not winner or not self.is_kept_apart(group):
+            return winner
+        return next((side for side in self.final[group].values() if side["standing"] == "schism" and side["members"] == view["members"]), winner)
 
     def lost_seat(self, group, node, since=0):
         """Whether any ledger has ended or overturned a seat of theirs, or anyone has asked to."""
@@ -489,7 +493,7 @@ class Judge:
             marks = sorted(mark for mark in marks if founding["t"] <= mark[0] < self.end) + [(self.end + SLACK_S, "end")]
             changes = sorted(self.timeline[group] + [(life.start, life.n, life.l, "life", None) for n in ever for life in self.lives[n][1:]],
                              key=lambda change: (change[0], change[2], change[3] != "life"))
-            standing, epoch, index = {}, {}, 0
+            standing, epoch, index, asking = {}, {}, 0, self._times_of_asking(group)
 
             def apply(until):
                 nonlocal index
@@ -507,7 +511,7 @@ class Judge:
                     continue
                 apply(begin)
                 running = {n for n in ever if self.is_running(n, begin + SLACK_S) and not any(a <= begin + SLACK_S < b for a, b in self.full[n])}
-                moments = sorted({begin, begin + CALM_S, *(change[0] for change in changes[index:] if change[0] < end)})
+                moments = sorted({begin, begin + CALM_S, *(t for _, t in asking if begin < t < end), *(change[0] for change in changes[index:] if change[0] < end)})
                 settled, evidence, parts, is_judged = begin, None, {}, False
                 for moment, following in zip(moments, moments[1:] + [math.inf]):
                     apply(moment)
@@ -518,6 +522,9 @@ class Judge:
                     most = max(counts, key=lambda name: (counts[name], name))
                     members = running & self.rosters_of[group, most]
                     members |= {n for n in running if now[n] and not self._may_be_out(group, n)}
+                    if self.is_kept_apart(group) and end > self.quiet:
+                        side = next(self.side_of(group, n)["ep"] for n in now if now[n] == most)
+                        members = {n for n in members if self.side_of(group, n)["ep"] == side}
                     if (key := frozenset(members)) not in parts:
                         parts[key] = self._is_connected(members, begin + SLACK_S)
                     if not parts[key]:
@@ -525,7 +532,7 @@ class Judge:
                     is_judged |= moment >= begin + CALM_S
                     if others := {n: now[n] or f"`{standing.get(n, 'no group')}`" for n in sorted(members) if now[n] != most}:
                         settled = following
-                        if moment >= begin + CALM_S and not evidence:
+                        if moment >= begin + CALM_S and not evidence and not any(a <= moment < b for a, b in asking):
                             evidence = f"at {self.at(moment)}, {counts[most]} were in {most}, and {len(others)} were not: {dict(list(others.items())[:5])}"
                 if not is_judged:
                     continue
@@ -562,6 +569,20 @@ class Judge:
                     self.breaks("view_differs_from_log", group, f"node {n} is `{view['standing']}` in {view['ep']}, and its log says {logged}")
         self.figures["slowest agreement, s"] = round(max(self.settles, default=0), 1)
 
+    def _times_of_asking(self, group):
+        """From when to when a user had a question about the other side to answer."""
+        return [(entry["asked"], entry["t"] + ANSWER_S) for entry in self.kinds["views"] for view in entry["views"] if view["g"] == group and view.get("other_side")]
+
+    @functools.cache
+    def is_kept_apart(self, group):
+        """Whether it ends as two by a removal for cause: both sides say so, nobody is asked, and the removed person added or removed someone
+        while no word could pass between them and their remover."""
+        seated = [view for view in self.final[group].values() if view["ep"] and view["standing"] in SEATED]
+        changes = [call for (g, op, _), calls in self.asked.items() if g == group and op in ("join", "remove") for call in calls]
+        return (len({view["ep"] for view in seated if view["standing"] == "schism"}) > 1 and not any(view.get("other_side") for view in seated)
+                and any(not self._could_have_heard(deed["n"], removal["n"], deed["t"], removal["t"]) and not self._could_have_heard(removal["n"], deed["n"], removal["t"], deed["t"])
+                        for removal in changes if removal.get("for_cause") for deed in changes if [deed["n"]] == removal["people"]))
+
     @functools.cache
     def _may_be_out(self, group, node):
         return bool(self.lost_seat(group, node)) or node not in self.winners.get(group, {}).get("roster", ())
@@ -584,10 +605,13 @@ class Judge:
             views, roster, seats = self.final[group], set(winner["roster"]), dict(winner["members"])
             is_moving = group in self.keeps and any(t > self.end - 3 for t in self.commits[group].values())
             if (others := {n: (views.get(n, {}).get("standing"), views.get(n, {}).get("ep")) for n in sorted(roster)
-                           if views.get(n, {}).get("ep") != winner["ep"]}) and not is_moving:
+                           if views.get(n, {}).get("ep") != winner["ep"] and self.side_of(group, n)["ep"] == winner["ep"]}) and not is_moving:
                 self.breaks("never_agreed", group, f"at the end most are in {winner['ep']}, which lists {len(others)} who are not: {dict(list(others.items())[:5])}")
             apart = {n: view for n, view in views.items() if n not in roster and view["standing"] in SEATED and n not in self.revoked}
-            if split := sorted(n for n, view in apart.items() if view["standing"] == "schism"):
+            split = sorted(n for n, view in apart.items() if view["standing"] == "schism")
+            if self.is_kept_apart(group):
+                self.excused["removals for cause keep two sides apart"] += 1
+            elif split:
                 self.breaks("schism", group, f"it ends as two: {sorted(roster)} in {winner['ep']} (`{winner['standing']}`), and {split} in {sorted({str(apart[n]['ep']) for n in split})}")
             for n in sorted(set(apart) - set(split)):
                 self.breaks("out_and_not_told", group, f"node {n} says `{apart[n]['standing']}` in {apart[n]['ep']} of {len(apart[n]['roster'])}, and {winner['ep']} of {len(roster)} does not list it")
@@ -815,6 +839,8 @@ class Judge:
                     self.checked["questions"] += 1
                     if not self._removals(view["g"], person, entry["t"]) and person not in thieves:
                         self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about node {person}, whom nobody had removed")
+                if view.get("other_side") and not any(g == view["g"] and op == "remove" and calls and calls[0]["t"] <= entry["t"] for (g, op, _), calls in self.asked.items()):
+                    self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about another side, and nobody had been removed")
                 if not view.get("is_in_doubt") or life.l:
                     continue
                 if self._may_have_a_hidden_seat(life, view["g"], entry["asked"], entry["t"]):
@@ -882,7 +908,7 @@ class Judge:
                 for person in view.get("waiting_list", ()):
                     self.checked["names on waiting lists"] += 1
                     inviters = inviters_of(person)
-                    if person in dict(view["members"]):
+                    if person in dict(view["members"]) and person not in view.get("doubted", ()):
                         fault = "who is a member"
                     elif not any(self.lost_seat(group, n) for n in inviters):
                         fault = "whom nobody had invited who lost a seat"
@@ -893,6 +919,8 @@ class Judge:
                     else:
                         continue
                     self.breaks("wrong_waiting_list", group, f"node {entry['n']} offers node {person} at {self.at(entry['t'])}, {fault}")
+        self.checked["ledgers taken"] += sum(call["status"] == 200 for call in self.calls if call["op"] == "take")
+        self.checked["removals withdrawn"] += sum(call["status"] == 200 for call in self.calls if call["op"] == "withdraw")
         self.checked["taps"] += sum(call["status"] == 200 and not call.get("again") for call in self.calls if call.get("tap"))
 
     # The API.
@@ -1118,7 +1146,8 @@ class Judge:
             self.unusable.append("the relay was late")
         if is_late or self.is_untimed:
             self.set_aside = {clause: self.broken.pop(clause) for clause in sorted(TIMED & set(self.broken))}
-        quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else self.end
+        quiet = min(self.quiet, self.end)
+        self.figures["sent in the quiet, MB"] = round(sum(entry.get("bytes", 0) for entry in self.kinds["relay"] if quiet < entry["t"] < self.end) / 1e6, 1)
         starved = sum(entry.get("starved", 0) for entry in self.kinds["relay"] if quiet < entry["t"] < self.end)
         self.debts = sorted(DEBTS & set(self.broken))
         if (missing := [clause for clause in self.debts if clause not in WRONG]) and starved > 0.2 * (self.end - quiet):

@@ -358,6 +358,13 @@ async def schism(w):
     await long_split(w, False)
 
 
+@profile(40, lanes=2, cores=2)
+async def reunion(w):
+    """The same as `schism`, but nobody is removed for cause. So each group must end as one."""
+    w.share_for_cause = 0
+    await long_split(w, False)
+
+
 @profile(70, lanes=2, cores=2)
 async def dense(w):
     """Ten separate pools of seven, each with a group of its own, in which something happens several times a second."""

@@ -302,6 +302,24 @@ def doubts_as_a_joiner(r, updates=24, has_ended=True, has_sealed=False):
     r.views[1].update(is_in_doubt=True)
 
 
+def ends_as_two(r, for_cause=True, is_split=True, asks=False):
+    """Node 4 removes node 3 as it is removed itself, and goes on alone."""
+    next(e for e in r.entries if e.get("op") == "remove")["for_cause"] = for_cause
+    if is_split:
+        r.net(19, cut={"a": [4], "b": [0, 1, 2, 3, 5], "cut": True})
+        r.net(24)
+    r.call(21, 4, "remove", ["s"], people=[3], gen=0, key="s")
+    r.word(21.1, 4, "s", "remove", 3)
+    r.views[4].update(ep=E3, roster=[4], members=[[4, 0]], key="key of " + E3, other_side=asks and {"id": "q"})
+    for view in r.views.values():
+        view["standing"] = "schism"
+
+
+def late_while_asking(r, at):
+    FORGERIES["agreed_late"](r)
+    r.view(at, 2, E2, REST, None).update(other_side={"id": "q"})
+
+
 def untimed(r, clause):
     FORGERIES[clause](r)
     r.entries[0]["untimed"] = True
@@ -430,6 +448,17 @@ EDGES = {
     "the old token after a wipe": ("wrong_identity", True, lambda r: (r.wipe(50, 0), r.started(51, 0))),
     "a new token in a copied folder": ("wrong_identity", False, lambda r: (r.add(40.5, "copied", n=1), r.started(41, 1, token="another"))),
     "the old token in a copied folder": ("wrong_identity", True, lambda r: (r.add(40.5, "copied", n=1), r.started(41, 1))),
+    "a schism by a removal for cause": ("schism", False, ends_as_two),
+    "a word that is true of its own side there": ("untrue_word", False, ends_as_two),
+    "a schism with no cause": ("schism", True, lambda r: ends_as_two(r, for_cause=False)),
+    "a word that is true of only one side of that": ("untrue_word", True, lambda r: ends_as_two(r, for_cause=False)),
+    "a schism with a cause and no split": ("schism", True, lambda r: ends_as_two(r, is_split=False)),
+    "a schism that a user is still asked about at the end": ("schism", True, lambda r: ends_as_two(r, asks=True)),
+    "a difference while a user is asked": ("agreed_late", False, lambda r: late_while_asking(r, 26)),
+    "one that outlasts the question": ("agreed_late", True, lambda r: late_while_asking(r, 25.2)),
+    "a question about another side before any removal": ("false_question", True, lambda r: r.view(10, 2, E1, ALL, None).update(other_side={"id": "q"})),
+    "a member who waits and is doubted": ("wrong_waiting_list", False, lambda r: (waits(r), r.views[2].update(members=[[5, 0]], doubted=[5]))),
+    "one who waits and is not": ("wrong_waiting_list", True, lambda r: (waits(r), r.views[2].update(members=[[5, 0]]))),
     "a token that others can read": ("wrong_identity", True, lambda r: r.started(41, 1, mode=0o644)),
     "a file with a secret": ("clear_text", True, lambda r: r.add(301, "files", n=2, clear=["log"])),
     "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),

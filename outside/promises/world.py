@@ -26,6 +26,7 @@ from relay import MARK, reached_from
 
 HANG_S = 30
 PASS_OVER_S = 40  # How long the quiet lasts before a user gives up on a member who is out of reach.
+ANSWER_S = 5  # How long a user takes to answer a question about the other side, or about doubted members.
 SEATED = ("member", "schism", "stranded")
 WORDS = "water bridge medic north convoy fuel shelter radio road closed open need send boat camp clear 橋 köprü мост <b> \"out\" \\ 🚤 \n".split(" ")
 
@@ -309,8 +310,9 @@ class Node:
                           "roster": sorted(map(who, epoch.get("roster", []))), "key": epoch.get("key_fingerprint"),
                           "members": [[who(m["id"]), m["generation"]] for m in seen["members"]],
                           "former": [[who(m["id"]), m["generation"], m["seat"], m["is_removed"]] for m in seen["former"]],
-                          **{key: [who(p) for p in seen[key]] for key in ("questions", "suspects", "waiting_list", "wronged", "unheard", "two_faced", "flooding")},
+                          **{key: [who(p) for p in seen[key]] for key in ("questions", "suspects", "waiting_list", "waiting_singly", "doubted", "wronged", "unheard", "two_faced", "flooding")},
                           "name": zlib.crc32(seen["name"].encode()),
+                          "other_side": (other := seen["other_side"]) and {"id": other["id"], "authors": list(map(who, other["authors"]))},
                           **{key: seen[key] for key in ("waiting", "old_states", "shortage", "to_go", "is_in_doubt")},
                           "replacements": [who(r["new"]) for r in seen["replacements"]]})
         self.note("views", asked=asked, why=why, views=views)
@@ -347,7 +349,9 @@ class Node:
         self.note("ev", c=self.cursor, d=durable, g=group, w=kind, x=data)
         if kind in ("standing", "epoch"):
             self.world.changed_at = time.time()
-        if kind == "standing":
+        if kind == "asked":
+            self.world.spawn(self.world.say_yes(self, group))
+        elif kind == "standing":
             if data == "member" and self.standing.get(group) != data:
                 self.world.spawn(self.ask("POST", f"/v1/groups/{event['group']}/accept"))
             self.standing[group] = data
@@ -377,6 +381,7 @@ class World:
         self.tasks, self.loads, self.examinations, self.examiners = set(), [], [], asyncio.Semaphore(3)
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
         self.expiring, self.is_quiet = set(), False
+        self.share_for_cause, self._deciding = 0.3, set()
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
 
     def note(self, kind, **fields):
@@ -599,7 +604,7 @@ class World:
                 return None
             facts["gen"] = dict(view["members"])[people[0]]
             method, path = ("POST", base + "/leave") if people[0] == node.n else ("DELETE", f"{base}/members/{self.nodes[people[0]].person}")
-            if people[0] != node.n and self.rng.random() < 0.3:
+            if people[0] != node.n and self.rng.random() < self.share_for_cause:
                 facts["for_cause"], query = True, query + "&for_cause=true"
         arguments = (node, group, op, method, path + query)
         ids = await self.insist(*arguments, body, **facts)
@@ -652,6 +657,20 @@ class World:
                     path = f"/v1/groups/{self.groups[group]}/questions/{self.nodes[person].person}"
                     await self.call(node, group, "withdraw", "DELETE", path, people=[person])
             self._answering.discard((node.n, group))
+
+    async def say_yes(self, node, group):
+        """Takes the ledger that a node asks about, or else vouches for the members whom it doubts, until it asks no more."""
+        if (node.n, group) in self._deciding or group not in self.groups:
+            return
+        self._deciding.add((node.n, group))
+        while any(view["other_side"] or view["doubted"] for view in await node.look(group)):
+            await asyncio.sleep(ANSWER_S)
+            for view in await node.look(group):
+                if view["other_side"]:
+                    await self.call(node, group, "take", "POST", f"/v1/groups/{self.groups[group]}/other-side", {"id": view["other_side"]["id"], "take": True})
+                elif view["doubted"]:
+                    await self.update(node, group, "tap", view["doubted"])
+        self._deciding.discard((node.n, group))
 
     async def let_all_in(self, group):
         """One member's tap for the whole waiting list, if there is one."""
@@ -734,6 +753,8 @@ class World:
                 for view in views:
                     if view["questions"] and "waiting:question" in node.states.values():
                         await self.answer_questions(node, view["g"])
+                    if view["other_side"] or view["doubted"]:
+                        self.spawn(self.say_yes(node, view["g"]))
                     if view["unheard"] and node.life and time.time() - began > PASS_OVER_S:
                         await self.pass_over(node, view)
             self.note("end")
@@ -742,7 +763,7 @@ class World:
                 break
             judge = subprocess.Popen([sys.executable, os.path.dirname(os.path.abspath(__file__)) + "/judge.py", record_path])
             await self.until(lambda: judge.poll() is not None, 120)
-            if judge.wait() == 0 and self.changed_at < time.time() - 6 and not any(any(node.waiting.values()) for node in self.nodes):
+            if judge.wait() == 0 and self.changed_at < time.time() - 6 and not self._deciding and not any(any(node.waiting.values()) for node in self.nodes):
                 if has_tapped or not any(await asyncio.gather(*map(self.let_all_in, self.groups))):
                     break
                 has_tapped, drain_s = True, time.time() - began + 30

@@ -50,7 +50,7 @@ PROFILE = record(
 )
 INVITES = listof(record(profile=sequence(PROFILE, BYTES), generation=U32))
 TERMS = choice(
-    Unstated=UNIT, UnstatedRepeat=UNIT, Ordinary=UNIT, OrdinaryRepeat=UNIT, Distrust=UNIT, DistrustRepeat=UNIT
+    **{cause + repeat: UNIT for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary") for repeat in ("", "Repeat")}
 )
 REMOVE = record(
     person=PERSON, generation=U32, seen=listof(NUMBER), requests=listof(UPDATE_ID), loss=ABSENT, terms=TERMS

@@ -72,7 +72,7 @@ def ledger_vectors():
     )
     signature = protocol.sign(SEEDS[1], "profile", protocol.PROFILE.encode(profile))
     tap = update("Tap", [dict(profile=(profile, signature), generation=2)])
-    terms = [cause + repeat for cause in ("Unstated", "Ordinary", "Distrust") for repeat in ("", "Repeat")]
+    terms = [cause + repeat for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary") for repeat in ("", "Repeat")]
     formers = zip([ALICE, BOB, CAROL], [None, "Ordinary", "Distrust"])
     return {
         "removal": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], removal("Distrust")),

@@ -143,6 +143,59 @@ test("when a removed inviter's device is lost, their guests are offered no more"
   await base.stopsSeeing("Waiting to be let in");
 });
 
+/** Radio removes Boat 1 and invites Drone 1, while Base removes Radio. No member has heard Radio. */
+async function unvouched(t) {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Boat 1", "Radio", "Drone 1");
+  const group = await nodes[0].found("North sector", [nodes[1], nodes[2]]);
+  const base = await openAt(nodes[0], "North sector");
+  await mesh.split(nodes[2], nodes[3]);
+  await base.remove("Radio");
+  await nodes[2].api("DELETE", `/groups/${group}/members/${nodes[1].id}`);
+  await nodes[2].api("POST", `/groups/${group}/members`, { cards: [await nodes[3].card()] });
+  await nodes[3].joined(group);
+  await mesh.heal();
+  await base.sees("Radio went on changing this group after being removed");
+  return base;
+}
+
+test("what the other side of a split has done is named, and taken at one answer", async (t) => {
+  const base = await unvouched(t);
+  await base.press("See the changes");
+  await base.sees("They removed Boat 1.");
+  await base.sees("They added Drone 1.");
+  await base.confirm("Take the changes");
+  await base.sees("Radio removed Boat 1.");
+  await base.sees("Waiting to be let in: Drone 1.");
+});
+
+test("what the other side of a split has done can be refused for good", async (t) => {
+  const base = await unvouched(t);
+  await base.press("Refuse them");
+  await base.confirm("Refuse for good");
+  await base.stopsSeeing("went on changing this group");
+  await base.sees("2 of 2");
+});
+
+test("where a split has removed every inviter, one answer releases what was written", async (t) => {
+  const { mesh, nodes, open } = await cast(t, "Base", "Boat 1", "Radio", "Drone 1");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  const cards = [await nodes[2].card(), await nodes[3].card()];
+  await mesh.split(nodes[1], nodes[3]);
+  for (const side of [0, 1]) {
+    await nodes[side].api("DELETE", `/groups/${group}/members/${nodes[1 - side].id}`);
+    await nodes[side].api("POST", `/groups/${group}/members`, { cards });
+    await nodes[2 + side].joined(group);
+  }
+  const [radio, drone] = [await open(nodes[2]), await open(nodes[3])];
+  for (const guest of [radio, drone]) await guest.accept("North sector");
+  await mesh.heal();
+  await radio.sees("Do you know Drone 1?");
+  await radio.say("Who is left?");
+  await radio.sees("needs your answer");
+  await radio.press("Let in");
+  await drone.reads("Who is left?");
+});
+
 test("the demo's three buttons make two branches, and then one", async (t) => {
   const { mesh, open } = await scene(t, []);
   const newcomer = await open(mesh);

@@ -28,6 +28,7 @@ pub(super) fn routes() -> Routes {
         .with(|| routes!(admit))
         .with(|| routes!(remove_member))
         .with(|| routes!(let_in))
+        .with(|| routes!(answer_other_side))
         .with(|| routes!(leave))
         .with(|| routes!(refresh))
         .with(|| routes!(withdraw))
@@ -68,8 +69,18 @@ pub struct Cards {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Guests {
-    /// Some or all of the group's `waiting_list`. If one neither waits nor is in, nobody is let in.
+    /// Some or all of the group's `waiting_list` and `waiting_singly`. If one neither waits nor is in, nobody is let in.
     pub people: Vec<PersonId>,
+}
+
+/// The answer about a group's `other_side`.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Decision {
+    /// The `id` of the question that the user saw.
+    pub id: UpdateId,
+    /// Whether to take its changes. If not, its `authors` are removed for cause.
+    pub take: bool,
 }
 
 /// Why someone is removed.
@@ -269,7 +280,7 @@ async fn admit(
     Ok(Json(Newcomers { invited: invited.await? }))
 }
 
-/// Lets in people from the `waiting_list`, in one commit. It answers for every member.
+/// Lets in people from the `waiting_list`, in one commit. It answers for every member who does not doubt this one.
 #[utoipa::path(post, path = "/v1/groups/{group}/waiting-list", tag = "groups",
     params(("group" = GroupId, Path), Retry), responses((status = OK, body = Joins)))]
 async fn let_in(
@@ -281,6 +292,22 @@ async fn let_in(
     let request = ("let in", group, people.clone());
     let updates = retry.once(&api, request, move |node, now| node.let_in(now, group, &people));
     Ok(Json(Joins { updates: updates.await?, moved: Vec::new() }))
+}
+
+/// Takes the changes of the group's `other_side`, or refuses them for good.
+#[utoipa::path(post, path = "/v1/groups/{group}/other-side", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn answer_other_side(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(Decision { id, take }): Json<Decision>,
+) -> Reply<Group> {
+    let answer = move |node: &mut Node, now| match take {
+        true => node.unite(now, group, id),
+        false => node.shut_out(now, group, id).map(drop),
+    };
+    api.node.command(answer).await?;
+    show_group(api, Path(group)).await
 }
 
 /// Removes a member, or someone from the `waiting_list`. This node seals nothing more that they can read.

@@ -72,6 +72,9 @@ impl Lookalikes {
         for person in group.members.iter_mut().chain(&mut group.former) {
             append(&mut person.name, self.people.get(&person.id));
         }
+        for (person, name) in group.other_side.iter_mut().flat_map(|it| &mut it.names) {
+            append(name, self.people.get(person));
+        }
         group.replacements.iter_mut().for_each(|it| it.officer = one_line(&it.officer));
         group
     }
@@ -81,7 +84,12 @@ impl Lookalikes {
         let mut group = self.label(group);
         let people = group.members.iter_mut().chain(&mut group.former).map(|it| &mut it.name);
         let officers = group.replacements.iter_mut().map(|it| &mut it.officer);
-        people.chain(officers).chain([&mut group.name]).for_each(|name| *name = isolated(name));
+        let others = group.other_side.iter_mut().flat_map(|it| it.names.values_mut());
+        people
+            .chain(officers)
+            .chain(others)
+            .chain([&mut group.name])
+            .for_each(|name| *name = isolated(name));
         group
     }
 }

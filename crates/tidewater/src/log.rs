@@ -51,6 +51,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
         Happening::Discarded(id) => debug!(?group, ?id, "discarded"),
+        Happening::Asked => info!(?group, "the user's question about members has changed"),
         Happening::NamedBy(by) => debug!(?group, ?by, "by a member"),
         Happening::Authority(it) => {
             info!(?group, admins = ?it.admins, claimant = ?it.claimant, "admins")

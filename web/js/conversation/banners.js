@@ -1,6 +1,7 @@
 // What the user should know or decide about a group right now. With nothing to say, nothing shows.
 
 import { openInvite } from "../dialogs/invite.js";
+import { otherSideBanner } from "../dialogs/other-side.js";
 import { openReturns } from "../dialogs/returns.js";
 import { openQuestions, openWaiting } from "../dialogs/waiting.js";
 import { api } from "../node/api.js";
@@ -33,7 +34,7 @@ export function Banners({ group }) {
   const all = [
     ...gap(group),
     ...losses(group),
-    ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : []),
+    ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : waiting(group)),
     ...myUpdates(group),
   ];
   const hasUnsent = hasSeat(group) && group.unsent.length > 0;
@@ -128,7 +129,8 @@ function* losses(group) {
 
 function* decisions(group) {
   const trouble = { schism: t.schism, refused: t.joinRefused, stranded: t.stranded };
-  if (trouble[group.standing]) yield { icon: "warning", text: trouble[group.standing] };
+  if (group.other_side) yield otherSideBanner(group);
+  else if (trouble[group.standing]) yield { icon: "warning", text: trouble[group.standing] };
   for (const person of group.parted) {
     const choices = mayManage(group) ? [[t.remove, () => remove(group, person)]] : [];
     yield { icon: "warning", text: t.parted(nameOf(group, person)), choices };
@@ -152,19 +154,7 @@ function* decisions(group) {
     };
   }
   yield* questions(group);
-  const waiting = group.waiting_list;
-  if (waiting.length > 0) {
-    const choices =
-      waiting.length > MOST_NAMES
-        ? [[t.choose, () => openWaiting(group)]]
-        : [
-            [t.letIn(waiting.length), () => letIn(group, waiting)],
-            waiting.length > 1
-              ? [t.choose, () => openWaiting(group)]
-              : [t.leaveOut, () => remove(group, waiting[0])],
-          ];
-    yield { icon: "warning", text: t.waitingNote(listOf(group, waiting, MOST_NAMES)), choices };
-  }
+  yield* waiting(group);
   if (group.members.length === 1 && group.standing === "member" && !partnerIn(group)) {
     yield {
       icon: "people",
@@ -172,6 +162,21 @@ function* decisions(group) {
       choices: [[t.addPeople, () => openInvite(group)]],
     };
   }
+}
+
+function* waiting(group) {
+  const people = [...group.waiting_list, ...group.waiting_singly];
+  if (people.length === 0) return;
+  const choose = [t.choose, () => openWaiting(group)];
+  const choices =
+    people.length > MOST_NAMES || group.waiting_singly.length > 0 || !mayManage(group)
+      ? [choose]
+      : [
+          [t.letIn(people.length), () => letIn(group, people)],
+          people.length > 1 || !hasSeat(group) ? choose : [t.leaveOut, () => remove(group, people[0])],
+        ];
+  const note = group.doubted.length > 0 ? t.doubtedNote : t.waitingNote;
+  yield { icon: "warning", text: note(listOf(group, people, MOST_NAMES)), choices };
 }
 
 function* questions(group) {

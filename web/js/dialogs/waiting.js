@@ -8,26 +8,29 @@ import { html } from "../ui.js";
 import { mayManage } from "../words/people.js";
 import { Choice } from "./returns.js";
 
-/** @typedef {{ id: string, waiting_list: string[], authority: { admins: string[] } }} Group */
+/** @typedef {{ id: string, waiting_list: string[], waiting_singly: string[], authority: { admins: string[] } }} Group */
 
 /**
  * The list stays as it was shown, so nobody who comes later is let in unseen.
  * @param {Group} group
  */
 export function openWaiting(group) {
-  const people = group.waiting_list;
+  const people = [...group.waiting_list, ...group.waiting_singly];
   /** @param {string[]} chosen */
   async function command(chosen) {
     if (chosen.length > 0) await letIn(group, chosen);
+    if (!mayManage(group)) return;
     for (const id of people.filter((each) => !chosen.includes(each))) await remove(group, id);
   }
-  const words = { title: t.chooseWaiting, note: t.chooseWaitingNote, heading: t.waitingList };
+  const notes = [mayManage(group) ? t.chooseWaitingNote : t.chooseWaitingNoAdmin];
+  if (group.waiting_singly.length > 0) notes.push(t.chooseSinglyNote);
+  const words = { title: t.chooseWaiting, note: notes.join(" "), heading: t.waitingList };
   openDialog(
     () =>
       html`<${Choice}
         ...${{ group, people, command, ...words }}
         verb=${t.letIn}
-        first=${people}
+        first=${group.waiting_list}
       />`,
   );
 }

@@ -30,7 +30,7 @@ export function MembersPanel({ group }) {
     const { id, seat, added_by, generation } = person;
     const unasked = generation === 0 ? t.founder : t.cameBack;
     const origin = added_by === id ? unasked : t.addedBy(whom(group, added_by));
-    const waits = group.waiting_list.includes(id);
+    const waits = group.waiting_list.includes(id) || group.waiting_singly.includes(id);
     const whyOut = waits ? t.seat.waiting : t.seat[person.is_removed ? "removed" : seat];
     const write = isOpen && seat === "standing" && !isMe(id);
     return html`

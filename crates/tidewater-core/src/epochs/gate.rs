@@ -28,6 +28,8 @@ pub fn is_open(
     let seats = ledger.seats();
     ledger.holds_all(&epoch.header.ledger)
         && epoch.header.keep_s == keep_s
-        && epoch.members().all(|(it, listed)| seats.clears(it) && is_current(listed, latest(it)))
+        && epoch
+            .members()
+            .all(|(it, listed)| ledger.may_write_to(it) && is_current(listed, latest(it)))
         && awaited.all(|person| epoch.roster.lists(person) || !seats.stands(person))
 }

@@ -93,6 +93,12 @@ impl File {
         (first..self.removals.len()).filter(|&place| is_missed(&self.removals[place])).collect()
     }
 
+    /// Those of these removals that [bind](Cause::binds).
+    pub fn binding(&self, these: &Which) -> Which {
+        let places = these.first().unwrap_or(self.removals.len())..self.removals.len();
+        places.filter(|&it| these.has(it) && self.removals[it].cause.binds()).collect()
+    }
+
     /// The removals at the positions that `count`.
     pub fn counted(&self, count: impl Fn(usize) -> bool, meter: &Meter) -> Which {
         meter.add(self.removals.len());

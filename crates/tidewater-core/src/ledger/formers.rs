@@ -80,7 +80,12 @@ impl FromIterator<Former> for Formers {
         formers.sort_by_key(|former| former.person);
         let mut bytes = Vec::with_capacity(RECORD_BYTES * formers.len());
         for Former { person, ended, named, unanswered } in formers {
-            let ended = ended.min(MOST_ENDED) | unanswered.map_or(0, |it| it as u32) << ENDED_BITS;
+            let bits = match unanswered {
+                None | Some(Cause::Unstated) => 0,
+                Some(Cause::Ordinary | Cause::Sweeping) => 1,
+                Some(Cause::Distrust) => 2,
+            };
+            let ended = ended.min(MOST_ENDED) | bits << ENDED_BITS;
             bytes.extend(person.0);
             bytes.extend([ended, named].map(u32::to_le_bytes).as_flattened());
         }

@@ -130,10 +130,20 @@ impl People {
     ) -> BTreeMap<PersonId, u32> {
         let mut seats = BTreeMap::from_iter(self.long_waiting(ledger).chain(ledger.waiting(me)));
         if !seats.is_empty() {
-            let barred = ledger.brought_by_distrusted(&self.invitations(ledger), &is_lost);
-            seats.retain(|&person, _| !barred.contains(&person) && !is_lost(person));
+            let is_suspect = self.suspects(ledger, is_lost);
+            seats.retain(|&person, _| !is_suspect(person));
         }
         seats
+    }
+
+    /// Tells who is lost, or came through someone who is lost or removed for cause.
+    pub fn suspects(
+        &self,
+        ledger: &Ledger,
+        is_lost: impl Fn(PersonId) -> bool,
+    ) -> impl Fn(PersonId) -> bool {
+        let barred = ledger.brought_by_distrusted(&self.invitations(ledger), &is_lost);
+        move |person| barred.contains(&person) || is_lost(person)
     }
 
     fn invitations(&self, ledger: &Ledger) -> BTreeSet<Invitation> {

@@ -16,7 +16,8 @@ use crate::{
     time::Instant,
 };
 
-const CAUSES: [Cause; 3] = [Cause::Unstated, Cause::Ordinary, Cause::Distrust];
+/// Those that overturn. `tests/model/amended.rs` has the rules for the other.
+const CAUSES: [Cause; 3] = [Cause::Unstated, Cause::Sweeping, Cause::Distrust];
 
 /// People who sign whatever they are told to, in a group that person 0 has founded.
 struct Cast {
@@ -312,7 +313,7 @@ fn the_digest_tells_of_every_head() {
 fn only_someone_whose_join_had_not_seen_a_removal_vouches_for_what_that_key_did_besides() {
     let cast = Cast::new(5);
     let early = cast.sign(0, &cast.founding, &[], cast.join(&[1, 3]));
-    let removal = cast.sign(0, &cast.founding, &[&early], cast.remove(1, 0));
+    let removal = cast.sign(0, &cast.founding, &[&early], cast.remove_for(1, 0, Cause::Distrust));
     let late = cast.sign(0, &cast.founding, &[&removal], cast.join(&[4]));
     let revenge = cast.sign(1, &early, &[], cast.remove(0, 0));
     let puppet = cast.sign(1, &early, &[], cast.join(&[2]));
@@ -474,7 +475,7 @@ fn offers_that_each_take_a_rebuilding_of_the_ledger_are_soon_put_off() {
     let ledger = cast.ledger([&join].into_iter().chain(&history));
     let records = &mut Records::new(Box::new(crate::disk::tests::Rows::default()), 0);
     let (me, stranger) = (cast.id(0), cast.id(2));
-    let mut book = book::Book::load(ledger.group, records);
+    let mut book = book::Book::load(ledger.group, cast.id(0), records);
     book.take(records, start, me, stranger, &whole(&ledger, None));
 
     let offer =
@@ -497,7 +498,7 @@ fn chores_and_the_offers_of_those_without_a_seat_do_not_use_up_each_others_work(
     let ledger = cast.ledger([&join].into_iter().chain(&history));
     let records = &mut Records::new(Box::new(crate::disk::tests::Rows::default()), 0);
     let (me, stranger) = (cast.id(0), cast.id(2));
-    let mut book = book::Book::load(ledger.group, records);
+    let mut book = book::Book::load(ledger.group, cast.id(0), records);
     book.take(records, now, me, stranger, &whole(&ledger, None));
 
     let offer = Offer { heads: vec![history[990].id()], ..Offer::default() };

@@ -95,21 +95,36 @@ pub enum Action {
     Summary(SummaryHash),
     /// A join by which a user lets in people who were waiting. To everyone else it is like any other.
     Tap(Vec<Invite>),
-    /// Has the people in these seats wait for a tap, and ends no seat. It counts in no ledger, since
-    /// nobody stands who is not [cleared](super::seats).
+    /// Sets aside the joins of these seats that it has seen, so that their people wait for a tap. A node
+    /// signs it unasked, for those whom it [doubts](super::seats::cleared). It ends no seat.
     Hold(Vec<(PersonId, u32)>),
 }
 
 /// Why someone is removed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     /// The removal is from a release that did not say. It counts as one for cause, but any later seat
     /// answers it, whether its join has seen it or not.
     Unstated,
-    /// They are no longer meant to be in the group.
-    Ordinary,
+    /// An ordinary removal from before there were holds. It [binds](Cause::binds) as it always did.
+    Sweeping,
     /// Their device is lost, or they can't be trusted.
     Distrust,
+    /// They are no longer meant to be in the group.
+    Ordinary,
+}
+
+impl Cause {
+    /// Whether it says, or may mean, that its person can't be trusted.
+    pub fn is_grave(self) -> bool {
+        matches!(self, Cause::Unstated | Cause::Distrust)
+    }
+
+    /// Whether it overturns the joins that it has not seen, and keeps later joiners from vouching for
+    /// what its person has signed.
+    pub fn binds(self) -> bool {
+        self != Cause::Ordinary
+    }
 }
 
 /// The last byte of a removal. It was once only `is_repeat`, and so those removals keep their IDs.
@@ -139,7 +154,7 @@ impl TryFrom<u8> for Terms {
     type Error = &'static str;
 
     fn try_from(byte: u8) -> Result<Terms, &'static str> {
-        let causes = [Cause::Unstated, Cause::Ordinary, Cause::Distrust];
+        let causes = [Cause::Unstated, Cause::Sweeping, Cause::Distrust, Cause::Ordinary];
         let cause = *causes.get(usize::from(byte / 2)).ok_or("no such cause")?;
         Ok(Terms { cause, is_repeat: byte % 2 == 1 })
     }
@@ -264,6 +279,11 @@ impl Update {
         self.invites().iter().map(|invite| invite.profile.person).chain(removed)
     }
 
+    /// The seats that it sets aside, if it is a hold.
+    pub fn sets_aside(&self) -> &[(PersonId, u32)] {
+        if let Action::Hold(seats) = &self.action { seats } else { &[] }
+    }
+
     /// The seats that it gives.
     pub fn invites(&self) -> &[Invite] {
         match &self.action {
@@ -304,7 +324,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         Action::Remove { seen, requests, loss, terms, .. } => {
             seen.len() <= tuning::MOST_RUNS_SEEN
                 && requests.len() <= tuning::MOST_REQUESTS
-                && (loss.is_none() || terms.cause != Cause::Ordinary)
+                && (loss.is_none() || terms.cause.is_grave())
                 && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(loss.revocation.lost))
         }
         // It takes two people: the officer, and a member who is neither the officer nor the heir.

@@ -1,8 +1,9 @@
 //! The waiting list: those whom one tap lets in together.
 //!
-//! They were invited in good order, and are out only because someone removed their inviter without having
-//! seen that. Whoever may be a thief or a thief's guest is on no list, where a user would overlook them.
-//! They can still be invited singly.
+//! They were invited in good order, and are held or doubted only because someone removed their inviter
+//! without having seen that. Whoever had been removed themselves is asked about *singly*, and not in a list
+//! where a user would overlook them. Whoever may be a thief or a thief's guest is asked about only while they
+//! stand, and then singly too.
 //!
 //! The list is this node's advice to its user, and no part of what members must agree on.
 
@@ -12,13 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ledger,
+    answers::Removal,
     graph::Meter,
-    seats::Outcome,
     update::{Cause, SignedUpdate},
 };
 use crate::{api::SeatState, ids::PersonId};
 
-/// One that does not hold, so that no member stands behind its guest.
+/// One that is not sound, so that no member stands behind its guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Invitation {
     /// The inviter, and the generation of the seat that they acted under.
@@ -63,7 +64,7 @@ impl Ledger {
         let is_distrusted = |&(person, generation): &(PersonId, u32)| {
             is_lost(person)
                 || self.is_distrusted(person)
-                || self.removals(person, generation).any(|it| it.cause() != Some(Cause::Ordinary))
+                || self.removals(person, generation).any(is_grave)
         };
         let mut inviters = BTreeSet::from_iter(all.iter().map(|it| it.by));
         inviters.retain(is_distrusted);
@@ -71,7 +72,8 @@ impl Ledger {
         reach(first, all.iter().map(|it| (it.by.0, it.guest)))
     }
 
-    /// The seats that are open to a tap, whoever brought their people, as far as the updates in memory show.
+    /// The seats of those who are out and open to a tap, whoever brought them, as far as the updates in
+    /// memory show.
     pub(super) fn waiting(&self, me: PersonId) -> Vec<(PersonId, u32)> {
         let overturned = self.seats.all().filter(|(_, seat)| seat.state == SeatState::Overturned);
         let mut seats = Vec::from_iter(overturned.map(|(person, seat)| (person, seat.generation)));
@@ -79,13 +81,23 @@ impl Ledger {
             return seats;
         }
         let is_for_cause = |person, at: usize| {
-            self.graph.entries[at].update.cause() != Some(Cause::Ordinary)
-                || self.is_distrusted(person)
+            is_grave(&self.graph.entries[at].update) || self.is_distrusted(person)
         };
         // A look at the group is nobody's work on the ledger.
         let invited = self.seats.overturned_unless(is_for_cause, &Meter::default());
-        seats.retain(|seat| invited.contains(seat) && !self.has_removal_to_heed(me, *seat));
+        seats.retain(|&seat @ (person, _)| {
+            invited.contains(&seat)
+                && !self.seats.is_unwanted(person)
+                && !self.removals_before(seat).any(is_grave)
+                && !self.seats.unsoundly_answered(me, person).iter().any(|it| it.cause.is_grave())
+        });
         seats
+    }
+
+    /// Whether `me` may tap: as a member, or as one who waits where no member is left.
+    pub fn may_tap(&self, me: PersonId) -> bool {
+        self.seats.stands(me)
+            || self.seats.standing().is_empty() && self.waiting(me).iter().any(|it| it.0 == me)
     }
 
     /// Whether this person has been removed for cause, and has not been let in since.
@@ -100,24 +112,47 @@ impl Ledger {
                 || self.seats.unanswered_cause(person).is_some())
     }
 
-    /// Whether a tap would undo a removal that nobody has meant to undo, or that can't be looked into.
-    fn has_removal_to_heed(&self, me: PersonId, (person, generation): (PersonId, u32)) -> bool {
-        let is_to_be_heeded = |it: &SignedUpdate| {
-            it.cause() != Some(Cause::Ordinary) || it.author == me || self.is_sound(it)
+    /// Whether a tap would undo a removal that no trusted member has meant to undo, or that can't be looked
+    /// into. Or whether it would let in an heir whom none has confirmed.
+    pub(super) fn is_asked_singly(
+        &self,
+        me: PersonId,
+        seat @ (person, _): (PersonId, u32),
+    ) -> bool {
+        let is_to_be_heeded = |removal: &Removal| {
+            let update = &self.graph.entries[removal.at].update;
+            removal.at == 0 || is_grave(update) || update.author == me || self.is_sound(update)
         };
-        let mut last = generation.checked_sub(1).map(|it| self.removals(person, it).peekable());
-        let mut unanswered = self.seats.unanswered(person).map(|it| &self.graph.entries[it.at]);
-        last.as_mut().is_some_and(|it| it.peek().is_none() || it.any(is_to_be_heeded))
-            || unanswered.any(|it| is_to_be_heeded(&it.update))
-            || self.seats.is_unwanted(person)
+        let mut last = self.removals_before(seat).peekable();
+        seat.1 > 0 && last.peek().is_none()
+            || last.any(|it| it.cause() == Some(Cause::Unstated))
+            || self.seats.unsoundly_answered(me, person).iter().any(is_to_be_heeded)
+            || self.is_unconfirmed_heir(person)
     }
 
-    /// Whether an update's author was rightly invited, and every removal of that seat had seen it.
-    fn is_sound(&self, update: &SignedUpdate) -> bool {
+    /// Whether a person would be cleared, but for removals that are not sound.
+    pub(super) fn would_be_trusted(&self, me: PersonId, person: PersonId) -> bool {
+        let mut seats = (0..=self.seats.next_generation(person)).rev().take(self.len());
+        seats.find(|&it| self.seats.has_sound_seat(person, it)).is_some_and(|seat| {
+            !self.removals(person, seat).any(|it| it.author == me || self.is_sound(it))
+        })
+    }
+
+    /// The removals that ended the seat before this one.
+    fn removals_before(&self, seat: (PersonId, u32)) -> impl Iterator<Item = &SignedUpdate> {
+        seat.1.checked_sub(1).into_iter().flat_map(move |it| self.removals(seat.0, it))
+    }
+
+    /// Whether an update's author had a seat by a sound join, and every removal of that seat had seen it.
+    pub(super) fn is_sound(&self, update: &SignedUpdate) -> bool {
         let Some(join) = update.under else { return true };
         let generation = self.seats.generation_by(update.author, join);
         let mut removals = generation.into_iter().flat_map(|it| self.removals(update.author, it));
-        self.seats.outcome(update.author, join) != Outcome::Void
+        self.seats.has_sound_seat(update.author, generation.unwrap_or_default())
             && removals.all(|it| self.follows(it.id(), update.id()))
     }
+}
+
+fn is_grave(update: &SignedUpdate) -> bool {
+    update.cause().is_some_and(Cause::is_grave)
 }

@@ -78,7 +78,11 @@ impl Marked {
     /// Clears what the ledger now allows. It pauses whenever the disk has to catch up.
     pub fn poll(&mut self, desk: &mut Desk) {
         let (group, book) = (self.group, &desk.keys.book);
-        let asked = self.senders.keys().copied().filter(|&it| book.is_in_question(it));
+        let asked = self
+            .senders
+            .keys()
+            .copied()
+            .filter(|&it| book.is_in_question(it) || book.seats().doubts(it));
         let ledger = Some((book.digest(), asked.collect()));
         if self.ledger == ledger {
             return;

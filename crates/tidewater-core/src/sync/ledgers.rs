@@ -43,7 +43,9 @@ impl Ledgers {
     /// All that may be taken of a ledger has been, and that was everything if it `is_held`.
     pub fn on_fetched(&mut self, mine: &Ledger, theirs: Sighting, is_held: bool) {
         theirs.digest.filter(|_| is_held).inspect(|&digest| self.on_change(digest, true));
-        self.fetched.truncate(tuning::REMEMBERED_LEDGERS);
+        // Each of a whole side has to be remembered, or they would be fetched in turn for ever.
+        self.fetched.retain(|&(it, then)| then == mine.digest() && it != theirs);
+        self.fetched.truncate(tuning::REMEMBERED_LEDGERS + 2 * mine.seats().all().count());
         self.fetched.push_front((theirs, mine.digest()));
     }
 

@@ -11,10 +11,6 @@ pub const DECLINE_PATIENCE: Duration = s(3600);
 pub const PROSPECT_LIFE: Duration = s(60);
 /// Between a group's timers, so that a deadline that is always overdue can't stop the clock.
 pub const LEAST_SETTLE_WAIT: Duration = Duration::from_micros(100);
-/// The other sides of a schism that removals are carried to at one time. There is seldom a second.
-pub const SIDES_CARRIED_TO: usize = 3;
-/// How often one removal is signed for them: once for each change of a ledger that has yet to take it.
-pub const MOST_CARRIERS: usize = 16;
 /// The node's own updates that are still followed. Older ones keep their last word.
 pub const MOST_REPORTS: usize = 2048;
 /// Strangers whose fallen joins are checked each second. Those who are put off say hello again.
@@ -94,6 +90,8 @@ pub const COMING_LEDGER_PATIENCE: Duration = s(60);
 pub const MEMBERS_WORD_PATIENCE: (Duration, Duration) = (s(5), s(60));
 /// Two who exclude each other for this long, though in touch, are in a schism.
 pub const SCHISM_WAIT: Duration = ms(1500);
+/// After so long, and this often, each asks one of the other side. Every second would cost 450 bytes.
+pub const SCHISM_ROUND: Duration = s(30);
 /// A node that is out asks this long for a member who will carry out its updates, and then calls
 /// them refused. That is several restless rounds, and a member who turns up later still counts.
 pub const WITNESS_WAIT: Duration = s(4);

@@ -101,6 +101,3 @@ pub const CLAIM_WAITS: (Duration, Duration) = (s(30 * 60), s(60 * 60));
 pub const LEDGER_PAGE_BYTES: usize = 64_000;
 /// A member who has not taken this node's ledger for this long, though in touch, has refused it.
 pub const REFUSAL_WAIT: Duration = s(3);
-/// How often a node that is out goes by one ledger and leaves it again, before it takes that for one
-/// side of a schism. In a heal it may do so once, for a member who is behind.
-pub const MOST_RETURNS: usize = 2;

@@ -61,8 +61,6 @@ pub enum Step {
     Fetch { me: Person, peer: Person },
     /// The same from a peer who has refused that person's ledger, and found a seat in it.
     FetchUnderAlias { me: Person, peer: Person },
-    /// Someone who is out, and hears nobody of their own side, goes by a rival's ledger.
-    CrossOver { me: Person, peer: Person },
     /// A member drops what another would not take from it.
     GiveWay { me: Person, peer: Person },
     /// A member moves to another's head.
@@ -144,14 +142,6 @@ impl State {
                     self.powerless.clear();
                 }
                 has_refused.then(|| self.fetch(rules, me, peer, Some(alias)))?
-            }
-            Step::CrossOver { me, peer } => {
-                let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
-                let is_out =
-                    pair[0].1 != LedgerRef::default() && self.seat(rules, me, me).is_none();
-                (is_out && self.seat(rules, me, peer).is_none()).then_some(())?;
-                let ledger = rules.take(pair, Hearing::Stranded);
-                self.change_ledger(rules, me, ledger)
             }
             Step::GiveWay { me, peer } => {
                 let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
@@ -267,8 +257,6 @@ impl Model for Group {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend(state.fetches());
-        // In a heal everyone hears their own side, so this is no step of one.
-        steps.extend(state.pairs().map(|(me, peer)| Step::CrossOver { me, peer }));
         steps.extend(state.pairs().map(|(me, peer)| Step::GiveWay { me, peer }));
         steps.extend(state.rebases().filter(|_| self.limits.commits));
         for me in state.people().filter(|_| state.updates_left > 0) {

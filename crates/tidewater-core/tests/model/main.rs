@@ -5,6 +5,8 @@
 //! [`Ledger`](tidewater_core::ledger::Ledger), [`winner`](tidewater_core::epochs::winner) and
 //! [`gate`](tidewater_core::epochs::gate). There are no keys, no disk and no time here, and anyone
 //! may commit a difference at any moment, as if every wait had run out at once.
+//!
+//! Each removal here is for cause. [`amended`] has the ordinary ones, with holds and taps.
 
 mod amended;
 mod group;

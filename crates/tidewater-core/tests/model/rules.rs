@@ -36,8 +36,6 @@ type Pair = [(Person, LedgerRef); 2];
 pub enum Hearing {
     /// By someone who last lost the join `lost`, from a peer who speaks under the join `seat`.
     Usual { lost: Option<UpdateId>, seat: Option<UpdateId> },
-    /// By someone who hears nobody of their own side.
-    Stranded,
     /// By a member whose ledger the peer has long refused.
     Refused,
 }
@@ -128,7 +126,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
-                terms: tidewater_core::ledger::update::Cause::Ordinary.into(),
+                terms: tidewater_core::ledger::update::Cause::Distrust.into(),
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);
@@ -150,7 +148,6 @@ impl Rules {
                 let seat = theirs.seats().standing_seat(peer).map(|seat| seat.join);
                 mine.give_way(me, peer, &Offer { seat, ..offer })
             }
-            Hearing::Stranded => mine.cross_over(me, peer, &offer),
         };
         let taken = self.store(mine);
         *self.takes.entry((pair, hearing)).or_insert(taken)

@@ -170,6 +170,9 @@ fn withdraw_removals(run: &mut Run) {
         for person in view.questions {
             run.mesh.call(node, |node, now| node.withdraw(now, group, person));
         }
+        if !view.doubted.is_empty() {
+            run.mesh.call(node, |node, now| node.let_in(now, group, &view.doubted));
+        }
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_verdict::{
     Report,
     history::{
-        Command, Entry, Event, Happening, Node, Outcome, Record, Refusal, Standing, UpdateKind,
-        UpdateState,
+        Command, Entry, Event, Fault, Happening, Node, Outcome, Record, Refusal, Standing,
+        UpdateKind, UpdateState,
     },
 };
 
@@ -14,7 +14,7 @@ use crate::leaks::{self, Removal};
 
 #[derive(Default)]
 pub struct Ending {
-    /// Whether a user took a ledger that their node had refused.
+    /// Whether, after the heal, a user took a ledger that their node had refused.
     pub was_taken: bool,
     pub taps: usize,
     /// The removals that were called applied, and then refused since their starter had lost its seat.
@@ -40,7 +40,17 @@ impl Ending {
         if let Some(leak) = removals.iter().find_map(|removal| leaks::first(records, removal)) {
             faults.insert("written_to_unasked".into(), leak);
         }
-        Ending { was_taken: false, taps: report.taps, fallen: fallen(records), faults }
+        let is_take =
+            |it: &Record| matches!(&it.1, Entry::Call(call) if call.command == Command::Take);
+        Ending {
+            was_taken: records
+                .iter()
+                .skip_while(|it| it.1 != Entry::Fault(Fault::Heal))
+                .any(is_take),
+            taps: report.taps,
+            fallen: fallen(records),
+            faults,
+        }
     }
 
     pub fn unusable(why: anyhow::Error) -> Ending {

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_verdict::history::{
-    Command, Entry, Event, Happening, Node, Record, SeatState, Standing,
-};
+use tidewater_verdict::history::{Command, Entry, Event, Happening, Node, Record, SeatState};
 
 /// A removal that no invitation has answered.
 pub struct Removal {
@@ -16,9 +14,9 @@ pub struct Removal {
 
 /// The first message that breaks the rule. A node has *heard* one who applied the removal once it is
 /// given a message, or enters an epoch, that the other made afterwards. It has been *asked* once its
-/// user has answered about that person, and, if it has only heard, while it reports a schism.
+/// user has answered about that person, and, if it has only heard, while it asks about the other side.
 pub fn first(records: &[Record], removal: &Removal) -> Option<String> {
-    let [mut applied, mut heard, mut answered, mut in_schism] = [const { BTreeSet::new() }; 4];
+    let [mut applied, mut heard, mut answered, mut asking] = [const { BTreeSet::new() }; 4];
     // For each message and epoch, whether its maker had applied the removal.
     let (mut messages, mut epochs) = (BTreeMap::new(), BTreeMap::new());
     let (mut lists_now, mut listing) = (BTreeMap::new(), BTreeSet::new());
@@ -31,6 +29,10 @@ pub fn first(records: &[Record], removal: &Removal) -> Option<String> {
         {
             answered.insert(call.node);
         }
+        if let Entry::Question(question) = entry {
+            asking.remove(&question.node);
+            asking.extend(question.id.map(|_| question.node));
+        }
         let &Entry::Event(Event { node, ref what, .. }) = entry else { continue };
         match *what {
             Happening::Seat { person, state: SeatState::Removed, by, .. }
@@ -38,8 +40,6 @@ pub fn first(records: &[Record], removal: &Removal) -> Option<String> {
             {
                 applied.insert(node);
             }
-            Happening::Standing(Standing::Schism) => _ = in_schism.insert(node),
-            Happening::Standing(_) => _ = in_schism.remove(&node),
             Happening::Epoch(ref epoch) => {
                 let lists: &mut bool = lists_now.entry(node).or_default();
                 *lists |= epoch.added.contains(&removal.person);
@@ -54,7 +54,7 @@ pub fn first(records: &[Record], removal: &Removal) -> Option<String> {
             Happening::Delivery { id, epoch: Some(epoch), .. } if !messages.contains_key(&id) => {
                 let has_applied = applied.contains(&node);
                 messages.insert(id, has_applied);
-                let knows = has_applied || heard.contains(&node) && !in_schism.contains(&node);
+                let knows = has_applied || heard.contains(&node) && !asking.contains(&node);
                 let is_open = listing.contains(&epoch) && node != removal.person;
                 if knows && is_open && !answered.contains(&node) {
                     let Removal { by, person, .. } = removal;

@@ -35,6 +35,8 @@ pub(super) struct Clients {
     next_call: u64,
     machines: u64,
     unanswered: BTreeSet<(NodeIndex, u64)>,
+    /// The nodes that were last seen to ask about a group's other side.
+    asking: BTreeSet<(NodeIndex, GroupIndex)>,
     /// Where the moves so far have taken each node that has moved.
     moved_to: BTreeMap<NodeIndex, Address>,
     /// Those of them that have yet to show the card with that address.
@@ -55,6 +57,7 @@ impl Clients {
             next_call: share.machine as u64,
             machines: share.machines as u64,
             unanswered: BTreeSet::new(),
+            asking: BTreeSet::new(),
             moved_to: BTreeMap::new(),
             movers: BTreeSet::new(),
             held_back: Vec::new(),
@@ -191,6 +194,16 @@ impl Clients {
             Seen::Snapshot { group, standing, epoch, old_states } => {
                 self.snapshot(node, *group, *standing, epoch.as_ref(), *old_states)?
             }
+            Seen::Questions(group, asked) => {
+                let (group, id) =
+                    (self.group_index(*group)?, asked.other_side.map(|it| Id::of(&it.0)));
+                let was_asking = self.asking.remove(&(node, group));
+                self.asking.extend(id.map(|_| (node, group)));
+                if id.is_none() && !was_asking {
+                    return Ok(());
+                }
+                Entry::Question(history::Question { node, group, id })
+            }
             Seen::Skipped => Entry::Skipped("a removal, with no member in its target".into()),
             Seen::Inbox(digest) => Entry::Inbox { node, digest: *digest },
             Seen::Stats(stats) => Entry::Stats {
@@ -203,12 +216,7 @@ impl Clients {
                 Entry::Usage { node, rss_mb, cpu_ms_per_s, disk_mb }
             }
             Seen::Failed(reason) => bail!("node {node}: {reason}"),
-            Seen::Up { .. }
-            | Seen::Founded(..)
-            | Seen::Questions(..)
-            | Seen::Waiting(..)
-            | Seen::Unheard(..)
-            | Seen::Audited => {
+            Seen::Up { .. } | Seen::Founded(..) | Seen::Unheard(..) | Seen::Audited => {
                 return Ok(());
             }
         };

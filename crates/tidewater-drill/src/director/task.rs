@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tidewater_core::{
-    GroupId, PersonId,
+    GroupId, PersonId, UpdateId,
     api::{MAX_MEMBERS, Member},
 };
 use tidewater_verdict::history::{Call, Command, Text};
@@ -39,10 +39,10 @@ pub(super) enum Intent {
     Send { bytes: usize },
     Probe,
     Update { kind: UpdateChoice, target: Option<NodeSet> },
-    RemoveParted(NodeIndex),
     Withdraw(NodeIndex),
     PassOver(NodeIndex),
     Tap(Vec<PersonId>),
+    Take(UpdateId),
 }
 
 /// A call in the API's terms.
@@ -62,6 +62,8 @@ pub enum Request {
     PassOver(PersonId),
     /// Let in these people from the waiting list.
     LetIn(Vec<PersonId>),
+    /// Take the other side's ledger, in answer to this question.
+    Unite(UpdateId),
 }
 
 impl Task {
@@ -92,9 +94,6 @@ impl Task {
         let (command, request) = match &self.intent {
             Intent::Send { bytes } => message(rng, *bytes, Command::Send),
             Intent::Probe => message(rng, Task::PROBE_BYTES, Command::Probe),
-            Intent::RemoveParted(other) => {
-                (Command::Remove(*other), Request::Remove(self.directory.person(*other)))
-            }
             Intent::Withdraw(other) => {
                 (Command::Withdraw(*other), Request::Withdraw(self.directory.person(*other)))
             }
@@ -102,6 +101,7 @@ impl Task {
                 (Command::PassOver(*other), Request::PassOver(self.directory.person(*other)))
             }
             Intent::Tap(people) => (Command::Tap, Request::LetIn(people.clone())),
+            Intent::Take(question) => (Command::Take, Request::Unite(*question)),
             Intent::Update { kind, target } => {
                 let members =
                     members.iter().filter_map(|member| self.directory.node(member.id).ok());
@@ -109,12 +109,11 @@ impl Task {
             }
         };
         let Task { number: call, node, group, due, .. } = *self;
-        let is_answer = matches!(self.intent, Intent::RemoveParted(_));
         let named = match &self.intent {
             Intent::Tap(people) => self.directory.nodes(people).ok()?,
             _ => Vec::new(),
         };
-        Some((Call { call, node, group, due, lag: None, is_answer, named, command }, request))
+        Some((Call { call, node, group, due, lag: None, named, command }, request))
     }
 
     fn update(

@@ -55,6 +55,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         | api::Happening::RemovalFell(_)
         | api::Happening::RemovalMissed(_)
         | api::Happening::Parted(_)
+        | api::Happening::Asked
         | api::Happening::Lost(_)
         | api::Happening::Replaced(_)
         | api::Happening::Reinstated(_)

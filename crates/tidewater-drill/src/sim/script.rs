@@ -206,6 +206,13 @@ impl Script {
         self.command(by, |node, now| node.remove(now, group, person))
     }
 
+    /// The same for cause.
+    #[track_caller]
+    pub fn remove_for_cause(&mut self, by: NodeIndex, group: GroupId, whom: NodeIndex) -> UpdateId {
+        let person = self.person(whom);
+        self.command(by, |node, now| node.remove_for_cause(now, group, person))
+    }
+
     /// `by` refreshes its key.
     #[track_caller]
     pub fn refresh(&mut self, by: NodeIndex, group: GroupId) -> UpdateId {

@@ -307,13 +307,15 @@ fn a_leave_and_a_name_hold_though_they_follow_an_update_that_only_an_admin_may_m
 }
 
 #[test]
-#[should_panic(expected = "they are two groups")]
-fn known_issue_someone_who_removed_everyone_while_they_chose_admins_is_one_group_with_them_again() {
+fn someone_who_removed_everyone_while_they_chose_admins_is_one_group_with_them_once_an_admin_says_so()
+ {
     let (mut mesh, group) = chosen_behind_its_back(3);
     [0, 2].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
     mesh.run_for(secs(5));
     mesh.heal();
     mesh.run_for(secs(30));
+    assert_eq!(crate::unite(&mut mesh, 0, group).authors, [mesh.person(1)]);
+    mesh.run_for(secs(10));
     let seated = (0..3).filter(|&node| mesh.standing(node, group) != Some(Standing::Out));
     assert!(mesh.agree(group, NodeSet::from_iter(seated)), "they are two groups");
 }

@@ -1,10 +1,15 @@
 //! A removal keeps its person out until an invitation has seen it.
 
+use test_case::test_case;
 use tidewater_core::{
     GroupId,
-    api::{Happening, SeatState, Standing, UpdateState},
+    api::{Happening, Refusal, SeatState, Standing, UpdateState},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{ms, secs, settled, settled_on};
 
@@ -104,15 +109,23 @@ fn a_removal_keeps_its_person_out_at_a_joiner_and_a_wiped_member_who_begin_at_a_
     mesh.converge(group, 0..6);
 }
 
-/// Node 1 removes node 3, and is then put out by its own side, which falls. Node 0 removes node 3 too,
-/// invites it again, and makes so many more updates.
-fn assert_a_fallen_removal_is_refused_after(updates: u32) {
+/// Node 1 removes node 3, and is then put out by its own side. Node 0 removes them all, invites node 3 again,
+/// and makes so many more updates.
+#[test_case(40, false)]
+#[test_case(1500, false)]
+#[test_case(40, true)]
+#[test_case(1500, true)]
+fn a_removal_is_called_applied_only_if_it_holds_though_another_has_ended_that_seat(
+    updates: u32,
+    is_for_cause: bool,
+) {
     let (mut mesh, group) = settled_on(Script::start_summarising(4, 4), 4);
     mesh.partition([[0, 3], [1, 2]]);
     let removal = mesh.remove(1, group, 3);
     mesh.run_for(secs(2));
     mesh.remove(2, group, 1);
-    (1..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    let remove = if is_for_cause { Script::remove_for_cause } else { Script::remove };
+    (1..4).for_each(|whom| _ = remove(&mut mesh, 0, group, whom));
     mesh.run_for(secs(5));
     mesh.add(0, group, 3);
     for count in 0..updates {
@@ -121,18 +134,13 @@ fn assert_a_fallen_removal_is_refused_after(updates: u32) {
     }
     mesh.heal();
     mesh.run_for(secs(60));
-    mesh.converge(group, [0, 3]);
-    let word = mesh.update(1, group, removal);
-    assert!(matches!(word, UpdateState::Refused(_)), "it is called {word:?}");
-}
-
-#[test]
-fn a_removal_that_fell_is_refused_though_another_has_ended_that_seat() {
-    assert_a_fallen_removal_is_refused_after(40);
-}
-
-#[test]
-#[should_panic(expected = "it is called Applied")]
-fn known_issue_a_removal_that_fell_is_refused_after_a_long_split_too() {
-    assert_a_fallen_removal_is_refused_after(1500);
+    (!is_for_cause).then(|| crate::unite(&mut mesh, 0, group));
+    mesh.converge(group, if is_for_cause { NodeSet::from([0, 3]) } else { NodeSet::from([0]) });
+    mesh.run_for(secs(10));
+    let word = if is_for_cause {
+        UpdateState::Refused(Refusal::StarterLostSeat)
+    } else {
+        UpdateState::Applied
+    };
+    assert_eq!(mesh.update(1, group, removal), word);
 }

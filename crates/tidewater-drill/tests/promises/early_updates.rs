@@ -227,6 +227,9 @@ fn leaves_in_a_split(fault: NodeFault, declines: bool, split_s: u64) -> NodeSet 
     mesh.heal();
     mesh.run_for(secs(30));
     assert!(leave.is_none_or(|it| mesh.update(1, group, it) == UpdateState::Applied));
+    if split_s > 3600 {
+        crate::let_in_waiting(&mut mesh, 0, group, &[3, 4]);
+    }
     let left = mesh.roster(0, group);
     mesh.converge(group, left.clone());
     left
@@ -253,8 +256,7 @@ fn nor_if_the_split_outlasts_the_time_for_which_a_deleted_group_is_kept() {
 }
 
 #[test]
-#[should_panic(expected = "its guests are out")]
-fn known_issue_nor_if_it_lasts_for_over_an_hour() {
+fn the_guests_of_someone_who_declines_in_a_split_of_over_an_hour_wait_for_one_tap() {
     let left = leaves_in_a_split(NodeFault::Wipe, true, 4000);
     assert_eq!(left, [0, 2, 3, 4].into(), "its guests are out");
 }

@@ -95,7 +95,7 @@ fn letting_someone_stay_clears_the_marks_that_the_question_put_on_their_messages
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..1, 1..4]);
     mesh.remove(0, group, 3);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.run_for(secs(5));
     mesh.heal();
     mesh.run_for(secs(10));

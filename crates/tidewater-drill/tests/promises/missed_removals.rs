@@ -134,7 +134,7 @@ fn returns_after(own_updates: usize, their_updates: usize) {
     mesh.remove(0, group, 0);
     mesh.run_for(secs(5));
     mesh.inflict(1, NodeFault::Destroy);
-    (0..2).for_each(|whom| _ = mesh.remove(2, group, whom));
+    (0..2).for_each(|whom| _ = mesh.remove_for_cause(2, group, whom));
     age(&mut mesh, 2, their_updates);
     mesh.add(2, group, 0);
     mesh.heal();
@@ -185,7 +185,7 @@ fn the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() 
     mesh.add(2, group, 4);
     mesh.run_for(secs(60));
     mesh.remove(0, group, 4);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.run_for(secs(5));
     mesh.partition([0..2, 2..5]);
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
@@ -200,14 +200,14 @@ fn the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() 
     assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
 }
 
-/// Node 0's removal of node 3 falls, since node 1 has removed node 0. Node 2 is apart from both.
+/// Node 0's removal of node 3 falls, since node 1 has removed node 0 for cause. Node 2 is apart from both.
 fn fallen(before: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..1, 1..2, 2..4]);
     before(&mut mesh, group);
     mesh.run_for(secs(60));
     mesh.remove(0, group, 3);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.run_for(secs(5));
     mesh.partition([0..2, 2..4]);
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
@@ -289,7 +289,7 @@ fn nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too() {
         mesh.run_for(secs(5));
         let join = mesh.add(3, group, 4);
         mesh.run_for(secs(60));
-        mesh.remove(0, group, 2);
+        mesh.remove_for_cause(0, group, 2);
         mesh.add(0, group, 3);
         mesh.remove(0, group, 4);
         mesh.run_for(secs(5));
@@ -316,7 +316,7 @@ fn one_fallen_removal_that_comes_back_does_not_answer_for_another() {
     mesh.add(3, group, 4);
     mesh.run_for(secs(60));
     mesh.remove(0, group, 4);
-    [0, 2, 5].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    [0, 2, 5].into_iter().for_each(|whom| _ = mesh.remove_for_cause(1, group, whom));
     mesh.partition([NodeSet::from([0, 5]), NodeSet::from([1]), NodeSet::from(2..5)]);
     mesh.run_for(secs(60));
     mesh.inflict(5, NodeFault::Destroy);
@@ -329,7 +329,7 @@ fn nor_does_the_repeat_of_another() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..1, 1..2, 2..3, 3..5]);
     mesh.remove(2, group, 4);
-    mesh.remove(3, group, 2);
+    mesh.remove_for_cause(3, group, 2);
     mesh.run_for(secs(5));
     mesh.partition([0..1, 1..2, 2..5]);
     mesh.run_for(secs(60));
@@ -338,7 +338,7 @@ fn nor_does_the_repeat_of_another() {
     mesh.add(3, group, 4);
     mesh.run_for(secs(60));
     mesh.remove(0, group, 4);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.run_for(secs(5));
     check_asked_when_back(mesh, group);
 }
@@ -441,7 +441,7 @@ fn wiped_after_an_overturned_join(by: NodeIndex, before: fn(&mut Script, GroupId
         mesh.remove(4, group, 3);
     }
     before(&mut mesh, group);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.run_for(secs(5));
     mesh.partition([NodeSet::from([0]), NodeSet::from([1, 4]), NodeSet::from(2..4)]);
     mesh.wait_for(secs(60), |mesh| mesh.standing(4, group) == Some(Standing::Out));

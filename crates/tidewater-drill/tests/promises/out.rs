@@ -1,7 +1,7 @@
 //! Nodes that are out: whose ledger they go by, and what they say of their updates.
 
 use tidewater_core::{
-    GroupId, PersonId,
+    GroupId, PersonId, UpdateId,
     api::{FallenRemoval, Happening, Refusal, Standing, UpdateState},
 };
 use tidewater_drill::{
@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{secs, settled, settled_on};
+use crate::{secs, settled, settled_on, unite};
 
 const LOST_SEAT: UpdateState = UpdateState::Refused(Refusal::StarterLostSeat);
 
@@ -36,7 +36,7 @@ fn someone_who_is_out_of_one_side_of_a_schism_accepts_the_others_invitation() {
     mesh.inflict(3, NodeFault::Destroy);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
     for (by, whom) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
-        mesh.remove(by, group, whom);
+        mesh.remove_for_cause(by, group, whom);
     }
     mesh.add(1, group, 2);
     mesh.run_for(secs(2));
@@ -45,27 +45,42 @@ fn someone_who_is_out_of_one_side_of_a_schism_accepts_the_others_invitation() {
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 1..3));
 }
 
-#[test]
-fn someone_who_is_out_of_a_side_that_has_died_hears_from_the_other_what_was_refused() {
+fn out_of_a_side_that_has_died(is_for_cause: bool) -> (Script, GroupId, UpdateId) {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([0..2, 2..3]);
     let removal = mesh.remove(0, group, 2);
     mesh.run_for(secs(2));
+    let remove = if is_for_cause { Script::remove_for_cause } else { Script::remove };
     for (by, whom) in [(1, 0), (2, 0), (2, 1)] {
-        mesh.remove(by, group, whom);
+        remove(&mut mesh, by, group, whom);
     }
     mesh.run_for(secs(2));
     mesh.inflict(1, NodeFault::Destroy);
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     mesh.heal();
+    (mesh, group, removal)
+}
+
+#[test]
+fn someone_who_is_out_of_a_side_that_has_died_hears_from_the_other_what_was_refused() {
+    let (mut mesh, group, removal) = out_of_a_side_that_has_died(true);
     mesh.wait_for(secs(10), |mesh| mesh.update(0, group, removal) == LOST_SEAT);
+}
+
+#[test]
+fn the_removals_of_a_side_that_has_died_are_put_to_the_other_by_someone_who_is_out() {
+    let (mut mesh, group, removal) = out_of_a_side_that_has_died(false);
+    assert!(unite(&mut mesh, 2, group).removes.contains(&mesh.person(2)));
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.standing(2, group), Some(Standing::Out));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
 }
 
 #[test]
 fn an_overturned_seat_that_is_given_again_revives_no_update() {
     let (mut mesh, group) = settled(5, 4);
     mesh.partition([0..3, 3..5]);
-    mesh.remove(0, group, 3);
+    mesh.remove_for_cause(0, group, 3);
     mesh.add(3, group, 4);
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
     // Node 3 never takes this removal, so nothing but node 4 can bring it up again.
@@ -114,10 +129,9 @@ fn two_rivals_who_invite_each_other_at_once_end_in_one_group() {
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..2));
 }
 
-/// Node 3 would take neither removal by node 2, and node 2 has given them up. Nodes 0 and 1, who
-/// could say which side is right, are gone.
+/// Node 3 would take neither removal from node 2, which is gone. It lists node 4, who has both.
 #[test]
-fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again() {
+fn a_ring_of_removals_holds_on_the_word_of_someone_whom_it_has_put_out() {
     let (mut mesh, group) = settled(5, 5);
     mesh.inflict(0, NodeFault::Destroy);
     mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2, 4])]);
@@ -131,8 +145,9 @@ fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again
     mesh.inflict(1, NodeFault::Destroy);
 
     mesh.heal();
-    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
-    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
+    mesh.wait_for(secs(10), |mesh| {
+        (3..5).all(|it| mesh.standing(it, group) == Some(Standing::Out))
+    });
 }
 
 /// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
@@ -141,7 +156,7 @@ fn every_member_is_told_once_when_a_settled_removal_falls() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..2, 2..4, 4..5]);
     let removal = mesh.remove(2, group, 4);
-    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    (2..4).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
     mesh.run_for(secs(5));
     assert!(!mesh.roster(3, group).contains(4));
     mesh.partition([0..4, 4..5]);
@@ -187,7 +202,7 @@ fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, Grou
     mesh.run_for(secs(5));
     assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
     reseat(&mut mesh, 3, group, 5, later);
-    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    (2..4).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
     (2..4).filter(|_| is_back).for_each(|guest| _ = mesh.add(0, group, guest));
     mesh.run_for(secs(5));
     mesh.partition([0..4, 4..6]);
@@ -231,14 +246,6 @@ fn it_is_not_told_again_of_each_seat_that_they_are_given_afterwards() {
     }
 }
 
-#[test]
-#[should_panic(expected = "is not asked")]
-fn known_issue_whoever_is_told_of_it_is_asked_before_writing_to_that_person() {
-    let (mesh, group) = a_side_falls([1, 3], 0, true);
-    assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
-    assert!(mesh.group(1, group).unwrap().questions.contains(&mesh.person(4)), "it is not asked");
-}
-
 /// Node 2 has its seat from the side that falls, and so on back. The rest know none of those joins.
 #[test]
 fn it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of() {
@@ -249,7 +256,7 @@ fn it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of(
         mesh.run_for(secs(5));
     }
     mesh.remove(2, group, 4);
-    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    (2..4).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
     mesh.run_for(secs(5));
     mesh.inflict(2, NodeFault::Destroy);
     mesh.partition([0..4, 4..5]);
@@ -264,7 +271,7 @@ fn it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of(
 fn a_later_joiner_can_pass_on_what_an_earlier_member_took_from_someone_since_removed() {
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
-    mesh.remove(0, group, 2);
+    mesh.remove_for_cause(0, group, 2);
     mesh.add(0, group, 5);
     mesh.remove(2, group, 4);
     mesh.run_for(secs(5));
@@ -284,7 +291,7 @@ fn a_later_joiner_can_pass_on_what_an_earlier_member_took_from_someone_since_rem
 fn a_later_joiner_gives_up_what_nobody_will_take_from_it_and_is_asked_about_the_removal() {
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
-    mesh.remove(0, group, 2);
+    mesh.remove_for_cause(0, group, 2);
     mesh.add(0, group, 5);
     mesh.remove(2, group, 4);
     mesh.run_for(secs(5));
@@ -293,7 +300,7 @@ fn a_later_joiner_gives_up_what_nobody_will_take_from_it_and_is_asked_about_the_
     mesh.run_for(secs(30));
     assert!(!mesh.roster(5, group).contains(4));
     mesh.inflict(3, NodeFault::Destroy);
-    mesh.remove(0, group, 3);
+    mesh.remove_for_cause(0, group, 3);
     let removal = mesh.remove(5, group, 1);
 
     mesh.heal();
@@ -329,7 +336,7 @@ fn a_member_does_not_sign_merges_without_end() {
         apart(&mut mesh, [node, if matches!(step, Meet) { other } else { node }]);
         match step {
             Add => _ = mesh.add(node, group, other),
-            Remove => _ = mesh.remove(node, group, other),
+            Remove => _ = mesh.remove_for_cause(node, group, other),
             Meet => mesh.run_for(secs(10)),
         }
         mesh.run_for(secs(1) / 10);
@@ -358,7 +365,7 @@ fn a_leave_that_no_member_takes_ends_refused_and_is_applied_once_one_does() {
 fn everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_first() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..2, 2..5]);
-    [2, 3, 4, 0].into_iter().for_each(|whom| _ = mesh.remove(1, group, whom));
+    [2, 3, 4, 0].into_iter().for_each(|whom| _ = mesh.remove_for_cause(1, group, whom));
     mesh.add(1, group, 0);
     let removals = [3, 4].map(|by| (by, mesh.remove(by, group, 1)));
     mesh.run_for(secs(10));
@@ -376,17 +383,25 @@ fn everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_fir
 
 /// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
 #[test]
-#[should_panic(expected = "the settled removal has fallen")]
-fn known_issue_a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
+fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..2, 2..4, 4..5]);
     mesh.remove(2, group, 4);
     (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
     mesh.run_for(secs(5));
     assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
-    mesh.heal();
+    mesh.partition([0..4, 4..5]);
     mesh.run_for(secs(30));
+    for member in 0..2 {
+        assert_eq!(
+            mesh.group(member, group).unwrap().other_side.unwrap().removes,
+            [mesh.person(4)]
+        );
+    }
+    unite(&mut mesh, 1, group);
+    mesh.converge(group, 0..2);
     assert!(!mesh.roster(0, group).contains(4), "the settled removal has fallen");
+    assert_eq!(mesh.group(0, group).unwrap().other_side, None);
 }
 
 /// Node 3 has left, and has then taken a removal that overturns its join. Nobody else ever holds both.
@@ -416,7 +431,7 @@ fn a_message_comes_from_someone_whose_join_is_overturned_in_the_only_ledger_that
 fn a_guest_is_told_that_its_join_was_refused_if_it_follows_what_nobody_will_take() {
     let (mut mesh, group) = settled(7, 5);
     mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..5)]);
-    mesh.remove(0, group, 2);
+    mesh.remove_for_cause(0, group, 2);
     mesh.add(0, group, 5);
     mesh.remove(2, group, 4);
     mesh.run_for(secs(5));
@@ -424,7 +439,7 @@ fn a_guest_is_told_that_its_join_was_refused_if_it_follows_what_nobody_will_take
     mesh.partition([NodeSet::from(0..2), NodeSet::from([3, 5, 6])]);
     mesh.run_for(secs(30));
     mesh.inflict(3, NodeFault::Destroy);
-    mesh.remove(0, group, 3);
+    mesh.remove_for_cause(0, group, 3);
     mesh.add(5, group, 6);
     mesh.run_for(secs(10));
     mesh.inflict(5, NodeFault::Destroy);
@@ -468,8 +483,7 @@ fn the_removal_of_the_last_other_member_is_settled_only_once_a_later_one_holds_i
 }
 
 #[test]
-#[should_panic(expected = "it is told again")]
-fn known_issue_several_fallen_removals_of_one_person_are_told_only_once() {
+fn removals_by_someone_who_was_being_removed_are_not_told_again_at_a_later_invitation() {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..2, 2..4]);
     mesh.remove(0, group, 3);

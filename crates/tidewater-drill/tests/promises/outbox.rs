@@ -244,8 +244,7 @@ fn what_is_written_at_a_start_goes_out_in_a_seat_that_the_disk_did_not_know_of()
 }
 
 #[test]
-#[should_panic(expected = "it is refused for a seat that was lost long before")]
-fn known_issue_so_does_a_removal() {
+fn a_removal_that_is_asked_for_in_a_seat_which_the_disk_does_not_know_of_is_applied() {
     let (mut mesh, group) = starts_in_a_seat_that_it_does_not_know_of(true);
     let id = mesh.remove(3, group, 2);
     mesh.run_for(secs(20));

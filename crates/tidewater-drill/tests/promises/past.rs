@@ -173,7 +173,7 @@ fn guest_of_a_fallen_side(mesh: Script, updates: usize) -> (Script, GroupId) {
     let (mut mesh, group) = settled_on(mesh, 3);
     age(&mut mesh, 1, group, 60);
     mesh.partition([NodeSet::from([0, 3]), NodeSet::from(1..3)]);
-    mesh.remove(1, group, 0);
+    mesh.remove_for_cause(1, group, 0);
     mesh.remove(0, group, 1);
     age(&mut mesh, 0, group, updates);
     mesh.add(0, group, 3);

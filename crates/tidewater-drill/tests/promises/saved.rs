@@ -108,7 +108,7 @@ fn a_pair_does_not_keep_a_later_message_from_being_saved() {
 fn what_a_joiner_wrote_is_shown_and_saved_although_the_group_never_took_its_join() {
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([0..4, 4..6]);
-    mesh.remove(0, group, 4);
+    mesh.remove_for_cause(0, group, 4);
     mesh.add(4, group, 5);
     mesh.run_for(secs(5));
     let message = mesh.send(5, group, "glad to be here");

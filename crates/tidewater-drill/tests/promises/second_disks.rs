@@ -74,7 +74,9 @@ fn removes_from_a_backup(meets_one_who_is_behind: bool) -> NodeSet {
     mesh.partition([NodeSet::from([0, 2]), [1, 3, 4].into()]);
     mesh.wait_for(secs(120), |mesh| mesh.update(0, group, removal) == UpdateState::Applied);
     mesh.heal();
+    meets_one_who_is_behind.then(|| crate::unite(&mut mesh, 2, group));
     mesh.run_for(secs(60));
+    crate::let_in_waiting(&mut mesh, 2, group, &[3, 4]);
     mesh.roster(2, group)
 }
 
@@ -94,14 +96,12 @@ fn a_removal_from_an_old_disk_overturns_whom_a_thief_invites_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "the guests are out")]
-fn known_issue_a_removal_from_an_old_disk_puts_out_no_guest_of_its_person() {
+fn the_guests_whom_a_removal_from_an_old_disk_had_not_seen_wait_for_one_tap() {
     assert_eq!(removes_from_a_backup(false), [0, 2, 3, 4].into(), "the guests are out");
 }
 
 #[test]
-#[should_panic(expected = "the guests are out")]
-fn known_issue_nor_does_it_if_the_first_to_answer_has_not_heard_of_them() {
+fn unseen_guests_wait_for_one_tap_if_the_first_to_answer_has_not_heard_of_them() {
     assert_eq!(removes_from_a_backup(true), [0, 2, 3, 4].into(), "the guests are out");
 }
 

@@ -157,8 +157,7 @@ fn nobody_is_offered_who_came_through_someone_removed_for_cause_even_once_they_a
 }
 
 #[test]
-#[should_panic(expected = "they stay, and nobody is asked")]
-fn known_issue_a_removal_for_cause_questions_a_tap_that_it_had_not_seen() {
+fn a_removal_for_cause_undoes_a_tap_that_it_had_not_seen() {
     let (mut mesh, group) = overturned(false);
     let (inviter, guests) = (mesh.person(3), people(&mesh, 4..7));
     mesh.partition([0..1, 1..7]);
@@ -166,10 +165,13 @@ fn known_issue_a_removal_for_cause_questions_a_tap_that_it_had_not_seen() {
     mesh.command(1, |node, now| node.let_in(now, group, &guests));
     mesh.run_for(secs(5));
     mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.group(0, group).unwrap().members.len() > 3);
+    mesh.send(0, group, "not for the guests");
     mesh.run_for(secs(30));
-    let view = mesh.group(0, group).unwrap();
-    let is_heeded = view.members.len() == 3 || !view.questions.is_empty();
-    assert!(is_heeded, "they stay, and nobody is asked");
+    mesh.converge(group, 0..3);
+    assert_all_offer(&mut mesh, group, &[]);
+    assert_eq!(mesh.inbox(2, group), ["not for the guests"]);
+    (4..7).for_each(|guest| assert_eq!(mesh.inbox(guest, group), [""; 0]));
 }
 
 #[test]

@@ -248,8 +248,7 @@ fn a_further_restart_does_not_end_the_wait() {
     come_back_without_the_witness(5, 0, &[NodeFault::Wipe, NodeFault::PowerLoss]);
 }
 
-/// The invitation that brought node 0 back had not seen it leave, so it takes one that has. What
-/// it had written is unsent by then, and it writes that again.
+/// The invitation that brought node 0 back had not seen it leave, so it takes one that has.
 fn invite_again_and_judge(mesh: &mut Script, group: GroupId) {
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(0));
@@ -271,7 +270,6 @@ fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_t
     mesh.run_for(secs(60));
     cut_off(&mut mesh, &[WITNESS]);
     mesh.add(3, group, 0);
-    write(&mut mesh, group);
     mesh.run_for(secs(30));
     invite_again_and_judge(&mut mesh, group);
 }
@@ -285,7 +283,6 @@ fn one_that_did_not_delete_the_group_seals_nothing_for_the_thief_either() {
     mesh.run_for(secs(65));
     cut_off(&mut mesh, &[WITNESS]);
     mesh.add(3, group, 0);
-    write(&mut mesh, group);
     mesh.run_for(secs(30));
     invite_again_and_judge(&mut mesh, group);
 }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use test_case::test_case;
 use tidewater_core::{
     Identity, PersonId, UpdateId,
     api::{FallenRemoval, Happening, Standing, UpdateState},
@@ -70,9 +71,16 @@ fn hand_over(siege: &mut Siege, enemy: &mut Enemy, to: u32, more: &[SignedUpdate
 
 /// `members` honest members, who have all heard that the next node was stolen and removed.
 fn after_a_theft(members: u32, spare_nodes: u32) -> (Siege, Enemy) {
+    after_a_removal(members, spare_nodes, false)
+}
+
+fn after_a_removal(members: u32, spare_nodes: u32, is_for_cause: bool) -> (Siege, Enemy) {
     let mut siege = Siege::start(members + 1, members + 1 + spare_nodes);
     let (id, thief) = (siege.id, siege.turn(members));
-    siege.remove(0, id, members);
+    match is_for_cause {
+        true => siege.remove_for_cause(0, id, members),
+        false => siege.remove(0, id, members),
+    };
     siege.run_for(2 * SETTLE);
     assert!((0..members).all(|node| !siege.is_seated(node, thief.forger.id())));
     (siege, thief)
@@ -88,7 +96,7 @@ fn assert_nobody_is_out(siege: &Siege, nodes: Range<u32>) {
 
 /// The thief talks to no member. It needs only the card of a colleague who is added later.
 fn recruit_a_later_joiner(members: u32, wait: Duration) {
-    let (mut siege, mut thief) = after_a_theft(members, 1);
+    let (mut siege, mut thief) = after_a_removal(members, 1, true);
     let (id, colleague) = (siege.id, members + 1);
     siege.people(0..members).into_iter().for_each(|person| _ = thief.forger.remove(person));
     thief.forger.update(invite(&siege, [colleague]));
@@ -118,10 +126,11 @@ fn nor_is_it_in_a_group_of_a_hundred() {
     recruit_a_later_joiner(100, SETTLE);
 }
 
-#[test]
-fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner() {
+#[test_case(true; "for cause")]
+#[test_case(false; "without cause")]
+fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner(is_for_cause: bool) {
     let (stolen, colleague, spare) = (6, 7, 8);
-    let (mut siege, mut thief) = after_a_theft(6, 2);
+    let (mut siege, mut thief) = after_a_removal(6, 2, is_for_cause);
     // The spare node is the thief's own radio, with the shipped program and a new identity.
     let (id, second) = (siege.id, siege.identity(spare).clone());
     let join = thief.forger.update(invite(&siege, [spare, colleague])).id();
@@ -141,7 +150,10 @@ fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner()
     siege.send(0, id, "the safe house is at 12 Mill Lane");
     siege.run_for(SETTLE);
     assert_eq!(siege.inbox(spare, id), [""; 0]);
-    assert_nobody_is_out(&siege, 0..stolen);
+    match is_for_cause {
+        true => assert_nobody_is_out(&siege, 0..stolen),
+        false => assert!(siege.group(0, id).unwrap().doubted.contains(&second.id())),
+    }
 }
 
 /// The thief greets a joiner before any member does, with the real ledger and one removal more.
@@ -149,7 +161,7 @@ fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner()
 #[test]
 fn a_joiner_who_hears_a_thief_first_neither_offers_nor_builds_on_what_it_was_told() {
     for victim in [1, 2] {
-        let (mut siege, mut thief) = after_a_theft(4, 1);
+        let (mut siege, mut thief) = after_a_removal(4, 1, true);
         let (id, joiner) = (siege.id, 5);
         siege.partition([0..5, 5..6]);
         siege.add(1, id, joiner);
@@ -163,6 +175,79 @@ fn a_joiner_who_hears_a_thief_first_neither_offers_nor_builds_on_what_it_was_tol
         siege.run_for(6 * SETTLE);
         assert_nobody_is_out(&siege, 0..4);
         assert!(siege.agree(id, [0, joiner]) && siege.roster(joiner, id).contains(victim));
+    }
+}
+
+/// Each of these nodes that can still write does. Nothing is sealed for the thief or its puppet, which
+/// run the shipped program. Returns how many messages were sealed.
+#[track_caller]
+fn check_nothing_is_read(siege: &mut Siege, writers: NodeSet, thieves: [u32; 2]) -> usize {
+    let id = siege.id;
+    siege.inflict(thieves[0], NodeFault::Start);
+    let writers =
+        Vec::from_iter(writers.iter().filter(|&it| siege.is_seated(it, siege.person(it))));
+    let sent = Vec::from_iter(writers.iter().map(|&it| siege.send(it, id, "12 Mill Lane")));
+    siege.run_for(2 * SETTLE);
+    for thief in thieves {
+        assert_eq!([siege.inbox(thief, id), siege.ahead(thief, id)].concat(), [""; 0]);
+    }
+    let is_sealed = |&(&node, message): &(_, _)| siege.delivery(node, id, message).epoch.is_some();
+    let sealers = Vec::from_iter(writers.iter().zip(sent).filter(is_sealed).map(|it| *it.0));
+    for &node in &sealers {
+        assert!(thieves.iter().all(|&it| !siege.roster(node, id).contains(it)), "at {node}");
+    }
+    sealers.len()
+}
+
+/// What an ordinary removal gives away. The thief puts out the `victims` through a colleague whom it has met
+/// first, and brings a puppet.
+#[test_case(6, 2..3; "one of six")]
+#[test_case(6, 0..6; "all of six")]
+#[test_case(100, 2..3; "one of a hundred")]
+fn someone_removed_without_cause_reads_nothing_through_a_later_joiner(
+    members: u32,
+    victims: Range<u32>,
+) {
+    let (mut siege, mut thief) = after_a_removal(members, 2, false);
+    let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
+    siege.people(victims.clone()).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    thief.forger.update(invite(&siege, [colleague, puppet]));
+    hand_over(&mut siege, &mut thief, colleague, &[]);
+    siege.run_for(SETTLE);
+
+    siege.add(1, id, colleague);
+    siege.run_for(3 * SETTLE);
+    assert!(victims.clone().all(|it| !siege.is_seated(1, siege.person(it))));
+    // With no member left in the thief's ledger, the colleague can't tell which is the real one.
+    let asked = siege.group(colleague, id).unwrap().other_side;
+    assert_eq!(asked.is_some(), victims.contains(&0));
+    if let Some(side) = asked {
+        assert_eq!(side.removes, [thief.forger.id()]);
+        siege.command(colleague, |node, now| node.unite(now, id, side.id));
+    }
+    let sealed = check_nothing_is_read(&mut siege, [0, 1, colleague].into(), [members, puppet]);
+    assert_eq!(sealed, if victims.contains(&0) { 0 } else { 3 });
+}
+
+#[test]
+fn someone_removed_without_cause_reads_nothing_through_a_joiner_who_hears_it_first() {
+    for victim in [1, 2] {
+        let (mut siege, mut thief) = after_a_removal(4, 2, false);
+        let (id, joiner, puppet) = (siege.id, 5, 6);
+        siege.partition([0..5, 5..7]);
+        siege.add(1, id, joiner);
+        siege.run_for(SETTLE);
+        thief.forger.remove(siege.person(victim));
+        thief.forger.update(invite(&siege, [puppet]));
+        thief.forger.ledger.insert_all(siege.stranger(1, 0).forger.ledger.updates());
+        hand_over(&mut siege, &mut thief, joiner, &[]);
+        assert!(siege.is_seated(joiner, siege.person(puppet)), "it was not taken in");
+        siege.send(joiner, id, "written at once");
+        siege.run_for(SETTLE);
+
+        siege.heal();
+        siege.run_for(6 * SETTLE);
+        assert!(check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]) >= 2);
     }
 }
 

@@ -389,7 +389,10 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
 
     siege.partition([0..2, 2..4]);
     thief.reaches = (2..3).into();
-    siege.people(0..3).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    siege
+        .people(0..3)
+        .into_iter()
+        .for_each(|person| _ = thief.forger.remove_for(person, Cause::Distrust));
     let profile = Card::from_text(&siege.card(2)).unwrap().profile;
     thief.forger.update(Action::Join(vec![Invite { profile, generation: 1 }]));
     press_ledger(&mut siege, &mut thief);

@@ -55,15 +55,6 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
         self.camps[camp].nodes.iter().copied().filter(move |&node| !self.is_removed(node, camp))
     }
 
-    /// Whether a node is on this camp's side of any schism. One that is out of both groups is on
-    /// neither side: what it says of an update can't be true of both.
-    pub fn is_with(&self, camp: usize, node: Node) -> bool {
-        match self.side(node) {
-            Some(side) => !self.are_rivals(camp, side),
-            None => (0..self.camps.len()).all(|other| !self.are_rivals(camp, other)),
-        }
-    }
-
     /// Pairs of members in reach that report different epochs: one pair for each straggler.
     pub fn disagreements(&self) -> impl Iterator<Item = (Node, Node)> {
         let period = self.case.run.mesh.at(self.at);
@@ -81,23 +72,16 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
         })
     }
 
-    /// Whether all members in reach agree, but for schisms that both sides report.
+    /// Whether all members in reach agree.
     pub fn are_at_peace(&self) -> bool {
-        self.disagreements().next().is_none() && self.schisms().all(|(.., reported)| reported)
+        self.disagreements().chain(self.schisms()).next().is_none()
     }
 
-    /// Rival camps in reach of each other, and whether both say so.
-    pub fn schisms(&self) -> impl Iterator<Item = (&Camp<'a>, &Camp<'a>, bool)> {
-        let pairs = self.rivals.iter().map(|&(a, b)| (&self.camps[a], &self.camps[b]));
-        pairs
-            .filter(|(a, b)| a.nodes.iter().any(|&node| self.reaches(b, node)))
-            .map(|(a, b)| (a, b, self.reports_schism(a) && self.reports_schism(b)))
-    }
-
-    /// Whether two nodes are on opposite sides of a schism that both sides report.
-    pub fn are_in_schism(&self, a: Node, b: Node) -> bool {
-        self.side(a).zip(self.side(b)).is_some_and(|(a, b)| {
-            self.are_rivals(a, b) && [a, b].iter().all(|&it| self.reports_schism(&self.camps[it]))
+    /// One node of each, for rival camps in reach of each other.
+    pub fn schisms(&self) -> impl Iterator<Item = (Node, Node)> {
+        self.rivals.iter().filter_map(|&(a, b)| {
+            let (a, b) = (&self.camps[a], &self.camps[b]);
+            Some((*a.nodes.iter().find(|&&node| self.reaches(b, node))?, b.nodes[0]))
         })
     }
 
@@ -121,11 +105,6 @@ impl<'a, R: Fn(Node, Node) -> bool> Camps<'a, R> {
         let taken_in = self.case.group.view(node, self.at).is_out()
             || self.camps.iter().enumerate().any(lacks);
         taken_in && self.case.seats.endings(node, self.at).next().is_some()
-    }
-
-    fn side(&self, node: Node) -> Option<usize> {
-        let own = self.camps.iter().position(|camp| camp.nodes.contains(&node));
-        own.or_else(|| self.camps.iter().position(|camp| camp.roster.lists(node)))
     }
 
     fn are_rivals(&self, a: usize, b: usize) -> bool {

@@ -6,6 +6,7 @@ mod calm;
 mod camps;
 mod debts;
 mod lives;
+mod questions;
 mod reach;
 mod seats;
 

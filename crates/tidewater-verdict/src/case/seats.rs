@@ -10,7 +10,7 @@ use crate::{
 pub struct Seats<'a> {
     group: &'a GroupFacts,
     /// For each person and generation: from the first word that the seat stands to the first that
-    /// it does not, unless the group kept it in the end.
+    /// it does not, unless a tap gave it back or the group kept it in the end.
     terms: BTreeMap<Node, BTreeMap<u32, Range<Micros>>>,
     /// The roster of the epoch that most nodes ended in.
     pub prevailing: Roster,
@@ -30,6 +30,8 @@ impl<'a> Seats<'a> {
                 let term = seats.entry(report.generation).or_insert(report.said.at..Micros::MAX);
                 if report.state != SeatState::Standing {
                     term.end = term.end.min(report.said.at);
+                } else if is_tapped_back(group, person, report, term.end) {
+                    term.end = Micros::MAX;
                 }
             }
             let Some(last) = seats.values_mut().next_back() else { continue };
@@ -111,6 +113,12 @@ impl<'a> Seats<'a> {
         let logged = effects.clone().filter(is_own).rfind(|report| {
             Some(report.said) < first_word && (update.due.is_none() || report.said > update.started)
         });
+        // A tap for someone who is listed gives no new seat.
+        if logged.is_none() && self.group.taps.iter().any(|tap| tap.made == update.started) {
+            let known = reports.iter().filter(is_own).rfind(|report| report.said < update.started);
+            let newest = || self.generation(person, update.started.at);
+            return Some((person, known.map_or_else(newest, |report| report.generation)));
+        }
         // Others may be late to report a removal that this starter made before the call.
         let is_news = |report: &&SeatReport| {
             let mut earlier = effects.clone().take_while(|other| other.said < update.started);
@@ -177,6 +185,14 @@ impl<'a> Seats<'a> {
             && !report.replayed
             && held.is_none_or(|held| held.generation <= report.generation)
     }
+}
+
+/// Whether a report is of a tap for a seat that was held at this time, and that nobody has ended.
+fn is_tapped_back(group: &GroupFacts, person: Node, report: &SeatReport, held: Micros) -> bool {
+    let mut taps = group.taps.iter().filter(|tap| (held..=report.said.at).contains(&tap.made.at));
+    let mut earlier = group.reports_on(person).iter().take_while(|it| it.said < report.said);
+    taps.any(|tap| tap.node == report.by && group.named[&tap.number].lists(person))
+        && !earlier.any(|it| (it.generation, it.state) == (report.generation, SeatState::Removed))
 }
 
 /// The epoch that most of these are, the higher of two that tie.

@@ -22,7 +22,7 @@ pub use updates::{UpdateFacts, Word};
 use crate::{
     history::{
         Call, CellIndex, Cells, Command, Entry, FORMAT, Fault, Group, Happening, Header, Micros,
-        Mode, Node, Offered, Outcome, Phase, Record, Recovery, Reply, UpdateKind, Vain,
+        Mode, Node, Offered, Outcome, Phase, Question, Record, Recovery, Reply, UpdateKind, Vain,
     },
     limits::{EVENT_LAG_US, SECOND_US},
 };
@@ -101,6 +101,10 @@ impl Facts {
                 node.read(event);
                 let (life, replayed) = (node.life(), node.is_replay(event.cursor));
                 self.group(event.group)?.event(now, life, replayed, event);
+            }
+            &Entry::Question(Question { node, group, id }) => {
+                let life = self.node(node).life();
+                self.group(group)?.questions.entry(node).or_default().push((now, life, id));
             }
             Entry::Snapshot(snapshot) => {
                 self.old_states_max = self.old_states_max.max(snapshot.old_states);
@@ -258,6 +262,7 @@ fn highest_node(entry: &Entry) -> Option<Node> {
             Happening::Update { kind: UpdateKind::Join(person), .. } => Some(*person),
             Happening::Update { .. } | Happening::Standing(_) => None,
         }),
+        Entry::Question(question) => Some(question.node),
         Entry::Snapshot(snapshot) => Some(snapshot.node),
         Entry::Inbox { node, .. } | Entry::Usage { node, .. } => Some(*node),
         Entry::Stats { node, .. } | Entry::SentInSetUp { node, .. } => Some(*node),

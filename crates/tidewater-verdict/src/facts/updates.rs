@@ -12,8 +12,6 @@ pub struct UpdateFacts {
     pub started: Moment,
     /// None for set-up's updates, and for those that a node starts by itself.
     pub due: Option<Micros>,
-    /// Whether its call only [answered its node](crate::history::Call::is_answer).
-    pub is_answer: bool,
     /// When the starter's client was given its ID.
     pub replied: Option<Moment>,
     /// All that the life which started it has said of it.
@@ -30,9 +28,9 @@ pub struct Word {
 }
 
 impl UpdateFacts {
-    /// Whether the scenario called for it, and not the node itself or something that the node said.
+    /// Whether the drill called for it, and not the node itself.
     pub fn is_load(&self) -> bool {
-        self.due.is_some() && !self.is_answer
+        self.due.is_some()
     }
 
     pub fn state(&self) -> UpdateState {

@@ -21,10 +21,6 @@ pub struct Call {
     /// How long before this record it was made, where the drill wrote it down late.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag: Option<Micros>,
-    /// Whether it is a removal that only answers the node's word that this person is with the other
-    /// side of a schism. That is part of coming to agree, so it buys no time.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_answer: bool,
     /// The people whom a tap names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub named: Vec<Node>,
@@ -52,6 +48,19 @@ pub enum Command {
     PassOver(Node),
     /// Let in all whom the node has offered to. Its log tells of a join for each.
     Tap,
+    /// Take the ledger that the node has [asked](Question) about.
+    Take,
+}
+
+/// What a node asks its user from now on about a ledger that it has refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// The node.
+    pub node: Node,
+    /// The group.
+    pub group: Group,
+    /// The node's name for the question, or none if it asks no more.
+    pub id: Option<Id>,
 }
 
 /// The end of a [`Call`].

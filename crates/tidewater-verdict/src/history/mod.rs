@@ -12,7 +12,7 @@ mod world;
 
 use serde::{Deserialize, Serialize};
 
-pub use client::{Attack, Call, Command, Outcome, Reply, Snapshot, Traffic, Volume};
+pub use client::{Attack, Call, Command, Outcome, Question, Reply, Snapshot, Traffic, Volume};
 pub use event::{
     DeliveryState, Epoch, EpochId, Event, Happening, Message, Refusal, SeatState, Standing,
     UpdateKind, UpdateState, Via,
@@ -67,6 +67,8 @@ pub enum Entry {
     Reply(Reply),
     /// A client read this from its node's event log.
     Event(Event),
+    /// A client found that its node's question had changed.
+    Question(Question),
     /// A client asked its node how a group stands.
     Snapshot(Snapshot),
     /// A client read its node's whole inbox again, as far as it had read it before.

@@ -26,9 +26,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
     let reach = case.reach.at(case.end);
     for (index, camp) in camps.camps.iter().enumerate() {
         let members: Vec<Node> = camps.members(index).collect();
-        let is_heard = |starter| {
-            camps.is_with(index, starter) && members.iter().any(|&m| reach.joins(m, starter))
-        };
+        let is_heard = |starter| members.iter().any(|&member| reach.joins(member, starter));
         if !members.is_empty() {
             check_roster(case, camp, &implied_seats(case, &members, is_heard), findings);
         }

@@ -49,7 +49,7 @@ pub enum Clause {
     DifferentEpochs,
     /// Two members of a calm group do.
     DifferentWhenCalm,
-    /// The group is two, and they do not both say so.
+    /// The group is two, and no user is being asked about it.
     SilentSchism,
     /// A message sent after a removal was shown to the removed member.
     ShownToRemoved,

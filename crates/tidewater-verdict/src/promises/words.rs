@@ -154,14 +154,12 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
         && ends_listed(case, update.starter, person, ..)
 }
 
-/// Whether the group lists a person in the end. Where it ends in pieces, by a schism or a cut that
-/// nobody spans, the starter's word is about those in its reach.
+/// Whether the group lists a person in the end. Where it ends in pieces, by a cut that nobody spans,
+/// the starter's word is about those in its reach. If they differ, it is about the largest.
 ///
-/// Rivals lack each other's members whatever the starter did. So where those in its reach differ,
-/// a smaller side's roster makes the word true only if the starter's removal of a seat of one of
-/// these `generations` came to that side. Where none is left in its reach, so does the last
-/// epoch of a member who took that removal and was then destroyed, unless the starter has met the
-/// rest of the group since.
+/// Where none is left there, the word is true of a piece that took the starter's removal of a seat of
+/// one of these `generations`. So it is of the last epoch of a member who took it and was then
+/// destroyed, unless the starter has met the rest of the group since.
 fn ends_listed(
     case: &Case,
     starter: Node,
@@ -176,12 +174,8 @@ fn ends_listed(
         (report.state, report.by) == (SeatState::Removed, starter)
             && generations.contains(&report.generation)
     });
-    let takings: Vec<&SeatReport> = takers.collect();
-    let takers: Vec<Node> = takings.iter().map(|report| report.reporter).collect();
-    let has_taken_it = |camp: &&Camp| {
-        takers.iter().any(|taker| camp.nodes.contains(taker))
-            || takings.iter().any(|taking| is_inherited(case, camp, person, taking))
-    };
+    let takers: Vec<Node> = takers.map(|report| report.reporter).collect();
+    let has_taken_it = |camp: &&Camp| takers.iter().any(|taker| camp.nodes.contains(taker));
     let died_without = |&taker: &Node| {
         // Its very last view is the blank one that its end left.
         let last =
@@ -214,30 +208,8 @@ fn ends_listed(
                 && !takers.iter().any(died_without)
                 && !camps.camps.iter().any(is_true_of)
         }
-        _ => case.seats.prevailing.lists(person) && !lacking.iter().any(has_taken_it),
+        _ => case.seats.prevailing.lists(person),
     }
-}
-
-/// Later joiners report nothing of what came before them. Such a side has a removal if one who had
-/// taken it committed the very epoch of that side's branch that drops the person.
-fn is_inherited(case: &Case, camp: &Camp, person: Node, taking: &SeatReport) -> bool {
-    let epochs = &case.group.epochs;
-    let lists = |id| epochs.get(id).is_some_and(|epoch| epoch.roster.lists(person));
-    let is_still_held = |until: Moment| {
-        case.run.node(taking.reporter).last_disk_has((taking.life, taking.said.at), until.at)
-            && !case.group.reports_on(person).iter().any(|report| {
-                report.reporter == taking.reporter
-                    && report.state == SeatState::Standing
-                    && (taking.said..until).contains(&report.said)
-            })
-    };
-    epochs.branch(camp.epoch).filter_map(|id| epochs.get(id)).any(|epoch| {
-        epoch.author == taking.reporter
-            && epoch.reported > taking.said
-            && is_still_held(epoch.reported)
-            && !lists(epoch.id)
-            && epochs.parent(epoch.id).is_some_and(lists)
-    })
 }
 
 /// Whether a member that the group ends with has had ten seconds on end to tell a node its news.
@@ -383,6 +355,6 @@ fn is_of_the_other_side(
     let since = case.group.views_from(report.reporter, report.said.at).iter();
     let mut entered = since.filter(|view| view.since <= at).filter_map(|view| view.claim());
     !lists(head)
-        && case.camps(at).are_in_schism(starter, report.reporter)
+        && case.are_in_schism((starter, report.reporter), at)
         && !entered.any(|id| lists(id) && epochs.descends(head, id))
 }

@@ -18,7 +18,6 @@ struct Judgement {
     figures: Figures,
     waived: usize,
     passed_over: usize,
-    parted: usize,
     taps: usize,
     turned_away: usize,
     held_only_by_waiver: bool,
@@ -29,15 +28,14 @@ impl Judgement {
         let (mut findings, mut figures) = (Findings::default(), Figures::new(run));
         promises::check_inboxes(run, &mut findings);
         let (mut waived, mut turned_away, mut unwaived) = (0, 0, Findings::default());
-        let (mut passed_over, mut parted, mut taps) = (0, 0, 0);
+        let (mut passed_over, mut taps) = (0, 0);
         for mut case in Case::all(run) {
             findings.group = Some(case.number);
             promises::check(&case, &mut findings);
             figures.measure(&case);
             turned_away += promises::turned_away(&case);
             passed_over += case.passed_over();
-            parted += case.group.updates.iter().filter(|update| update.is_answer).count();
-            taps += case.group.taps.len() + case.group.withdrawals.len();
+            taps += case.group.taps.len() + case.group.takes.len() + case.group.withdrawals.len();
             waived += case.reach.waived(&case.seats, case.end);
             if case.reach.forget_islands() {
                 promises::check(&case, &mut unwaived);
@@ -45,24 +43,14 @@ impl Judgement {
         }
         findings.violations.sort_by_key(|violation| violation.clause);
         let held_only_by_waiver = findings.broken.is_empty() && !unwaived.broken.is_empty();
-        Judgement {
-            findings,
-            figures,
-            waived,
-            passed_over,
-            parted,
-            taps: taps + parted,
-            turned_away,
-            held_only_by_waiver,
-        }
+        Judgement { findings, figures, waived, passed_over, taps, turned_away, held_only_by_waiver }
     }
 }
 
 impl Report {
     pub(crate) fn of(header: &Header, run: &Facts) -> Report {
         let judged = Judgement::of(run);
-        let Judgement { findings, figures, waived, passed_over, parted, taps, turned_away, .. } =
-            judged;
+        let Judgement { findings, figures, waived, passed_over, taps, turned_away, .. } = judged;
         let Figures { mut waits, mut updates, mut rejoins, forks, .. } = figures;
         let air = air(run, waits.floor_bytes);
         let air_over_floor = ratio(air.bytes as f64, air.floor_bytes as f64);
@@ -78,7 +66,6 @@ impl Report {
             skipped: run.skipped,
             excused: waits.excused + findings.excused,
             passed_over,
-            parted,
             taps,
             waived,
             turned_away,

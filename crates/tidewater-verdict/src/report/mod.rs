@@ -44,9 +44,7 @@ pub struct Report {
     pub excused: u64,
     /// Members whom the drill passed over, once for each group and life of a node that waited for them.
     pub passed_over: usize,
-    /// Removals that the drill made since a node said that someone was with the other side of a schism.
-    pub parted: usize,
-    /// The drill's answers to questions about members: its taps for a waiting list, its withdrawals, and those removals.
+    /// The drill's answers to questions about members: its taps for a waiting list, its withdrawals, and the ledgers that it took.
     pub taps: usize,
     /// Pairs of a group's members that were kept apart, for a time, only for want of an address.
     pub waived: usize,

@@ -54,14 +54,14 @@ impl Report {
         let (sent, saved) = (messages.sent, messages.saved);
         let (started, applied, refused) = (updates.started, updates.applied, updates.refused);
         let (unaccounted, skipped) = (updates.unaccounted, self.skipped);
-        let Report { turned_away, waived, passed_over, parted, taps, .. } = self;
+        let Report { turned_away, waived, passed_over, taps, .. } = self;
         let messages = format!(
             "{sent} sent, {saved} saved, {turned_away} turned away; {never_shown} never shown, \
              {excused} excused, {waived} pairs of members waived, {passed_over} passed over"
         );
         let updates = format!(
             "{started} started, {applied} applied, {refused} refused, {unaccounted} unaccounted; \
-             {skipped} actions skipped, {taps} taps, {parted} removals of the parted"
+             {skipped} actions skipped, {taps} taps"
         );
         let old_states = self.old_states_max;
         let epochs = format!("{forks} forks, {schisms} schisms, at most {old_states} old states");

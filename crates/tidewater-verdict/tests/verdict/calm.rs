@@ -62,40 +62,6 @@ fn load_commits_backups_and_the_faults_of_strangers_restart_nothing() {
 }
 
 #[test]
-fn a_removal_that_only_answers_its_node_restarts_nothing_and_is_counted() {
-    for is_replied in [true, false] {
-        let story = |is_answer: bool| {
-            let mut story = Story::new();
-            story.join(0, (4, 0), &[1, 2, 3, 4]);
-            story.wait(20_000);
-            let refresh = story.start(0, Command::Refresh);
-            let epoch = story.draft(0, &[0, 1, 2, 3, 4]);
-            for node in [0, 1, 2, 4] {
-                story.enter_with(node, epoch, |entry| entry.leaf_serial = epoch.0);
-            }
-            story.say(refresh, UpdateState::Applied);
-            story.wait(5000);
-            let removal = story.call(0, Command::Remove(4));
-            if is_answer {
-                story.was_an_answer();
-            }
-            if is_replied {
-                story.reply(removal, Outcome::Accepted(removal.id));
-            }
-            story.seat(&[0, 1, 2, 3, 4], (4, 0), SeatState::Removed, 0);
-            story.tell(4, Happening::Standing(Standing::Out));
-            commit_without_3(&mut story, 0);
-            story.say(removal, UpdateState::Applied);
-            story.wait(5001);
-            story.enter_with(3, story.epoch(0), |entry| entry.leaf_serial = epoch.0);
-            story
-        };
-        assert_eq!(story(false).holds().parted, 0);
-        assert_eq!(story(true).breaks(LATE).parted, 1);
-    }
-}
-
-#[test]
 fn a_heal_restarts_the_ten_seconds_of_those_whom_the_partition_named() {
     for (side, broken) in [(2, &[][..]), (4, LATE)] {
         let mut story = Story::new();
@@ -203,8 +169,8 @@ fn a_member_counts_whatever_it_believes_for_as_long_as_another_lists_it() {
 }
 
 #[test]
-fn only_a_schism_that_both_sides_report_excuses_a_calm_group() {
-    for (reporters, broken) in [(&MEMBERS[..], &[][..]), (&[0, 1], LATE)] {
+fn only_a_schism_that_a_user_is_asked_about_excuses_a_calm_group() {
+    for (question, broken) in [(Some(1), &[][..]), (None, LATE)] {
         let mut story = Story::new();
         story.split(&[0, 1], &[2, 3]);
         // No removal is reported applied until the end, so all four are members still.
@@ -218,11 +184,11 @@ fn only_a_schism_that_both_sides_report_excuses_a_calm_group() {
             story.enter(&side, epoch);
         }
         story.fault(Fault::Heal);
-        let schism = Happening::Standing(Standing::Schism);
-        reporters.iter().for_each(|&node| story.tell(node, schism.clone()));
+        MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+        story.ask(0, question);
         story.wait(11_000);
-        MEMBERS.iter().for_each(|&node| story.tell(node, schism.clone()));
         removals.into_iter().for_each(|removal| story.say(removal, UpdateState::Applied));
+        MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Out)));
         story.breaks(broken);
     }
 }

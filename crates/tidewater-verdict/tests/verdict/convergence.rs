@@ -126,23 +126,73 @@ fn a_member_who_is_invited_again_counts_again() {
     story.breaks(&[Clause::DifferentEpochs]);
 }
 
-/// Each half of the group removes the other, and then these nodes report a schism.
-fn mutual_removal(reporters: &[Node]) -> Story {
+/// Each half of the group removes the other, and all report a schism as the quiet phase begins.
+fn mutual_removal() -> Story {
     let mut story = Story::new();
     story.split(&[0, 1], &[2, 3]);
     for (starter, person, follower) in [(0, 2, 1), (0, 3, 1), (2, 0, 3), (2, 1, 3)] {
         story.remove(starter, person, &[follower]);
     }
+    story.quiet();
     story.fault(Fault::Heal);
-    reporters.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+    MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+    story
+}
+
+/// Each half learns that it is out, which leaves nobody.
+fn united(mut story: Story) -> Story {
+    MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Out)));
     story
 }
 
 #[test]
-fn a_schism_must_be_reported_by_both_sides() {
-    assert_eq!(mutual_removal(&MEMBERS).holds().schisms, 1);
-    mutual_removal(&[0, 1]).breaks(&[Clause::SilentSchism]);
-    mutual_removal(&[]).breaks(&[Clause::SilentSchism]);
+fn a_schism_that_all_report_and_nobody_is_asked_about_is_no_excuse() {
+    assert_eq!(mutual_removal().breaks(&[Clause::WrongRoster, Clause::SilentSchism]).schisms, 1);
+}
+
+#[test]
+fn a_schism_lasts_only_while_a_running_node_asks_a_question_that_is_unanswered() {
+    let silent = &[Clause::SilentSchism][..];
+    let cases: [(fn(&mut Story), _); 4] = [
+        (|_| {}, &[][..]),
+        (|story| story.ask(0, None), silent),
+        (|story| story.fault(Fault::Kill(vec![0])), silent),
+        (|story| _ = (story.take(0), story.ask(0, Some(1))), silent),
+    ];
+    for (then, broken) in cases {
+        let mut story = mutual_removal();
+        story.ask(0, Some(1));
+        story.wait(11_000);
+        then(&mut story);
+        story.wait(11_000);
+        united(story).breaks(broken);
+    }
+}
+
+#[test]
+fn the_question_has_ten_seconds_and_so_has_its_answer() {
+    for (asks_ms, unites_ms) in [(10_000, 9_999), (10_001, 1), (1, 10_001)] {
+        let mut story = mutual_removal();
+        story.wait(asks_ms);
+        story.ask(0, Some(1));
+        story.wait(5_000);
+        story.take(0);
+        story.ask(0, None);
+        story.wait(unites_ms);
+        let is_late = asks_ms.max(unites_ms) > 10_000;
+        assert_eq!(
+            united(story).breaks(if is_late { &[Clause::SilentSchism] } else { &[] }).taps,
+            1
+        );
+    }
+}
+
+#[test]
+fn a_question_excuses_no_member_who_only_lags_behind_its_own_side() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1]);
+    story.ask(0, Some(1));
+    story.breaks(&[Clause::WrongRoster, Clause::DifferentEpochs]);
 }
 
 #[test]
@@ -151,6 +201,9 @@ fn calling_a_fork_a_schism_does_not_make_it_one() {
     let epoch = story.commit(0, &MEMBERS);
     story.enter(&[1], epoch);
     MEMBERS.iter().for_each(|&node| story.tell(node, Happening::Standing(Standing::Schism)));
+    let rival = story.commit(2, &MEMBERS);
+    story.enter(&[3], rival);
+    story.ask(0, Some(1));
     assert_eq!(story.breaks(&[Clause::DifferentEpochs]).schisms, 0);
 }
 

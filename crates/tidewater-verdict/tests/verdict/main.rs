@@ -6,6 +6,7 @@ mod calm;
 mod convergence;
 mod figures;
 mod files;
+mod holds;
 mod moves;
 mod old_seats;
 mod order;

@@ -60,30 +60,6 @@ fn late_news_of_an_old_removal_does_not_make_a_new_one_already_done() {
 }
 
 #[test]
-fn a_side_of_a_schism_that_took_a_starters_old_removal_has_not_taken_its_new_one() {
-    for has_come in [false, true] {
-        let mut story = Story::new();
-        story.remove(3, 0, &[1, 2]);
-        story.wait(1);
-        story.join(1, (0, 1), &[0, 2, 3]);
-        story.wait(1);
-        story.split(&[0, 1], &[2, 3]);
-        story.remove(0, 2, &[1]);
-        story.remove(0, 3, &[1]);
-        let removal = story.start(3, Command::Remove(0));
-        story.seat(if has_come { &[2, 3] } else { &[3] }, (0, 1), SeatState::Removed, 3);
-        story.remove(2, 1, &[]);
-        story.remove(2, 3, &[]);
-        story.unseat(2, (0, 1), &[]);
-        story.fault(Fault::Heal);
-        (0..3).for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
-        story.tell(3, Happening::Standing(Standing::Out));
-        story.say(removal, UpdateState::Applied);
-        story.breaks(if has_come { &[] } else { &[Clause::UntrueWord] });
-    }
-}
-
-#[test]
 fn a_removal_that_waited_after_a_restore_is_of_the_last_seat_that_its_starter_ended() {
     for ends_new_seat in [false, true] {
         let mut story = seated_again();
@@ -226,7 +202,7 @@ fn a_seat_that_only_the_other_side_of_a_schism_has_given_is_not_one_that_a_start
         story.remove(2, 0, &[4]);
         story.remove(2, 1, &[4]);
         story.fault(Fault::Heal);
-        (0..5).for_each(|node| story.tell(node, Happening::Standing(Standing::Schism)));
+        story.ask(2, Some(1));
         story.wait(1);
         let removal = story.start(2, Command::Remove(3));
         story.wait(100);

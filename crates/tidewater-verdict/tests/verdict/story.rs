@@ -107,11 +107,6 @@ impl Story {
         self.last_call().lag = Some(ms * 1000);
     }
 
-    /// Says that the last call only answered its node.
-    pub fn was_an_answer(&mut self) {
-        self.last_call().is_answer = true;
-    }
-
     fn last_call(&mut self) -> &mut Call {
         let mut calls = self.records.iter_mut().rev().filter_map(|Record(_, entry)| match entry {
             Entry::Call(call) => Some(call),
@@ -159,17 +154,8 @@ impl Story {
     /// Calls, without an answer yet.
     pub fn call(&mut self, node: Node, command: Command) -> Started {
         let call = self.next();
-        let (due, is_answer, named) = (self.now, false, Vec::new());
-        self.write(Entry::Call(Call {
-            call,
-            node,
-            group: 0,
-            due,
-            lag: None,
-            is_answer,
-            named,
-            command,
-        }));
+        let (due, named) = (self.now, Vec::new());
+        self.write(Entry::Call(Call { call, node, group: 0, due, lag: None, named, command }));
         Started { id: Id(call), node, command, epoch: self.current.get(&node).copied() }
     }
 
@@ -188,6 +174,16 @@ impl Story {
         self.last_call().named = people.into();
         self.reply(call, Outcome::Done);
         self.wait(1);
+    }
+
+    /// The node asks its user this about a refused ledger from now on.
+    pub fn ask(&mut self, node: Node, question: Option<u64>) {
+        self.write(Entry::Question(Question { node, group: 0, id: question.map(Id) }));
+    }
+
+    pub fn take(&mut self, node: Node) {
+        let call = self.call(node, Command::Take);
+        self.reply(call, Outcome::Done);
     }
 
     pub fn pass_over(&mut self, node: Node, unheard: Node) {
@@ -300,6 +296,11 @@ impl Story {
         assert_eq!(broken, clauses, "{report}");
         assert_eq!(report.held(), clauses.is_empty());
         report
+    }
+
+    /// Whether this clause is broken, whatever else is.
+    pub fn finds(self, clause: Clause) -> bool {
+        self.judge().diagnostics.broken.contains_key(&clause)
     }
 
     #[track_caller]

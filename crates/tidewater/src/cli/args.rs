@@ -237,8 +237,20 @@ pub enum GroupCommand {
     /// Let in those who wait because their inviter was removed meanwhile
     LetIn {
         group: String,
-        /// Only these [default: all that `group show` lists]
+        /// Only these [default: all that `group show` lists, but for those who have to be named]
         people: Vec<String>,
+    },
+    /// After a split, take the other side's changes to the members
+    Unite {
+        group: String,
+        /// The question's code, from `group show`
+        code: String,
+    },
+    /// Refuse those changes for good, and remove their authors for cause
+    ShutOut {
+        group: String,
+        /// The question's code, from `group show`
+        code: String,
     },
     /// Leave a group
     Leave { group: String },

@@ -4,7 +4,7 @@ use anyhow::Result;
 use tidewater_core::{
     GroupId, PersonId,
     api::{
-        Group, Member, Refusal, SeatState, Standing, Succession, TreeEpoch, UpdateKind,
+        Group, Member, OtherSide, Refusal, SeatState, Standing, Succession, TreeEpoch, UpdateKind,
         UpdateReport, UpdateState, WaitReason,
     },
 };
@@ -18,7 +18,9 @@ use super::{
 };
 use crate::{
     api::{
-        groups::{Admins, Cards, Created, Done, Guests, Joins, Keep, PassedOver, Started},
+        groups::{
+            Admins, Cards, Created, Decision, Done, Guests, Joins, Keep, PassedOver, Started,
+        },
         node::{Me, Name},
         organisation::{Returned, Returns},
     },
@@ -70,6 +72,8 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         GroupCommand::LetIn { group, people } => {
             let_in(&view(&group)?, &update(&group, "/waiting-list")?, &people, client, out)
         }
+        GroupCommand::Unite { group, code } => decide(&view(&group)?, &code, true, client, out),
+        GroupCommand::ShutOut { group, code } => decide(&view(&group)?, &code, false, client, out),
         GroupCommand::Leave { group } => started(leave(&path(&group, "")?, me, retry, client)?),
         GroupCommand::Refresh { group } => started(client.post(&update(&group, "/refresh")?, ())?),
         GroupCommand::Withdraw { group, people } => {
@@ -78,10 +82,8 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         GroupCommand::PassOver { group, people, all: _ } => pass_over(group, &people, client, out),
         GroupCommand::BringBack { group, people } => {
             let people = organisation::returning(client, &path(&group, "")?, &people)?;
-            out.show(
-                client.post(&update(&group, "/returns")?, Returns { people })?,
-                describe_return,
-            )
+            let returned = client.post(&update(&group, "/returns")?, Returns { people })?;
+            out.show(returned, describe_return)
         }
         GroupCommand::Confirm { group, lost } => {
             let new = organisation::replacement(client, &path(&group, "")?, &lost)?;
@@ -151,9 +153,47 @@ fn let_in(
 ) -> Result<()> {
     let people =
         if people.is_empty() { group.waiting_list.clone() } else { everyone(people, client)? };
+    anyhow::ensure!(
+        !people.is_empty() || group.waiting_singly.is_empty(),
+        "name those of them whom you mean: {}",
+        names(group, &group.waiting_singly)
+    );
     anyhow::ensure!(!people.is_empty(), "nobody waits to be let in");
     let told = format!("Let in {}.", names(group, &people));
     out.show(client.post(path, Guests { people })?, |_: &Joins| told.clone())
+}
+
+/// The code makes sure that the answer is to the names that the user has read.
+fn decide(group: &Group, code: &str, take: bool, client: &Client, out: Output) -> Result<()> {
+    let side = group.other_side.as_ref().filter(|it| short(it.id) == code);
+    let Some(&OtherSide { id, .. }) = side else {
+        anyhow::bail!("no question has that code now: see `group show`")
+    };
+    let path = format!("/v1/groups/{}/other-side", group.id);
+    out.show(client.post(&path, Decision { id, take })?, |group: &Group| {
+        let members = Vec::from_iter(group.members.iter().map(|it| it.id));
+        let questions = questions(group).into_iter().map(|it| format!("\n{it}"));
+        format!("Members: {}.{}", names(group, &members), String::from_iter(questions))
+    })
+}
+
+fn describe_other_side(group: &Group, side: &OtherSide) -> String {
+    let names = |people: &[PersonId]| {
+        let name =
+            |it| side.names.get(it).map_or(short(*it), |name| format!("{name} ({})", short(*it)));
+        Vec::from_iter(people.iter().map(name)).join(", ")
+    };
+    let changes = [("adds", &side.adds), ("removes", &side.removes)].into_iter();
+    let changes =
+        changes.filter(|it| !it.1.is_empty()).map(|it| format!("{} {}", it.0, names(it.1)));
+    let keep = side.keep_s.map(|_| format!("has messages {}", KeepTime(side.keep_s)));
+    let (changes, code) = (Vec::from_iter(changes.chain(keep)).join("; "), short(side.id));
+    format!(
+        "Removed here, and went on changing the group: {}. That {changes}. `group unite {id} {code}` if \
+         they were only out of reach, or else `group shut-out {id} {code}`?",
+        names(&side.authors),
+        id = short(group.id),
+    )
 }
 
 fn withdraw(group: &str, people: &[String], client: &Client) -> Result<Group> {
@@ -235,8 +275,13 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     notes.extend(
         claimant.map(|it| format!("{it} becomes an admin unless one answers within an hour")),
     );
-    let is_asked =
-        group.may_bring_back || !group.replacements.is_empty() || !group.waiting_list.is_empty();
+    let is_asked = group.may_bring_back
+        || !group.replacements.is_empty()
+        || !group.waiting_list.is_empty()
+        || !group.waiting_singly.is_empty();
+    notes.extend(
+        group.other_side.as_ref().map(|_| "CHANGES FROM A SPLIT WAIT: see `group show`".to_owned()),
+    );
     notes.extend(is_asked.then(|| "SOMEONE WAITS TO BE LET IN: see `group show`".to_owned()));
     notes.extend((group.to_go > 0).then(|| format!("catching up, {} to go", group.to_go)));
     notes.extend(group.waiting.map(|reason| format!("messages wait {}", why_waiting(reason))));
@@ -251,7 +296,7 @@ pub fn why_waiting(reason: WaitReason) -> &'static str {
         WaitReason::Listening => "until this device has heard the other members",
         WaitReason::Joining => "until this device has the group's keys",
         WaitReason::Rekeying => "until the keys have changed, as after a removal",
-        WaitReason::Question => "until you repeat or withdraw an earlier removal",
+        WaitReason::Question => "until you answer about some members: see `group show`",
     }
 }
 
@@ -269,24 +314,7 @@ fn details(group: &Group, me: PersonId) -> String {
         group.members.iter().chain(&group.former).map(|member| describe_member(group, member, me)),
     );
     text.extend(describe_unheard(group));
-    let (suspects, removed): (Vec<_>, Vec<_>) =
-        group.questions.iter().partition(|it| group.suspects.contains(it));
-    let questions = [
-        (&removed, "Removed, and still in", "`group remove` or `group withdraw`"),
-        (
-            &suspects,
-            "Perhaps let in by the thief of a lost device",
-            "`group remove` or `group withdraw`",
-        ),
-        (
-            &group.waiting_list,
-            "Invited by someone who was removed meanwhile",
-            "`group let-in` or `group remove`",
-        ),
-    ];
-    for (people, what, answers) in questions.into_iter().filter(|it| !it.0.is_empty()) {
-        text.push(format!("{what}: {}. {answers}?", names(group, people)));
-    }
+    text.extend(questions(group));
     if !group.unsent.is_empty() {
         let count = group.unsent.len();
         text.push(format!(
@@ -311,6 +339,35 @@ fn details(group: &Group, me: PersonId) -> String {
     text.join("\n")
 }
 
+/// What the user is asked about members.
+fn questions(group: &Group) -> Vec<String> {
+    let mut text = Vec::from_iter(group.other_side.iter().map(|it| describe_other_side(group, it)));
+    let (suspects, removed): (Vec<_>, Vec<_>) =
+        group.questions.iter().partition(|it| group.suspects.contains(it));
+    let questions = [
+        (&removed, "Removed, and still in", "`group remove` or `group withdraw`"),
+        (
+            &suspects,
+            "Perhaps let in by the thief of a lost device",
+            "`group remove` or `group withdraw`",
+        ),
+        (
+            &group.waiting_list,
+            "Invited by someone who was removed meanwhile",
+            "`group let-in` or `group remove`",
+        ),
+        (
+            &group.waiting_singly,
+            "Invited likewise, but once removed, or not to be trusted unseen",
+            "`group let-in` with each name, or `group remove`",
+        ),
+    ];
+    for (people, what, answers) in questions.into_iter().filter(|it| !it.0.is_empty()) {
+        text.push(format!("{what}: {}. {answers}?", names(group, people)));
+    }
+    text
+}
+
 /// A person's name, and the start of their ID, since two may have one name.
 pub fn name(group: &Group, person: PersonId) -> String {
     match group.members.iter().chain(&group.former).find(|member| member.id == person) {
@@ -328,7 +385,11 @@ fn describe_member(group: &Group, member: &Member, me: PersonId) -> String {
         SeatState::Standing if member.id == me => "you".to_owned(),
         SeatState::Standing => reach::describe(member),
         _ if member.is_removed => "removed or left".to_owned(),
-        _ if group.waiting_list.contains(&member.id) => "waits to be let in".to_owned(),
+        _ if group.waiting_list.contains(&member.id)
+            || group.waiting_singly.contains(&member.id) =>
+        {
+            "waits to be let in".to_owned()
+        }
         _ => "their invitation was cancelled; add them again".to_owned(),
     };
     let origin = match member.added_by {

@@ -1,4 +1,4 @@
-//! The waiting list, from the command line.
+//! The waiting list and the other side of a split, from the command line.
 
 use crate::harness::{Node, eventually, fails_saying, tidewater};
 
@@ -44,4 +44,40 @@ fn a_report_that_the_inviter_is_lost_takes_their_guest_off_every_members_list() 
     base.cli(&["lost", &boat.me().id.to_string()]);
     fails_saying(tidewater(&base.data).args(["group", "let-in", "ops"]), "nobody waits");
     eventually("Medic offers nobody", || medic.group(group).unwrap().waiting_list.is_empty());
+}
+
+/// Base and Boat remove each other, each while the other is off. Returns the code of Base's question.
+fn crossed() -> ([Node; 3], tidewater_core::GroupId, String) {
+    let [mut base, mut boat, mut medic] = [(); 3].map(|()| Node::start());
+    let group = base.found(&[&boat, &medic]);
+    let [base_id, boat_id, medic_id] = [&base, &boat, &medic].map(|it| it.me().id.to_string());
+    _ = [&mut boat, &mut medic].map(Node::stop);
+    [boat_id, medic_id].iter().for_each(|it| _ = base.cli(&["group", "remove", "ops", it]));
+    eventually("Base is alone", || base.group(group).unwrap().members.len() == 1);
+    base.stop();
+
+    _ = [&mut boat, &mut medic].map(Node::start_again);
+    boat.cli(&["group", "remove", &group.to_string(), &base_id]);
+    eventually("Medic has heard", || medic.group(group).unwrap().members.len() == 2);
+    base.start_again();
+    eventually("Base is asked", || base.group(group).unwrap().other_side.is_some());
+    let shown = base.cli(&["group", "show", "ops"]);
+    let command = shown.split('`').find(|it| it.starts_with("group unite")).expect(&shown);
+    ([base, boat, medic], group, command.rsplit(' ').next().unwrap().to_owned())
+}
+
+#[test]
+fn the_other_sides_removal_is_taken_only_with_the_code_of_the_question() {
+    let ([base, ..], group, code) = crossed();
+    fails_saying(tidewater(&base.data).args(["group", "unite", "ops", "00"]), "no question has");
+    base.cli(&["group", "unite", "ops", &code]);
+    assert_eq!(base.group(group).unwrap().members, []);
+}
+
+#[test]
+fn the_other_side_is_shut_out_from_the_command_line() {
+    let ([base, ..], group, code) = crossed();
+    assert!(base.cli(&["group", "shut-out", "ops", &code]).starts_with("Members: "));
+    let view = base.group(group).unwrap();
+    assert_eq!((view.members.len(), view.other_side), (1, None));
 }

@@ -42,8 +42,10 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::NamedBy(person) => named_by(db, conv, *person)?,
             Happening::Deleted => forget(db, conv)?,
             // These are passing states, which the app shows while they last.
-            Happening::Epoch(_) | Happening::Standing(Standing::Joining) | Happening::Parted(_) => {
-            }
+            Happening::Epoch(_)
+            | Happening::Standing(Standing::Joining)
+            | Happening::Parted(_)
+            | Happening::Asked => {}
             Happening::Standing(_)
             | Happening::Named(_)
             | Happening::Keeping(_)

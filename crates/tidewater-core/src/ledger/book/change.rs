@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Aside, Before, Book};
 use crate::{
     api::SeatState,
-    ids::{PersonId, UpdateId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger, Offer,
         backfill::Backfill,
@@ -19,6 +19,10 @@ use crate::{
     tuning,
 };
 
+pub(super) fn dropped_key(group: GroupId, id: UpdateId) -> Key {
+    Key::of(Table::Aside, group).and("dropped").and(id.0)
+}
+
 impl Book {
     /// The updates that this node last dropped with all word of someone, who may be itself. They
     /// are all that can show to anyone else that this person was ever invited.
@@ -26,8 +30,8 @@ impl Book {
         records.get(&self.fallen_key())
     }
 
-    pub(super) fn dropped_key(&self, id: UpdateId) -> Key {
-        Key::of(Table::Aside, self.group).and("dropped").and(id.0)
+    pub(in crate::ledger) fn dropped_key(&self, id: UpdateId) -> Key {
+        dropped_key(self.group, id)
     }
 
     fn fallen_key(&self) -> Key {
@@ -40,18 +44,13 @@ impl Book {
         &mut self,
         records: &mut Records,
         me: PersonId,
-        change: impl FnOnce(&mut Ledger) -> Option<Ledger>,
+        change: impl FnOnce(&mut Ledger, &Records) -> Option<Ledger>,
     ) -> Vec<SignedUpdate> {
-        let before = Before {
-            len: self.len(),
-            overturned: self.seats.overturned.len(),
-            name: self.name().to_owned(),
-            keep_s: self.settings.keep_s(),
-            standing: self.seats.standing().to_vec(),
-            my_seat: self.seats.standing_seat(me),
-            authority: self.settings.admins().map(|_| self.authority()),
-        };
-        let old = change(&mut self.ledger);
+        self.end_wariness(records, me);
+        let before = self.before(me);
+        let roots = self.roots.clone();
+        let old = change(&mut self.ledger, records);
+        self.ledger.set_roots(roots);
         if old.is_none() && self.len() == before.len {
             return Vec::new();
         }
@@ -76,6 +75,7 @@ impl Book {
             self.deeds.extend(Deed::of(&self.ledger, was, &new));
         }
         self.history.follow(records, &self.ledger);
+        self.follow_marks();
         let admins = before.authority.as_ref().map_or(&[][..], |it| &it.admins);
         self.claimed_at.take_if(|_| new.iter().any(|update| admins.contains(&update.author)));
         self.note_overruled(old.as_ref(), &before);
@@ -93,6 +93,9 @@ impl Book {
                 self.note_unrecalled(records, me, (old, &before), is_anew);
             }
             self.note_fallen_name(me, old, &before, is_anew);
+            if before.len > 0 && !self.seats.stands_under(me, before.my_seat.map(|it| it.join)) {
+                self.grow_wary(records, me, old, is_anew);
+            }
         }
         self.note_lost_join(records, me, &before);
         // Whom it may have changed anything for.
@@ -111,6 +114,18 @@ impl Book {
         old.filter(|_| is_anew).inspect(|old| self.on_started_over(records, me, old));
         self.end_linked_questions(records);
         new
+    }
+
+    fn before(&self, me: PersonId) -> Before {
+        Before {
+            len: self.len(),
+            overturned: self.seats.overturned.len(),
+            name: self.name().to_owned(),
+            keep_s: self.settings.keep_s(),
+            standing: self.seats.standing().to_vec(),
+            my_seat: self.seats.standing_seat(me),
+            authority: self.settings.admins().map(|_| self.authority()),
+        }
     }
 
     /// Notes the join that this node stood under before a change, if it no longer does.

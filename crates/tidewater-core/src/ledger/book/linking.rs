@@ -8,7 +8,7 @@ use crate::{
     ledger::{
         Ledger, Offer,
         pages::{Bookmark, Gathered, Gathering, Start},
-        seats::Outcome,
+        seats::{Outcome, cleared::Roots},
         summary::Summary,
         update::{Action, SignedUpdate, Terms, Update},
     },
@@ -189,9 +189,9 @@ impl Book {
         let is_new = |it: &&SignedUpdate| !self.has_all(records, &[it.id()]);
         let new: Vec<_> = offer.updates.iter().filter(is_new).cloned().collect();
         // What no member is behind will be refused, and is read only to learn who else there is.
-        let is_by_member = |it: &SignedUpdate| self.seats.clears_under(it.author, it.under);
+        let is_by_member = |it: &SignedUpdate| self.hears(it.author);
         let invites_me = |it: &SignedUpdate| it.concerns().any(|it| it == me) && !it.removes(me);
-        let is_backed = peer != me && self.seats.clears(peer)
+        let is_backed = peer != me && self.hears(peer)
             || new.iter().any(is_by_member)
             || !self.seats.stands(me) && new.iter().any(invites_me);
         let room = if is_backed { most } else { most.min(tuning::UNFOLDED_FOR_OUTSIDERS) };
@@ -199,18 +199,28 @@ impl Book {
         let may_drop = !self.seats.stands(me) || self.doubts_own_word;
         let heads = offer.heads.iter().copied().filter(|_| may_drop);
         let needed = new.iter().flat_map(|update| update.anchors()).chain(heads);
-        if let Some(unfolded) = self.history.unfold(records, &self.ledger, needed, room) {
-            tracing::debug!(?peer, updates = unfolded.len(), "unfolded the ledger");
-            self.replace(unfolded);
-            self.has_unfolded = true;
-            self.people.take_in(&self.ledger);
-        }
+        self.unfold(records, needed, room);
         let offer = Offer { updates: new, ..offer };
         let theirs = (!is_backed).then(|| self.branch_of(records, &offer)).flatten();
         Some(match theirs {
             Some(theirs) => Linked::Refused(offer, Box::new(theirs)),
             None => Linked::Offer(offer),
         })
+    }
+
+    /// Brings into memory the past from before these updates, if the ledger then weighs at `most` so much.
+    pub fn unfold(
+        &mut self,
+        records: &mut Records,
+        ids: impl Iterator<Item = UpdateId>,
+        most: u64,
+    ) {
+        if let Some(unfolded) = self.history.unfold(records, &self.ledger, ids, most) {
+            tracing::debug!(updates = unfolded.len(), "unfolded the ledger");
+            self.replace(unfolded);
+            self.has_unfolded = true;
+            self.people.take_in(&self.ledger);
+        }
     }
 
     /// The ledger of an offer that branches off before the one in memory. It takes only the history
@@ -249,6 +259,7 @@ impl Book {
         ledger.graph.meter = self.graph.meter.clone();
         ledger.intruders.clone_from(&self.intruders);
         ledger.rulings = self.rulings.clone();
+        ledger.set_roots(Roots { summaries: self.history.later_marks(), ..self.roots.clone() });
         std::mem::replace(&mut self.ledger, ledger)
     }
 
@@ -256,7 +267,12 @@ impl Book {
     pub(super) fn outlast(&mut self, records: &mut Records, me: PersonId, old: &Ledger) {
         let Book { ledger, aside: Aside { own, questions, unrepeated, .. }, .. } = self;
         for entry in old.graph.entries.iter().filter(|it| it.update.author == me) {
-            let is_reported = entry.update.concerns().next().is_some() && old.counts(entry);
+            let is_held = |guest| {
+                old.seats.is_set_aside(guest, entry.id)
+                    && old.seats.stands_under(me, entry.update.under)
+            };
+            let is_reported =
+                entry.update.concerns().next().is_some_and(|it| old.counts(entry) || is_held(it));
             own.remove(&entry.id);
             own.extend((is_reported && !ledger.holds(entry.id)).then_some((entry.id, entry.depth)));
         }

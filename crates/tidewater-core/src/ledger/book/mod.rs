@@ -7,11 +7,16 @@ mod news;
 mod past;
 mod questions;
 mod recalls;
+mod refused;
+mod taps;
+mod wary;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use change::dropped_key;
 use serde::{Deserialize, Serialize};
+pub use taps::Waiting;
 
 use super::{
     Ledger, LedgerDigest, Offer,
@@ -20,11 +25,10 @@ use super::{
     history::History,
     pages::{Gathering, Holdings},
     people::People,
-    seats::Seat,
+    seats::{Seat, cleared::Roots},
     unlinked::Unlinked,
     unrecalled::Unrecalled,
     update::{Action, SignedUpdate},
-    wavering::Wavering,
 };
 use crate::{
     api::Authority,
@@ -85,11 +89,12 @@ pub struct Book {
     unrecalled: Unrecalled,
     /// Those who are in question only on the word of a ledger that is apart, with its heads.
     unlinked: Unlinked,
+    /// This node's updates that the only group in its reach [refuses](refused).
+    refused: Vec<UpdateId>,
     history: History,
     people: People,
     gathering: Gathering,
     backfill: Backfill,
-    wavering: Wavering,
     /// The ledger in which a chore was last looked for.
     checked: Option<LedgerDigest>,
     doubts_own_word: bool,
@@ -138,19 +143,26 @@ struct Before {
 
 impl Book {
     /// Loads a book, which is empty for a group that is new to this node.
-    pub fn load(group: GroupId, records: &Records) -> Book {
-        let (history, ledger) = History::load(group, records);
+    pub fn load(group: GroupId, me: PersonId, records: &Records) -> Book {
+        let (history, mut ledger) = History::load(group, records);
+        let (summaries, accepted) = (history.later_marks(), taps::load(group, records));
+        ledger.set_roots(Roots {
+            viewer: Some(me),
+            summaries,
+            accepted,
+            known: wary::load(group, records),
+        });
         Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
             unrecalled: Unrecalled::load(group, records),
             unlinked: Unlinked::load(group, records),
+            refused: refused::load(group, records),
             history,
             people: People::load(group, records, &ledger),
             ledger,
             gathering: Gathering::default(),
             backfill: Backfill::default(),
-            wavering: Wavering::default(),
             checked: None,
             doubts_own_word: false,
             claimed_at: None,
@@ -200,7 +212,7 @@ impl Book {
         theirs: (&Offer, &Ledger),
     ) -> Vec<SignedUpdate> {
         let lost = self.aside.lost;
-        let start = |ledger: &mut Ledger| ledger.start_over((me, lost), peer, theirs);
+        let start = |ledger: &mut Ledger, _: &Records| ledger.start_over((me, lost), peer, theirs);
         self.metered(now, me, |book| book.change(records, me, start)).unwrap_or_default()
     }
 
@@ -214,7 +226,7 @@ impl Book {
         self.aside.has_hearsay = true;
         let (heads, asked) = (self.heads(), self.aside.questions.clone());
         let untold = self.aside.untold.clone();
-        let new = self.change(records, me, |it| Some(std::mem::replace(it, theirs.clone())));
+        let new = self.change(records, me, |it, _| Some(std::mem::replace(it, theirs.clone())));
         // Its removals have not fallen. They are a liar's, or will be back.
         self.aside.untold = untold;
         records.put(&Key::of(Table::Aside, self.group), &self.aside);
@@ -300,39 +312,17 @@ impl Book {
         if self.seats().stands(me) && offer.updates.iter().all(|update| self.holds(update.id())) {
             return Vec::new();
         }
-        if !self.seats.stands(me) && self.wavering.holds_out(peer, offer.digest()) {
-            return Vec::new();
-        }
-        let (lost, heads) = (self.aside.lost, self.heads());
+        let lost = self.aside.lost;
         self.ledger.has_claim_lasted = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
         self.ledger.rulings = self.rulings.clone();
-        let take = |ledger: &mut Ledger| ledger.take((me, lost), peer, offer);
+        let take = |ledger: &mut Ledger, records: &Records| {
+            let group = ledger.group;
+            ledger.take_dropping_once((me, lost), peer, offer, |id| {
+                records.has(&dropped_key(group, id))
+            })
+        };
         let account = self.account(me, peer);
-        let new = self.metered(now, account, |book| book.change(records, me, take));
-        if self.seats.stands(me) {
-            self.wavering = Wavering::default();
-        } else if !self.holds_all(&heads) {
-            self.wavering.on_turn(peer, offer.digest());
-        }
-        new.unwrap_or_default()
-    }
-
-    /// See [`Wavering::lets_go`].
-    pub fn lets_go(&mut self, is_down: impl Fn(PersonId) -> bool) -> bool {
-        self.wavering.lets_go(is_down)
-    }
-
-    /// Goes by a rival's ledger: see [`Ledger::cross_over`].
-    pub fn cross_over(
-        &mut self,
-        records: &mut Records,
-        now: Instant,
-        me: PersonId,
-        peer: PersonId,
-        offer: &Offer,
-    ) -> Vec<SignedUpdate> {
-        let cross = |ledger: &mut Ledger| ledger.cross_over(me, peer, offer);
-        self.metered(now, me, |book| book.change(records, me, cross)).unwrap_or_default()
+        self.metered(now, account, |book| book.change(records, me, take)).unwrap_or_default()
     }
 
     /// Drops what a member refuses: see [`Ledger::give_way`].
@@ -344,7 +334,7 @@ impl Book {
         peer: PersonId,
         offer: &Offer,
     ) {
-        let give_way = |ledger: &mut Ledger| ledger.give_way(me, peer, offer);
+        let give_way = |ledger: &mut Ledger, _: &Records| ledger.give_way(me, peer, offer);
         self.metered(now, me, |book| book.change(records, me, give_way));
     }
 
@@ -370,7 +360,12 @@ impl Book {
     }
 
     /// See [`Ledger::is_shut_out_of`]. It is not, if there is no time to find out.
-    pub fn finds_itself_shut_out(&mut self, now: Instant, me: PersonId, theirs: &Ledger) -> bool {
+    pub fn finds_itself_shut_out(
+        &mut self,
+        now: Instant,
+        me: PersonId,
+        theirs: (PersonId, &Ledger),
+    ) -> bool {
         self.metered(now, me, |book| book.is_shut_out_of(me, theirs)) == Some(true)
     }
 
@@ -431,7 +426,7 @@ impl Book {
         me: PersonId,
         updates: &[SignedUpdate],
     ) -> Vec<SignedUpdate> {
-        self.change(records, me, |ledger| {
+        self.change(records, me, |ledger, _| {
             ledger.insert_all(updates);
             None
         })
@@ -440,6 +435,7 @@ impl Book {
     /// Adds an update of this node's own.
     pub fn add(&mut self, records: &mut Records, update: &SignedUpdate) {
         self.on_repeated(records, update.concerns());
+        self.get_to_know(records, update.invites().iter().map(|it| it.profile.person));
         self.adopt(records, update.author, std::slice::from_ref(update));
         records.sync_before_sending();
     }
@@ -499,14 +495,7 @@ impl Book {
         self.people.profiles()
     }
 
-    /// The [waiting list](super::waiting), in order of ID.
-    pub fn waiting_list(&self, me: PersonId, is_lost: impl Fn(PersonId) -> bool) -> Vec<PersonId> {
-        let people = self.people.waiting(&self.ledger, me, is_lost).into_keys();
-        // A removal that this node has dropped is in no ledger, and counts all the same.
-        people.filter(|it| !self.aside.unrepeated.contains_key(it)).collect()
-    }
-
-    /// The latest seats of those people.
+    /// The latest seats of those whose profiles it has.
     pub fn people(&self) -> &BTreeMap<PersonId, Seat> {
         &self.people.told
     }

@@ -62,7 +62,7 @@ impl Holder {
     pub fn open(cast: &Cast, person: usize, rows: Rows) -> Holder {
         let disk = Shared(Arc::new(Mutex::new(rows)));
         let records = Records::new(Box::new(disk.clone()), 0);
-        let book = Book::load(GroupId(cast.founding.id().0), &records);
+        let book = Book::load(GroupId(cast.founding.id().0), cast.id(person), &records);
         let (identity, now) = (cast.people[person].clone(), Instant::default());
         Holder { identity, book, now, tail: Some(0), records, disk }
     }
@@ -92,6 +92,10 @@ impl Holder {
 
     pub fn has(&self, id: UpdateId) -> bool {
         self.book.has_all(&self.records, &[id])
+    }
+
+    pub fn has_dropped(&self, id: UpdateId) -> bool {
+        self.records.has(&self.book.dropped_key(id))
     }
 
     pub fn rows(&self) -> Rows {

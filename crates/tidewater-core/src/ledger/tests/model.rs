@@ -5,7 +5,7 @@
 //! order. Wherever two histories can be linked, hearing must come to just what it does for the whole
 //! ledgers, so all that the other model shows holds here too.
 
-use std::{collections::HashMap, sync::Mutex};
+use std::{cell::LazyCell, collections::HashMap, sync::Mutex};
 
 use stateright::{Checker, Model, Property};
 
@@ -141,7 +141,10 @@ impl Known {
                     && !effect.is_apart
                 {
                     let offer = theirs.page(&Default::default(), peer.seat(), usize::MAX);
-                    mine.take((holder.id(), lost), peer.id(), &offer);
+                    let was = LazyCell::new(|| Holder::open(cast, me, self.disks[disk].0.clone()));
+                    mine.take_dropping_once((holder.id(), lost), peer.id(), &offer, |it| {
+                        was.has_dropped(it)
+                    });
                     effect.differs_from_the_whole = mine.digest() != holder.book.digest()
                         || mine.summary().hash() != holder.book.summary().hash();
                 }

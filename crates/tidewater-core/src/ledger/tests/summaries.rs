@@ -86,7 +86,7 @@ fn a_false_summary_does_not_count_and_nor_does_what_follows_it() {
 fn a_removal_that_was_made_beside_many_summaries_counts_and_overturns_what_it_had_not_seen() {
     let cast = Cast::new(5);
     let [mut stayer, mut away, mut thief, mut puppet, mut joiner] = Holder::all(&cast, 3);
-    away.sign(cast.remove(2, 0));
+    away.sign(cast.remove_for(2, 0, Cause::Distrust));
     age(&mut away, 3);
     thief.sign(cast.join(&[3]));
     stayer.hear(&thief);
@@ -129,7 +129,7 @@ fn a_removal_reaches_a_group_in_which_nobody_has_the_history_that_it_was_made_in
 fn a_guest_who_began_at_a_summary_that_the_group_refused_learns_that_it_has_no_seat() {
     let cast = Cast::new(3);
     let [mut member, mut inviter, mut guest] = Holder::all(&cast, 2);
-    member.sign(cast.remove(1, 0));
+    member.sign(cast.remove_for(1, 0, Cause::Distrust));
     age(&mut inviter, 3);
     inviter.sign(cast.join(&[2]));
     guest.hear(&inviter);

@@ -1,0 +1,115 @@
+//! The two things that a user is asked after a split: whether to take the other side's updates, and
+//! whether to trust those who wait.
+
+use super::common::Common;
+use crate::{
+    api::{Error, Happening, OtherSide},
+    context::Context,
+    identity::Card,
+    ids::{PersonId, UpdateId},
+    ledger::{Ledger, LedgerDigest, book::Book, other_side::Petition},
+    seam::GroupOutput,
+};
+
+/// What one group's user is being asked.
+#[derive(Default)]
+pub struct Asked {
+    /// One side at a time, so that a yes to colleagues is none to a thief. Its peer shows it again after
+    /// a restart, as the others do theirs after the answer.
+    petition: Option<Petition>,
+    /// The ledger that it was last held against.
+    checked: Option<LedgerDigest>,
+    /// The doubted members and the side that the client was last told of.
+    told: (Vec<PersonId>, Option<UpdateId>),
+}
+
+impl Asked {
+    /// The question about the other side, for a user who may add and remove.
+    pub fn other_side(&self, me: PersonId, book: &Book) -> Option<&OtherSide> {
+        let petition = self.petition.as_ref()?;
+        (book.seats().stands(me) && book.may_invite(me)).then_some(&petition.question)
+    }
+
+    /// About how many bytes it takes up.
+    pub fn weight(&self) -> u64 {
+        self.petition.as_ref().map_or(0, |it| it.weight)
+    }
+
+    /// Ends that question, if it is still the one that the user saw.
+    pub fn answer(&mut self, me: PersonId, book: &Book, id: UpdateId) -> Result<Petition, Error> {
+        let is_current = self.other_side(me, book).is_some_and(|it| it.id == id);
+        self.petition.take_if(|_| is_current).ok_or(Error::NothingToConfirm)
+    }
+
+    /// This node holds all of a peer's ledger. If that has given up its invitations, there is nobody to add.
+    pub fn on_held(&mut self, peer: PersonId) {
+        self.petition.take_if(|it| it.question.from == peer && it.question.removes.is_empty());
+    }
+
+    /// Drops what another member has answered, and tells the client if it is asked something else now.
+    pub fn poll(&mut self, cx: &mut Context, book: &Book) {
+        if self.checked.replace(book.digest()) != Some(book.digest()) {
+            self.petition.take_if(|it| it.is_answered(&cx.records, book));
+            if !book.seats().stands(cx.me) && book.may_tap(cx.me) {
+                cx.records.emit_latest(book.group(), "asked", Happening::Asked);
+            }
+        }
+        let asked =
+            (book.seats().to_ask_about(cx.me), self.other_side(cx.me, book).map(|it| it.id));
+        if self.told != asked {
+            self.told = asked;
+            cx.records.emit_latest(book.group(), "asked", Happening::Asked);
+        }
+    }
+}
+
+/// A peer's ledger has been refused, in part at least.
+pub fn on_refused(cx: &Context, common: &mut Common, peer: (PersonId, bool), theirs: &Ledger) {
+    let Common { keys, quota, asked, .. } = common;
+    let new = keys.book.petition(&cx.records, peer, theirs);
+    let is_later = |new: &Petition, old: &Petition| {
+        old.question.from == peer.0 || new.updates.len() >= old.updates.len()
+    };
+    if let Some(new) = new.filter(|_| quota.has_room_for(cx, theirs))
+        && asked.petition.as_ref().is_none_or(|old| is_later(&new, old))
+    {
+        asked.petition = Some(new);
+    }
+}
+
+/// Takes the other side's updates, at the user's word.
+pub fn unite(cx: &mut Context, common: &mut Common, id: UpdateId) -> Result<(), Error> {
+    let Petition { question, updates, .. } = common.asked.answer(cx.me, &common.keys.book, id)?;
+    tracing::debug!(?question, "the user takes the other side's updates");
+    let room = common.quota.room_to_unfold(cx, &common.keys.book);
+    common.keys.book.unfold(&mut cx.records, updates.iter().flat_map(|it| it.anchors()), room);
+    let new = common.keys.book.adopt(&mut cx.records, cx.me, &updates);
+    common.on_updates(cx, &new);
+    common.emit(cx, GroupOutput::Rumour);
+    if common.knows(question.from) {
+        common.emit(cx, GroupOutput::Tell(question.from));
+    }
+    if new.is_empty() { Err(Error::LedgerFull) } else { Ok(()) }
+}
+
+/// The cards of these people, if each still waits, or has been let in by a quicker member.
+pub fn cards(cx: &Context, common: &Common, people: &[PersonId]) -> Result<Vec<Card>, Error> {
+    let waiting = common.waiting_list(cx);
+    let card = |&it: &PersonId| {
+        common.keys.book.card(it).filter(|_| waiting.contains(&it) || common.seats(it))
+    };
+    let cards: Option<Vec<_>> = people.iter().map(card).collect();
+    cards.filter(|it| !it.is_empty()).ok_or(Error::NothingToConfirm)
+}
+
+/// The tap of a user who is no admin. It takes in what its people have done so far, and only an admin
+/// could remove anyone, so it leaves nobody out.
+pub fn accept(cx: &mut Context, common: &mut Common, people: &[PersonId]) -> Result<(), Error> {
+    let doubted = common.keys.book.seats().to_ask_about(cx.me);
+    doubted.iter().all(|it| people.contains(it)).then_some(()).ok_or(Error::NotAnAdmin)?;
+    if !doubted.is_empty() {
+        common.keys.book.accept(&mut cx.records, doubted.into_iter().collect());
+        common.sync.ledgers.forget_fetched();
+    }
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! Whom the user is asked to tap, and the taps that stay on this disk.
+
+use std::collections::BTreeSet;
+
+use super::Book;
+use crate::{
+    ids::{GroupId, PersonId},
+    ledger::seats::cleared::{Accepted, Roots},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// Those who [wait](crate::ledger::waiting), each list in order of ID.
+#[derive(Default)]
+pub struct Waiting {
+    pub together: Vec<PersonId>,
+    pub singly: Vec<PersonId>,
+}
+
+impl Waiting {
+    pub fn contains(&self, person: &PersonId) -> bool {
+        self.together.contains(person) || self.singly.contains(person)
+    }
+}
+
+impl Book {
+    /// Those who wait: the members whom `me` asks its user about, and any who are out and `may_return`.
+    pub fn waiting_list(
+        &self,
+        me: PersonId,
+        is_lost: impl Fn(PersonId) -> bool,
+        may_return: impl Fn(PersonId) -> bool,
+    ) -> Waiting {
+        let mut seats = self.people.waiting(&self.ledger, me, &is_lost);
+        seats.retain(|&person, _| may_return(person));
+        let seat = |person| Some((person, self.seats.standing_seat(person)?.generation));
+        seats.extend(self.seats.to_ask_about(me).into_iter().filter_map(seat));
+        if seats.is_empty() {
+            return Waiting::default();
+        }
+        let is_suspect = self.people.suspects(&self.ledger, is_lost);
+        let (singly, together) = seats.keys().partition(|&it| {
+            // A removal that this node has dropped is in no ledger, and counts all the same.
+            self.aside.unrepeated.contains_key(it)
+                || is_suspect(*it)
+                || self.is_asked_singly(me, (*it, seats[it]))
+        });
+        Waiting { together, singly }
+    }
+
+    /// Whether nothing is sealed until the user has answered about some member.
+    pub fn awaits_user(&self) -> bool {
+        self.questions().next().is_some()
+            || self.roots.viewer.is_some_and(|me| !self.seats.to_ask_about(me).is_empty())
+    }
+
+    /// Trusts these members from now on, for a user who may sign no tap.
+    pub fn accept(&mut self, records: &mut Records, people: BTreeSet<PersonId>) {
+        self.get_to_know(records, people.iter().copied());
+        let mut accepted = self.roots.accepted.clone();
+        accepted.truncate(tuning::REMEMBERED_LEDGERS);
+        accepted.insert(0, (self.heads(), people));
+        records.put(&key(self.group), &accepted);
+        self.ledger.set_roots(Roots { accepted, ..self.roots.clone() });
+    }
+
+    /// Has the ledger believe the history's marks.
+    pub(super) fn follow_marks(&mut self) {
+        self.ledger
+            .set_roots(Roots { summaries: self.history.later_marks(), ..self.roots.clone() });
+    }
+}
+
+pub(super) fn load(group: GroupId, records: &Records) -> Accepted {
+    records.get(&key(group)).unwrap_or_default()
+}
+
+fn key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("accepted")
+}

@@ -1,0 +1,78 @@
+//! Whom a node still knows, once it has given up a removal on another ledger's word.
+//!
+//! A removed member may get to put a node out, for cause. That node then drops the removal, and with it
+//! all that made the thief's guests doubted. So when one of those invites it again, it trusts only those
+//! whom it knew before, until its user has answered about the rest.
+
+use std::collections::BTreeSet;
+
+use super::Book;
+use crate::{
+    ids::{GroupId, PersonId},
+    ledger::{Ledger, seats::cleared::Roots},
+    records::{Key, Records, Table},
+};
+
+impl Book {
+    /// This node has lost its join or has none, and has given up the `old` ledger. If the new one
+    /// `is_anew`, nothing shows what it lacks, so all depends on how the node was put out.
+    pub(super) fn grow_wary(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        old: &Ledger,
+        is_anew: bool,
+    ) {
+        let dropped = old.listed().filter(|it| !is_anew && !self.holds(it.0));
+        let removed =
+            dropped.filter_map(|(_, it)| Some(it.ends()?.0).filter(|&whom| whom != it.author));
+        let removed = BTreeSet::from_iter(removed.filter(|&it| it != me));
+        let mut own = old.updates().filter(|it| it.removes(me));
+        let is_suspect =
+            is_anew && (!old.seats.doubts_none_but(None) || own.any(|it| !old.is_sound(it)));
+        if removed.is_empty() && !is_suspect {
+            return;
+        }
+        // Those whose removal is dropped are questions already.
+        let is_known = |person| removed.contains(&person) || old.would_be_trusted(me, person);
+        let mut known =
+            BTreeSet::from_iter(old.seats.all().map(|it| it.0).filter(|&it| is_known(it)));
+        known.retain(|it| self.roots.known.as_ref().is_none_or(|earlier| earlier.contains(it)));
+        self.set_known(records, Some(known));
+    }
+
+    /// The user has invited these people, or let them in.
+    pub(super) fn get_to_know(
+        &mut self,
+        records: &mut Records,
+        people: impl Iterator<Item = PersonId>,
+    ) {
+        let known = self.roots.known.as_ref().map(|it| it.iter().copied().chain(people).collect());
+        self.set_known(records, known);
+    }
+
+    /// It is wary no more once it is a member, and has nobody left to ask about.
+    pub(super) fn end_wariness(&mut self, records: &mut Records, me: PersonId) {
+        if self.roots.known.is_some() && self.seats.stands(me) && !self.awaits_user() {
+            self.set_known(records, None);
+        }
+    }
+
+    fn set_known(&mut self, records: &mut Records, known: Option<BTreeSet<PersonId>>) {
+        if self.roots.known != known {
+            match &known {
+                Some(known) => records.put(&key(self.group), known),
+                None => records.delete(&key(self.group)),
+            }
+            self.ledger.set_roots(Roots { known, ..self.roots.clone() });
+        }
+    }
+}
+
+pub(super) fn load(group: GroupId, records: &Records) -> Option<BTreeSet<PersonId>> {
+    records.get(&key(group))
+}
+
+fn key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("known")
+}
