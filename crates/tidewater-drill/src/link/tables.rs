@@ -16,6 +16,9 @@ const SIZES: [(usize, &str); 4] = [(0, ""), (1, "3-9"), (10, "10-99"), (100, "10
 const CHANNELS_SHOWN: usize = 4;
 /// A kind with a smaller share of a channel's bytes gets no line.
 const LEAST_SHARE: f64 = 0.005;
+/// A channel's course is shown in steps of so many seconds, each with the kinds that took the most time.
+const STEP_S: u32 = 4;
+const KINDS_IN_A_STEP: usize = 8;
 
 /// The traffic of some seconds of a run. Its `Display` has the tables.
 pub struct Tables {
@@ -25,10 +28,15 @@ pub struct Tables {
     last_at: Micros,
     senders: BTreeMap<NodeIndex, Table>,
     channels: BTreeMap<ChannelId, Table>,
+    courses: BTreeMap<ChannelId, Course>,
 }
 
 #[derive(Default)]
 struct Table(BTreeMap<Cargo, Row>);
+
+/// For each step, the time that each kind has asked for.
+#[derive(Default)]
+struct Course(BTreeMap<u32, BTreeMap<[&'static str; 2], Micros>>);
 
 #[derive(Clone, Copy, Default)]
 struct Row {
@@ -43,8 +51,8 @@ struct Row {
 impl Tables {
     /// Empty ones for these seconds of the load.
     pub fn new(seconds: Range<f64>) -> Tables {
-        let (senders, channels) = Default::default();
-        Tables { seconds, load_at: None, last_at: 0, senders, channels }
+        let (senders, channels, courses) = Default::default();
+        Tables { seconds, load_at: None, last_at: 0, senders, channels, courses }
     }
 
     pub(crate) fn begin_load(&mut self, at: Micros) {
@@ -71,6 +79,10 @@ impl Tables {
             let (dropped, waited) = (leaves.is_none().into(), leaves.unwrap_or(at) - at);
             let row = Row { datagrams: 1, bytes: datagram.air_bytes(), dropped, offered, waited };
             self.channels.entry(id).or_default().add(datagram.cargo, row);
+            let step =
+                time::to_seconds(at.saturating_sub(self.load_at.unwrap_or(0))) as u32 / STEP_S;
+            let kinds = self.courses.entry(id).or_default().0.entry(step).or_default();
+            *kinds.entry([datagram.cargo.kind, datagram.cargo.topic]).or_default() += offered;
         }
     }
 
@@ -128,8 +140,24 @@ impl fmt::Display for Tables {
                 waited / (datagrams - dropped).max(1) / 1000,
             )?;
             if rank < CHANNELS_SHOWN {
-                writeln!(f, "{table}")?;
+                writeln!(f, "{table}{}", self.courses[id])?;
             }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Course {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = |time: Micros| 100.0 * time::to_seconds(time) / f64::from(STEP_S);
+        for (step, kinds) in &self.0 {
+            write!(f, "  from {:>3} s: {:>3.0}%", step * STEP_S, percent(kinds.values().sum()))?;
+            let mut kinds = Vec::from_iter(kinds);
+            kinds.sort_by_key(|it| Reverse(it.1));
+            for (name, &time) in kinds.into_iter().take(KINDS_IN_A_STEP) {
+                write!(f, ", {} {:.0}", name.join(" ").trim_end(), percent(time))?;
+            }
+            writeln!(f)?;
         }
         Ok(())
     }
