@@ -15,6 +15,8 @@ pub struct Duty {
     pub wants_receipt: bool,
     /// Whether another has had this duty, and may be doing it after all.
     pub is_repeat: bool,
+    /// Whom the item's author has found unfit to relay. It is passed on with the item.
+    pub shunned: Positions,
 }
 
 /// What two members say of the network.

@@ -42,7 +42,7 @@ pub fn errand(people: &[PersonId]) -> Talk {
 }
 
 pub fn odd_duty(u: &mut Unstructured, duty: Duty) -> Result<Duty> {
-    Ok(Duty { is_repeat: u.arbitrary()?, ..duty })
+    Ok(Duty { is_repeat: u.arbitrary()?, shunned: positions(u)?, ..duty })
 }
 
 pub fn odd_claim(u: &mut Unstructured, claim: Claim) -> Result<Claim> {

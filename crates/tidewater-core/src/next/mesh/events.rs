@@ -64,6 +64,7 @@ impl Group {
             {
                 mesh.muster.doubt(cx.now, Some(peer));
             }
+            mesh.shunned.add(peer);
             mesh.ring.on_silent(peer);
             mesh.census.on_silent(cx, &mesh.places, &mesh.ring, peer);
         }

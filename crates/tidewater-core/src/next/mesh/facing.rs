@@ -112,6 +112,7 @@ fn on_members(cx: &Context, Common { keys, mesh, .. }: &mut Common) {
     let members = profiles.map(|it| (it.person, subnet(it)));
     mesh.places.on_members(members);
     mesh.ring.arrange(cx.me, &mesh.places);
+    mesh.shunned.on_members(|person| seats.stands(person));
     mesh.detours.on_members(|person| seats.stands(person));
     mesh.gossip.on_members(|person| seats.stands(person));
 }

@@ -137,6 +137,10 @@ impl Gossip {
         self.contacts.iter().filter(|(_, it)| it.is_follower || it.is_thread).map(|(&peer, _)| peer)
     }
 
+    pub fn is_follower(&self, peer: PersonId) -> bool {
+        self.contacts.get(&peer).is_some_and(|contact| contact.is_follower)
+    }
+
     /// Whether the sweep has found a peer to be a rare link.
     pub fn is_thread(&self, peer: PersonId) -> bool {
         self.contacts.get(&peer).is_some_and(|contact| contact.is_thread)
@@ -281,7 +285,7 @@ impl Gossip {
     /// Those who have lost their seats are now for the outsiders' accounts to look after.
     pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
         for (_, contact) in self.contacts.iter_mut().filter(|(peer, _)| !is_member(**peer)) {
-            contact.is_owed = false;
+            (contact.is_owed, contact.is_follower) = (false, false);
         }
     }
 

@@ -285,7 +285,7 @@ fn compare_messages(cx: &mut Context, common: &mut Common, peer: PersonId, hello
     let summary = Summary {
         keys: their_keys,
         messages: if theirs == mine { my_summary.messages } else { (u64::MAX, [0; 8]) },
-        is_following: hello.is_following,
+        is_following: hello.is_following && is_member,
     };
     mesh.gossip.on_heard(peer, summary, my_summary);
     if !hello.you_stand {

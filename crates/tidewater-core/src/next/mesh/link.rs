@@ -77,6 +77,11 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
 }
 
+/// Whether many copies can leave in one round trip at home. A very short way is most likely shared air.
+pub fn is_long(cx: &Context) -> bool {
+    cx.transport.net.ways().path(crate::net::Place::Home).is_long()
+}
+
 /// How long a new copy would wait in this node's own queue.
 pub fn backlog(cx: &Context) -> Duration {
     let (net, class) = (&cx.transport.net, crate::net::Class::Live);

@@ -11,7 +11,7 @@
 //! | [`link`] | All that the mesh knows and asks of the node's network. |
 //! | [`places`], [`sites`], [`survey`], [`census`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
 //! | [`ring`], [`calls`], [`muster`], [`sweep`] | Who answers, and whom this node keeps in step with. |
-//! | [`push`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
+//! | [`push`], [`relays`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
 //! | [`tips`] | Whom to tell of which messages by name. |
 //! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
@@ -39,6 +39,7 @@ mod places;
 mod pulse;
 mod push;
 mod receipts;
+mod relays;
 mod ring;
 mod rounds;
 mod sites;
@@ -93,6 +94,7 @@ pub struct Mesh {
     calls: Calls,
     muster: muster::Muster,
     sweep: sweep::Sweep,
+    shunned: relays::Shunned,
     duties: Duties,
     detours: Detours,
     parking: Parking,
@@ -133,6 +135,7 @@ impl Mesh {
             calls: Calls::default(),
             muster: Default::default(),
             sweep: Default::default(),
+            shunned: Default::default(),
             duties: Duties::default(),
             detours: Detours::default(),
             parking: Parking::default(),
@@ -159,11 +162,6 @@ impl Mesh {
     /// Whether the group is too large for every member to look after every other.
     fn is_large(&self) -> bool {
         self.ring.others().len() > tuning::MOST_LOOKED_AFTER
-    }
-
-    /// How many relays share the work of a range.
-    fn stripes(&self, now: Instant) -> usize {
-        1 + (self.pulse.bytes_per_s(now) / tuning::STRIPE_BYTES_PER_S) as usize
     }
 
     /// Whether it is for this node to deal with a peer. If everyone did so with those in another place,
@@ -216,6 +214,7 @@ impl Mesh {
         if link::is_relayed(cx, person) && self.ring.sign_at(cx, person) != Some(cx.now) {
             return self.places.of(person).map_or((), |_| self.ring.on_silent(person));
         }
+        self.shunned.on_sign(person);
         self.detours.on_sign(person);
         self.sweep.on_sign(person);
         if self.ring.on_sign(person) {

@@ -2,20 +2,14 @@
 //!
 //! Each copy names the readers whom its receiver is to serve, as its *duty*. What is for other places
 //! goes from head to head along the [trunks](super::trunks), so a thin link carries one copy and has one
-//! sender. A place is cut into *ranges*, and each has a *relay*.
+//! sender. A place is cut into *ranges*, and each has a [relay](super::relays).
 //!
-//! All authors choose the same relays. So a few nodes send often, and know who answers and how fast,
-//! and in a burst their copies share datagrams. This file only says who is sent what duty.
+//! This file only says who is sent what duty.
 
 use std::collections::BTreeMap;
 
-use super::{Mesh, link, places::Place};
-use crate::{
-    context::Context,
-    ids::PersonId,
-    seam::{Parcel, Reach, View},
-    tuning,
-};
+use super::{Mesh, link, places::Place, relays};
+use crate::{context::Context, ids::PersonId, seam::Parcel, tuning};
 
 /// One copy to send.
 #[derive(Clone)]
@@ -60,14 +54,13 @@ pub fn plan(
     let hands_over = is_first_here && readers.len() > tuning::FEW;
     let (home, abroad): (Vec<_>, Vec<_>) = (readers.into_iter())
         .partition(|&it| places.are_together(cx.me, it) || places.of(it).is_none());
-    let head =
-        ring.head.filter(|it| from == cx.me && hands_over && abroad.len() > 1 && home.contains(it));
+    let head = (from == cx.me && hands_over && abroad.len() > 1).then(|| head(cx, mesh));
+    let head = head.flatten().filter(|it| home.contains(it));
     let (mut copies, mut left) = match head {
         Some(to) => (vec![Copy::among(to, abroad)], Vec::new()),
         None => crossings(cx, mesh, abroad),
     };
-    let stripe = usize::from(parcel.author.0[20]) % mesh.stripes(cx.now);
-    let mut at_home = at_home(cx, mesh, (home, &mut left), hands_over, stripe);
+    let mut at_home = at_home(cx, mesh, (home, &mut left), hands_over, parcel.author);
     if let Some(head) = head {
         let own = at_home.extract_if(.., |it| it.to == head).next();
         copies[0].readers.extend(own.into_iter().flat_map(|it| it.readers));
@@ -75,7 +68,10 @@ pub fn plan(
     }
     let each = link::pace_at_home(cx, parcel.bytes + tuning::COPY_OVERHEAD_BYTES).0;
     let turn = (tuning::LONGEST_TURN).saturating_sub(link::backlog(cx));
+    // Whoever follows this node may hear nobody else.
+    let followers = Vec::from_iter(at_home.extract_if(.., |it| mesh.gossip.is_follower(it.to)));
     copies.extend(fold(at_home, turn.div_duration_f32(each) as usize));
+    copies.extend(followers);
     // One who hears nobody else, as behind NAT, is reached through a relay of the network's.
     let is_tunnelled = |it: &mut PersonId| {
         link::is_relayed(cx, *it)
@@ -86,25 +82,34 @@ pub fn plan(
     (copies, left)
 }
 
+/// Who sends this node's items abroad, unless it does so itself.
+fn head(cx: &Context, Mesh { places, ring, shunned, .. }: &Mesh) -> Option<PersonId> {
+    let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
+    let mut seniors = seniors.skip_while(|&it| Some(it) != ring.head);
+    seniors.find(|&it| !shunned.has(it) && !ring.is_absent(cx, it))
+}
+
 /// One copy for each other range, and then one for each reader in this node's own. The first to
-/// have an item here `hands_over`, and leaves even that to its relay. Each `stripe` has its own relays.
+/// have an item here `hands_over`, and leaves even that to its relay.
 fn at_home(
     cx: &Context,
-    Mesh { places, ring, .. }: &Mesh,
+    mesh @ Mesh { places, ring, .. }: &Mesh,
     (mut readers, left): (Vec<PersonId>, &mut Vec<PersonId>),
     hands_over: bool,
-    stripe: usize,
+    author: PersonId,
 ) -> Vec<Copy> {
     let range_of = |it: PersonId| places.seat(it).or(places.seat(cx.me)).map(|it| it.0);
     let is_few = readers.len() <= tuning::FEW;
     readers.push(cx.me);
     readers.sort_by_cached_key(|&it| (range_of(it), places.of(it).is_none(), places.seat(it)));
     let (mut copies, mut direct) = (Vec::new(), Vec::new());
-    for range in readers.chunk_by_mut(|&a, &b| range_of(a) == range_of(b)) {
-        range.rotate_left(stripe % range.len());
-        let is_there = |it: &PersonId| *it == cx.me || !ring.is_absent(cx, *it);
-        let is_doubted = |&it: &PersonId| cx.view().reach(it) >= Reach::Suspect;
-        let relay = range.iter().copied().filter(is_there).min_by_key(is_doubted);
+    // Its own range would wait for all the others' copies.
+    let is_busy = readers.len() > tuning::FEW * tuning::RANGE;
+    let lot = (author, relays::count(cx, mesh, author));
+    for range in readers.chunk_by(|&a, &b| range_of(a) == range_of(b)) {
+        let is_there =
+            |it: &PersonId| if *it == cx.me { !is_busy } else { !ring.is_absent(cx, *it) };
+        let relay = relays::choose(cx, mesh, lot, range.iter().copied().filter(is_there));
         let is_own = relay == Some(cx.me)
             || range.contains(&cx.me) && (!hands_over || range.len() <= tuning::FEW);
         let others = range.iter().copied().filter(|&it| it != cx.me);
@@ -116,7 +121,7 @@ fn at_home(
         }
     }
     // Whoever may be gone is no relay for others, should these be folded.
-    direct.sort_by_cached_key(|&it| cx.view().reach(it) >= Reach::Suspect);
+    direct.sort_by_cached_key(|&it| relays::is_doubted(cx, mesh, it));
     copies.extend(direct.into_iter().map(Copy::direct));
     copies
 }
@@ -179,7 +184,11 @@ pub fn neighbours(cx: &Context, mesh: &Mesh, roster: &[PersonId]) -> Vec<PersonI
     let Mesh { places, ring, .. } = mesh;
     let others = roster.iter().filter(|&&it| it != cx.me);
     let (home, abroad): (Vec<_>, Vec<_>) = others.partition(|&&it| places.are_together(cx.me, it));
-    let mut copies = at_home(cx, mesh, (home, &mut Vec::new()), roster.len() > tuning::FEW + 1, 0);
+    let hands_over = roster.len() > tuning::FEW + 1;
+    let mut copies = at_home(cx, mesh, (home.clone(), &mut Vec::new()), hands_over, cx.me);
+    if link::is_long(cx) {
+        copies.extend(at_home(cx, mesh, (home, &mut Vec::new()), false, cx.me));
+    }
     if ring.head.is_none() || roster.len() <= tuning::FEW + 1 {
         copies.extend(crossings(cx, mesh, abroad).0);
     }
@@ -187,7 +196,7 @@ pub fn neighbours(cx: &Context, mesh: &Mesh, roster: &[PersonId]) -> Vec<PersonI
         .into_iter()
         .map(|it| it.to)
         .chain(ring.partners.iter().copied())
-        .chain(ring.head)
+        .chain(head(cx, mesh))
         .collect()
 }
 

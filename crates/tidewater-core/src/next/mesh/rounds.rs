@@ -166,7 +166,9 @@ impl Rounds {
         let is_seeking = seek(cx, common, silent, &self.elders);
         let is_calm = cx.now - self.changed_at >= tuning::CALM_KEYS;
         let has_accounts = errands::settle_accounts(cx, common, hellos, is_seeking, is_calm);
-        if common.mesh.is_placed(cx.view()) && std::mem::take(&mut self.is_cold) {
+        self.is_cold |= std::mem::take(&mut common.mesh.shunned.has_changed);
+        let has_room = common.mesh.is_placed(cx.view()) && link::is_calm(cx, cx.me);
+        if has_room && std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
         }
         let again_in = errands::ask_around(cx, common, hellos, needs_answers);
@@ -386,9 +388,7 @@ fn seek(cx: &mut Context, common: &Common, mut owed: Vec<PersonId>, elders: &[Pe
 /// Opens sessions with this node's neighbours in the push and the heap, so that no news waits for one.
 fn warm_up(cx: &mut Context, common: &Common) {
     let (Some(head), mesh) = (common.keys.head.epoch(), &common.mesh) else { return };
-    if link::is_calm(cx, cx.me) {
-        let mut people = super::push::neighbours(cx, mesh, &head.roster);
-        people.extend(mesh.ring.heap(cx, &mesh.places, |_| true));
-        people.into_iter().for_each(|person| cx.transport.meet(person));
-    }
+    let mut people = super::push::neighbours(cx, mesh, &head.roster);
+    people.extend(mesh.ring.heap(cx, &mesh.places, |_| true));
+    people.into_iter().for_each(|person| cx.transport.meet(person));
 }

@@ -51,7 +51,12 @@ pub fn publish(cx: &mut Context, common: &mut Common, parcel: Parcel, mut left_o
     let direct = Vec::from_iter(witnesses.iter().map(|&to| Copy::direct(to)));
     witnesses.extend(copies.iter().rev().map(|copy| copy.to));
     witnesses.truncate(if is_message { tuning::RECEIPTS_ASKED } else { 0 });
-    let duty = |to| Duty { wants_receipt: witnesses.contains(&to), ..Duty::default() };
+    let shunned = mesh.shunned.take_news(&parcel.roster);
+    let duty = |to| Duty {
+        wants_receipt: witnesses.contains(&to),
+        shunned: shunned.clone(),
+        ..Duty::default()
+    };
     let at = copies.len().div_ceil(3);
     copies.splice(at..at, direct);
     send_all(cx, common, &parcel, (copies, absent), (duty, cx.now));
@@ -119,7 +124,17 @@ fn relay(
     {
         return;
     }
+    let said = duty.shunned.within(parcel.roster.len()).filter(|_| is_member);
+    let shunned = Positions::new(&Vec::from_iter(said));
     if is_new {
+        mesh.shunned.heed(&parcel.roster, &shunned);
+        mesh.shunned.on_sign(*from);
+        // It may have restarted, and lost the session.
+        if mesh.shunned.on_sign(parcel.author)
+            && push::neighbours(cx, mesh, &parcel.roster).contains(&parcel.author)
+        {
+            cx.transport.ping(parcel.author);
+        }
         let misses_some = mesh.ring.missing.iter().any(|&it| mesh.places.are_together(cx.me, it));
         mesh.pulse.on_new(cx.now, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
         mesh.census.draw_lot(cx, misses_some);
@@ -139,7 +154,8 @@ fn relay(
     }
     if !readers.is_empty() {
         let plan = push::plan(cx, mesh, &parcel, readers, *from);
-        send_all(cx, common, &parcel, plan, (|_| Duty::default(), cx.now));
+        let duty = |_| Duty { shunned: shunned.clone(), ..Duty::default() };
+        send_all(cx, common, &parcel, plan, (duty, cx.now));
     }
 }
 
@@ -153,6 +169,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         tracing::debug!(from = ?copy.to, ?standby, readers = copy.readers.len(), "moves a duty");
         let (mesh, relay) = (&mut common.mesh, copy.to);
         mesh.ring.on_silent(relay);
+        mesh.shunned.add(relay);
         mesh.census.on_silent(cx, &mesh.places, &mesh.ring, relay);
         mesh.detours.on_moved(&parcel, relay);
         copy.readers.push(relay);
