@@ -73,16 +73,23 @@ pub struct Claim {
     pub label: Label,
     /// Those who are in the surveyor's place.
     pub members: Positions,
-    /// The claim whose place they join, unless they make a new one.
-    pub joins: Option<Label>,
     /// Those who were, and are equally far from it or silent.
     pub bands: Box<[Positions]>,
     /// Those who have said at which site they are.
     pub sites: Box<[(SiteLabel, Positions)]>,
-    /// Its way to one member of each of the nearest places, and to the surveyor itself.
-    pub trips: Box<[Trip]>,
+    /// How their place lies among the others, if that has been measured.
+    pub chart: Option<Box<Chart>>,
     /// Whether over a quarter of the group was silent.
     pub is_split: bool,
+}
+
+/// What a surveyor has found of other places.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Chart {
+    /// The claim whose place it joins, unless it makes a new one.
+    pub joins: Option<Label>,
+    /// Its way to one member of each of the nearest places, and to the surveyor itself.
+    pub trips: Box<[Trip]>,
 }
 
 /// The way from a surveyor to a member.

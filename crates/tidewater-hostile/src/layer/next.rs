@@ -8,7 +8,7 @@ use arbitrary::{Result, Unstructured};
 use tidewater_core::{
     PersonId, SiteLabel, codec,
     epochs::header::EpochTag,
-    wire::{Claim, Duty, Label, MeshTalk, Positions, Talk, Trip, Unheard},
+    wire::{Chart, Claim, Duty, Label, MeshTalk, Positions, Talk, Trip, Unheard},
 };
 
 use crate::fuzz::nonsense::{edge, few, maybe, positions};
@@ -51,7 +51,8 @@ pub fn odd_claim(u: &mut Unstructured, claim: Claim) -> Result<Claim> {
     let trip = |(to, check, routers, time)| Trip { to, check, routers, time };
     let trips = trips.into_iter().map(trip).collect();
     let sites = few(u, |u| Ok((SiteLabel(u.arbitrary()?), positions(u)?)))?.into();
-    Ok(Claim { bands, joins, trips, sites, is_split: u.arbitrary()?, ..claim })
+    let chart = Some(Box::new(Chart { joins, trips }));
+    Ok(Claim { bands, chart, sites, is_split: u.arbitrary()?, ..claim })
 }
 
 pub fn odd_talk(u: &mut Unstructured, people: &[PersonId], epoch: EpochTag) -> Result<Talk> {

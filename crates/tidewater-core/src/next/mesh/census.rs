@@ -24,7 +24,7 @@ use crate::{
     seam::{GroupView, View},
     time::Instant,
     tuning,
-    wire::{Claim, Label, Trip},
+    wire::{Chart, Claim, Label, Trip},
 };
 
 /// One node's part in one group's census.
@@ -324,10 +324,12 @@ impl Finding {
         Claim {
             label: places.fresh(me),
             members: positions(near),
-            joins: self.joins,
             bands: self.bands.iter().map(positions).collect(),
             sites: Box::from_iter(places.site(me).map(|site| (site, positions(near)))),
-            trips: self.trips.iter().filter_map(trip).collect(),
+            chart: Some(Box::new(Chart {
+                joins: self.joins,
+                trips: self.trips.iter().filter_map(trip).collect(),
+            })),
             is_split: self.is_split,
         }
     }

@@ -9,7 +9,11 @@
 //! A wrong map costs air or time, and never an answer. So claims are not signed, and any member may
 //! make them. Of two labels for one person the higher counts, and a site goes before any survey.
 
-use std::{cell::OnceCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::trunks::{Distance, Trunks};
 use crate::{
@@ -20,7 +24,7 @@ use crate::{
     positions::Positions,
     surroundings::SiteLabel,
     tuning,
-    wire::{Claim, Label, PlacesDigest, Trip},
+    wire::{Chart, Claim, Label, PlacesDigest, Trip},
 };
 
 /// Places are numbered by the seniority of their first members.
@@ -257,14 +261,15 @@ impl Places {
             let trips = self.measured.get(&label).into_iter().flatten();
             let trips =
                 trips.filter_map(|&(it, trip)| Some(Trip { to: roster.position(it)?, ..trip }));
-            let mut claim = Claim { label, trips: trips.collect(), ..Claim::default() };
+            let mut chart = Chart { joins: None, trips: trips.collect() };
+            let mut claim = Claim { label, ..Claim::default() };
             let (mut sites, mut bands) = (Vec::new(), Vec::new());
             for (name, positions) in names {
                 let positions = Positions::new(&positions);
                 match name {
                     Name::Site(site) => sites.push((site, positions)),
                     Name::Band(of, 0) => {
-                        (claim.members, claim.joins) =
+                        (claim.members, chart.joins) =
                             (positions, Some(of).filter(|&it| it != label));
                     }
                     Name::Band(_, band) => {
@@ -274,7 +279,8 @@ impl Places {
                     Name::None => {}
                 }
             }
-            Claim { sites: sites.into(), bands: bands.into(), ..claim }
+            let chart = (chart.joins.is_some() || !chart.trips.is_empty()).then(|| chart.into());
+            Claim { chart, sites: sites.into(), bands: bands.into(), ..claim }
         };
         labels.into_iter().map(claim).collect()
     }
@@ -284,7 +290,9 @@ impl Places {
         let (limit, mut is_new) = (self.highest.0.saturating_add(LONGEST_LEAP), false);
         let person = |at: u16| roster.get(usize::from(at)).copied();
         for claim in claims.iter().take(MAX_MEMBERS).filter(|claim| claim.label.0 <= limit) {
-            let own = (Name::Band(claim.joins.unwrap_or(claim.label), 0), &claim.members);
+            let mut has_sorted = false;
+            let joins = claim.chart.as_ref().and_then(|it| it.joins);
+            let own = (Name::Band(joins.unwrap_or(claim.label), 0), &claim.members);
             let bands = (1..=u8::MAX).map(|band| Name::Band(claim.label, band)).zip(&claim.bands);
             let sites = claim.sites.iter().map(|(site, positions)| (Name::Site(*site), positions));
             for (name, positions) in [own].into_iter().chain(bands).chain(sites).take(MAX_MEMBERS) {
@@ -292,18 +300,21 @@ impl Places {
                     let Some(member) = self.members.get_mut(&sorted) else { continue };
                     let new = Member { label: claim.label, name, ..*member };
                     if (member.site().is_some(), member.label) < (new.site().is_some(), new.label) {
-                        (*member, is_new) = (new, true);
+                        (*member, is_new, has_sorted) = (new, true, true);
                     }
                 }
             }
-            let trips = claim.trips.iter().take(tuning::MOST_TRIPS + 1);
+            let trips = claim.chart.iter().flat_map(|it| &it.trips).take(tuning::MOST_TRIPS + 1);
             let trips = trips.filter_map(|&trip| Some((person(trip.to)?, trip)));
-            self.measured.entry(claim.label).or_insert_with(|| trips.collect());
+            if has_sorted {
+                self.measured.entry(claim.label).or_insert_with(|| trips.collect());
+            }
         }
         if is_new {
             self.redraw();
+            let labels = BTreeSet::from_iter(self.members.values().map(|it| it.label));
+            self.measured.retain(|label, _| labels.contains(label));
         }
-        self.measured.retain(|&label, _| self.members.values().any(|it| it.label == label));
         is_new
     }
 

@@ -69,6 +69,9 @@ impl Reassembly {
             partial.ahead.first_entry().filter(|e| *e.key() <= partial.front.len())
         {
             let (offset, bytes) = next.remove_entry();
+            // Doubling would take it to nearly twice the frame's length.
+            let room = (offset + bytes.len()).next_power_of_two().min(total);
+            partial.front.reserve_exact(room.saturating_sub(partial.front.len()));
             partial.front.extend(bytes.get(partial.front.len() - offset..).unwrap_or_default());
         }
         if partial.front.len() < total {
