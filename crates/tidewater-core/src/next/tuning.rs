@@ -40,6 +40,8 @@ pub const HALF_LIFE: Duration = s(16);
 pub const ROUTER_PRICE: Duration = ms(50);
 /// And a way that nobody has measured for this much more than the longest,
 pub const UNKNOWN_WAY_PRICE: Duration = ms(200);
+/// one that was silent for this,
+pub const CUT_PRICE: Duration = s(60);
 /// one more relay for this,
 pub const RELAY_PRICE: Duration = ms(30);
 /// and one more copy from a place for this.

@@ -13,6 +13,8 @@ pub struct Duty {
     pub readers: Positions,
     /// Whether the message's sender would like a receipt.
     pub wants_receipt: bool,
+    /// How many more it would like, of those to whom this is passed on.
+    pub more_receipts: u8,
     /// Whether another has had this duty, and may be doing it after all.
     pub is_repeat: bool,
     /// Whom the item's author has found unfit to relay. It is passed on with the item.
@@ -101,8 +103,8 @@ pub struct Trip {
     pub check: u8,
     /// How many routers its echoes have passed.
     pub routers: u8,
-    /// The round trip, in tenths of a millisecond.
-    pub time: u16,
+    /// The round trip, in tenths of a millisecond. None if its place was silent.
+    pub time: Option<u16>,
 }
 
 /// Stands for all of a group's labels.

@@ -66,6 +66,13 @@ impl Census {
                 .rng
                 .random_ratio(1, tuning::SILENCES_PER_CHECK * places.around(cx.me).len() as u32);
         }
+        // Others may still hear its place, and the trunks should then go by them.
+        if let Some((home, place)) = places.of(cx.me).zip(places.of(person))
+            && (home != place && places.count() > 2 && ring.head.is_none())
+        {
+            let head = ring.first_of(cx, places.members(place).iter().copied());
+            self.is_drawn |= head.is_none() && !places.are_cut(home, place);
+        }
     }
 
     /// Another member hears some whom this node does not. If they are at home, that is two places.
@@ -160,7 +167,10 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     census.turn_at = Some(census.rested_at);
     let is_orphan = places.of(cx.me).is_some_and(|it| places.is_orphan(it));
     let is_news = |it: &Finding| {
-        it.joins.is_some() || !it.bands.is_empty() || it.is_split && !mesh.was_split(cx.now)
+        it.joins.is_some()
+            || it.is_rewired
+            || !it.bands.is_empty()
+            || it.is_split && !mesh.was_split(cx.now)
     };
     if let Some(finding) = finding.filter(|it| is_orphan || is_news(it)) {
         let (claim, head) = (finding.claim(cx.me, places, &head.roster), head.clone());
@@ -261,6 +271,8 @@ struct Finding {
     bands: Vec<Vec<PersonId>>,
     /// The round trip to one member of each place that will result.
     trips: Vec<(PersonId, Trip)>,
+    /// Whether a way has come or gone.
+    is_rewired: bool,
     is_split: bool,
 }
 
@@ -286,13 +298,21 @@ impl Finding {
             survey.routers(a.1).cmp(&survey.routers(b.1)).then(a.0.total_cmp(&b.0))
         });
         let told = (tuning::MOST_TRIPS.pow(2) / places.count()).min(tuning::MOST_TRIPS);
-        let trip = |(time, it): (f32, PersonId)| {
-            let time = (time / TRIP_UNIT.as_secs_f32()) as u16;
+        let trip = |(time, it): (Option<f32>, PersonId)| {
+            let time = time.map(|it| (it / TRIP_UNIT.as_secs_f32()) as u16);
             (it, Trip { to: 0, check: places.check(it), routers: survey.routers(it), time })
         };
-        let trips = trips.into_iter().take(told).chain([(0.0, me)]).map(trip).collect();
         let is_silent =
             |it: &&[PersonId]| middle(it).is_none() && survey.silent().any(|one| it.contains(&one));
+        let silent = parts.clone().filter(is_silent).map(|it| (None, it[0]));
+        let trips = trips.into_iter().map(|(time, it)| (Some(time), it)).chain(silent).take(told);
+        let is_rewired = places.count() > 2
+            && trips.clone().any(|(time, it)| {
+                places
+                    .of(it)
+                    .is_some_and(|it| it != home && places.are_cut(home, it) != time.is_none())
+            });
+        let trips = trips.chain([(None, me)]).map(trip).collect();
         let is_split =
             4 * parts.clone().filter(is_silent).flatten().count() > parts.flatten().count();
         // The queue that has told two places apart is gone once they are, so that is not undone.
@@ -310,7 +330,7 @@ impl Finding {
         };
         let closest = nearest.iter().map(|it| it.1).find(|&it| places.of(it) != Some(home));
         let joins = closest.filter(may_join).and_then(|it| places.founding(it));
-        Some(Finding { near, joins, bands, trips, is_split })
+        Some(Finding { near, joins, bands, trips, is_rewired, is_split })
     }
 
     fn claim(self, me: PersonId, places: &Places, roster: &Roster) -> Claim {

@@ -162,6 +162,7 @@ impl Detours {
         let rest = if cx.now - due_at > 2 * most { least } else { (2 * rest).clamp(least, most) };
         self.rest = (cx.now + 2 * link::timeout(cx, cx.me), rest);
         self.asked.extend(&unheard);
+        self.helpers.retain(|it, _| !unheard.contains(it));
         let may_be_cut = super::census::is_open(cx, places)
             || unheard.iter().any(|&it| !places.are_together(cx.me, it));
         let is_fit = |it: &&PersonId| {
@@ -213,7 +214,8 @@ impl Detours {
         helper: PersonId,
         people: impl Iterator<Item = PersonId>,
     ) {
-        self.helpers.extend(people.map(|person| (person, helper)));
+        // The first to answer is the nearest.
+        people.for_each(|person| _ = self.helpers.entry(person).or_insert(helper));
         (self.due_at, self.rest.1) = (Some(now), Duration::ZERO);
     }
 

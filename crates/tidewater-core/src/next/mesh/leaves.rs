@@ -54,9 +54,10 @@ impl Leaves {
     }
 }
 
-/// Whether first leaves are compared like all others.
+/// Whether first leaves are compared like all others. From many places they would trickle in for a long
+/// time, and each trickle costs every trunk a request.
 pub fn is_eager(common: &Common) -> bool {
-    !common.mesh.is_large() || !common.mesh.is_in_use
+    !common.mesh.is_large() || !common.mesh.is_in_use && common.mesh.places.count() <= tuning::FEW
 }
 
 /// Whether to fetch first leaves from this peer now, though nobody waits for them.

@@ -77,9 +77,10 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
 }
 
-/// Whether many copies can leave in one round trip at home. A very short way is most likely shared air.
-pub fn is_long(cx: &Context) -> bool {
-    cx.transport.net.ways().path(crate::net::Place::Home).is_long()
+/// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
+pub fn has_own_air(cx: &Context) -> bool {
+    let is_in_cell = is_routed(cx) || cx.transport.surroundings.site.is_some();
+    !is_in_cell && cx.transport.net.ways().path(crate::net::Place::Home).is_long()
 }
 
 /// How long a new copy would wait in this node's own queue.

@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use super::trunks::{Distance, Trunks};
+use super::trunks::{Distance, Distances, Trunks};
 use crate::{
     api::MAX_MEMBERS,
     codec,
@@ -94,7 +94,7 @@ pub struct Places {
     main_subnet: Option<u64>,
     /// What each surveyor has measured, and what that says of two places.
     measured: BTreeMap<Label, Vec<(PersonId, Trip)>>,
-    distances: OnceCell<BTreeMap<(Place, Place), Distance>>,
+    distances: OnceCell<Distances>,
     trunks: OnceCell<Option<Trunks>>,
     highest: Label,
     digest: PlacesDigest,
@@ -180,7 +180,12 @@ impl Places {
 
     /// The round trip between two places, or within one, if it has been measured.
     pub fn trip(&self, one: Place, other: Place) -> Option<Duration> {
-        self.distances().get(&(one.min(other), one.max(other))).map(|it| it.time)
+        self.distances().get(&(one.min(other), one.max(other)))?.map(|it| it.time)
+    }
+
+    /// Whether two places have been found not to hear each other.
+    pub fn are_cut(&self, one: Place, other: Place) -> bool {
+        matches!(self.distances().get(&(one.min(other), one.max(other))), Some(None))
     }
 
     /// Whether two places have been found far from each other, and were not just parted by silence.
@@ -191,7 +196,7 @@ impl Places {
 
     /// The shortest of all.
     pub fn least_trip(&self) -> Option<Duration> {
-        self.distances().values().map(|it| it.time).min()
+        self.distances().values().flatten().map(|it| it.time).min()
     }
 
     /// The tree that joins the places, once any way between them has been measured.
@@ -211,11 +216,14 @@ impl Places {
         trips.iter().any(|it| it.0 == person && it.1.check == member.check()).then_some(trips)
     }
 
-    /// Where both ends have measured a way, it is the mean.
-    fn distances(&self) -> &BTreeMap<(Place, Place), Distance> {
+    /// Where both ends have measured a way, it is the mean. Whether there is one, the later says.
+    fn distances(&self) -> &Distances {
         self.distances.get_or_init(|| {
-            let mut distances = BTreeMap::<_, Distance>::new();
-            for (&surveyor, from) in &self.members {
+            let mut distances = Distances::new();
+            let mut surveyors =
+                Vec::from_iter(self.members.iter().filter(|it| it.1.label.is_of(*it.0)));
+            surveyors.sort_by_key(|it| it.1.label);
+            for (&surveyor, from) in surveyors {
                 for (person, trip) in self.chart(surveyor).into_iter().flatten() {
                     let to = self.members.get(person).filter(|it| it.check() == trip.check);
                     // Its place may have been divided since.
@@ -224,11 +232,11 @@ impl Places {
                     let Some(to) = to.filter(|it| *person != surveyor && !is_newer(it)) else {
                         continue;
                     };
-                    let new =
-                        Distance { time: TRIP_UNIT * trip.time.into(), routers: trip.routers };
                     let pair = (from.place.min(to.place), from.place.max(to.place));
-                    let old = distances.entry(pair).or_insert(new);
-                    old.time = (old.time + new.time) / 2;
+                    let old = distances.entry(pair).or_default();
+                    let time = trip.time.map(|it| TRIP_UNIT * it.into());
+                    let time = time.map(|time| old.map_or(time, |old| (old.time + time) / 2));
+                    *old = time.map(|time| Distance { time, routers: trip.routers });
                 }
             }
             distances

@@ -186,7 +186,7 @@ pub fn neighbours(cx: &Context, mesh: &Mesh, roster: &[PersonId]) -> Vec<PersonI
     let (home, abroad): (Vec<_>, Vec<_>) = others.partition(|&&it| places.are_together(cx.me, it));
     let hands_over = roster.len() > tuning::FEW + 1;
     let mut copies = at_home(cx, mesh, (home.clone(), &mut Vec::new()), hands_over, cx.me);
-    if link::is_long(cx) {
+    if link::has_own_air(cx) {
         copies.extend(at_home(cx, mesh, (home, &mut Vec::new()), false, cx.me));
     }
     if ring.head.is_none() || roster.len() <= tuning::FEW + 1 {

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{Mesh, link};
+use super::{Mesh, link, push::Copy};
 use crate::{
     context::Context,
     group::common::Common,
@@ -12,7 +12,7 @@ use crate::{
     seam::{Class, Reach, View},
     time::Instant,
     tuning,
-    wire::Talk,
+    wire::{Duty, Talk},
 };
 
 /// One group's search for receipts.
@@ -35,6 +35,33 @@ impl Receipts {
         self.query_at =
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
+}
+
+/// Shares out the wish for so many receipts among the first of these copies. One that has to come from
+/// abroad is asked for only if it is needed. With too few copies, the rest is left to a relay.
+pub fn share_out<'a>(
+    cx: &Context,
+    mesh: &Mesh,
+    count: usize,
+    copies: impl Iterator<Item = &'a Copy>,
+) -> BTreeMap<PersonId, u8> {
+    let (needed, mut asked) = (count.min(tuning::RECEIPTS_ASKED - 1), Vec::new());
+    for copy in copies {
+        let most = if mesh.places.are_together(cx.me, copy.to) { count } else { needed };
+        if asked.len() >= most {
+            break;
+        }
+        asked.push(copy);
+    }
+    let relay = asked.iter().find(|it| !it.readers.is_empty());
+    let more = relay.map(|it| (it.to, needed.saturating_sub(asked.len()) as u8));
+    asked.iter().map(|it| (it.to, 0)).chain(more).collect()
+}
+
+/// One member's share of that.
+pub fn duty(shares: &BTreeMap<PersonId, u8>, to: PersonId) -> Duty {
+    let share = shares.get(&to).copied();
+    Duty { wants_receipt: share.is_some(), more_receipts: share.unwrap_or(0), ..Duty::default() }
 }
 
 /// Asks someone in a roll call.
@@ -102,12 +129,11 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
                 cx.transport.seek(holder, true);
             } else {
                 let query = epoch.map_or(Talk::Query(run), |it| Talk::QueryShelf(run, it));
-                cx.transport.talk(holder, Class::Request, *id, query);
+                cx.transport.talk(holder, Class::Live, *id, query);
                 // Until then its copy may be in a queue.
-                gossip.tell(
-                    holder,
-                    cx.now + super::settling_time(cx).saturating_sub(2 * receipts.wait),
-                );
+                if receipts.wait >= (super::settling_time(cx) / 2).min(tuning::RECEIPT_WAITS.0) {
+                    gossip.tell(holder, cx.now);
+                }
                 longest = tuning::RECEIPT_WAITS.0;
             }
         }

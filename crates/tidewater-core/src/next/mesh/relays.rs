@@ -47,10 +47,11 @@ impl Shunned {
         }
     }
 
-    /// Those of whom the group has yet to be told.
-    pub fn take_news(&mut self, roster: &Roster) -> Positions {
+    /// Those of whom the group has yet to be told. A run of losses makes a member silent, and seldom down.
+    pub fn take_news(&mut self, cx: &Context, roster: &Roster) -> Positions {
         let untold = |(&it, is_told): (&PersonId, &mut bool)| {
-            roster.position(it).filter(|_| !std::mem::replace(is_told, true))
+            let is_down = cx.view().reach(it) == Reach::Down;
+            roster.position(it).filter(|_| is_down && !std::mem::replace(is_told, true))
         };
         Positions::new(&Vec::from_iter(self.people.iter_mut().filter_map(untold)))
     }
@@ -75,7 +76,7 @@ pub fn is_doubted(cx: &Context, mesh: &Mesh, person: PersonId) -> bool {
 
 /// How many of a range's seniors share its work.
 pub fn count(cx: &Context, mesh: &Mesh, author: PersonId) -> usize {
-    if author == cx.me && link::is_long(cx) {
+    if author == cx.me && link::has_own_air(cx) {
         return tuning::RANGE;
     }
     1 + (mesh.pulse.bytes_per_s(cx.now) / tuning::STRIPE_BYTES_PER_S) as usize

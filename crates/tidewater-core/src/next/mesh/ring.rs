@@ -237,7 +237,7 @@ impl Ring {
         let heads = BTreeMap::from_iter(heads);
         let heap = Trunks::heap(places.count());
         let trunks = places.trunks().unwrap_or(&heap);
-        let others = heads.range(home + 1..).chain(heads.range(..home)).map(|it| *it.0);
+        let others = trunks.round_from(home).into_iter().filter(|it| heads.contains_key(it));
         let is_next =
             |&it: &Place| trunks.towards(home, it, |it| heads.contains_key(&it)) == Some(it);
         let bridges = others.clone().take(1).chain(others.skip(1).filter(is_next));

@@ -7,6 +7,7 @@ use super::{
     link,
     parking::Pushed,
     push::{self, Copy},
+    receipts,
 };
 use crate::{
     codec,
@@ -42,21 +43,17 @@ pub fn publish(cx: &mut Context, common: &mut Common, parcel: Parcel, mut left_o
             && mesh.places.are_together(cx.me, it)
             && !mesh.ring.is_lonely
     };
-    let mut witnesses = Vec::from_iter(mesh.ring.partners.iter().copied().filter(is_witness));
+    let witnesses = Vec::from_iter(mesh.ring.partners.iter().copied().filter(is_witness));
     left_out.extend(witnesses.iter().chain([&cx.me]));
     let mut readers = mesh.duties.take_on(&parcel, 0..parcel.roster.len() as u16);
     readers.retain(|it| !left_out.contains(it));
     let (mut copies, absent) = push::plan(cx, mesh, &parcel, readers, cx.me);
     // The first relays have the most still to do, so they go first.
     let direct = Vec::from_iter(witnesses.iter().map(|&to| Copy::direct(to)));
-    witnesses.extend(copies.iter().rev().map(|copy| copy.to));
-    witnesses.truncate(if is_message { tuning::RECEIPTS_ASKED } else { 0 });
-    let shunned = mesh.shunned.take_news(&parcel.roster);
-    let duty = |to| Duty {
-        wants_receipt: witnesses.contains(&to),
-        shunned: shunned.clone(),
-        ..Duty::default()
-    };
+    let count = if is_message { tuning::RECEIPTS_ASKED } else { 0 };
+    let asked = receipts::share_out(cx, mesh, count, direct.iter().chain(copies.iter().rev()));
+    let shunned = mesh.shunned.take_news(cx, &parcel.roster);
+    let duty = |to| Duty { shunned: shunned.clone(), ..receipts::duty(&asked, to) };
     let at = copies.len().div_ceil(3);
     copies.splice(at..at, direct);
     send_all(cx, common, &parcel, (copies, absent), (duty, cx.now));
@@ -154,7 +151,10 @@ fn relay(
     }
     if !readers.is_empty() {
         let plan = push::plan(cx, mesh, &parcel, readers, *from);
-        let duty = |_| Duty { shunned: shunned.clone(), ..Duty::default() };
+        let count = usize::from(duty.more_receipts).min(tuning::RECEIPTS_ASKED - 1);
+        let asked =
+            receipts::share_out(cx, mesh, count * usize::from(is_member), plan.0.iter().rev());
+        let duty = |to| Duty { shunned: shunned.clone(), ..receipts::duty(&asked, to) };
         send_all(cx, common, &parcel, plan, (duty, cx.now));
     }
 }
@@ -170,7 +170,6 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let (mesh, relay) = (&mut common.mesh, copy.to);
         mesh.ring.on_silent(relay);
         mesh.shunned.add(relay);
-        mesh.census.on_silent(cx, &mesh.places, &mesh.ring, relay);
         mesh.detours.on_moved(&parcel, relay);
         copy.readers.push(relay);
         let plan = if mesh.places.are_together(relay, standby) {
@@ -181,6 +180,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
             juniors.take(1 + tuning::STANDBYS).for_each(|&it| mesh.ring.on_silent(it));
             push::plan(cx, mesh, &parcel, copy.readers, relay)
         };
+        mesh.census.on_silent(cx, &mesh.places, &mesh.ring, relay);
         let duty = |_| Duty { is_repeat: true, ..Duty::default() };
         send_all(cx, common, &parcel, plan, (duty, begun_at));
     }

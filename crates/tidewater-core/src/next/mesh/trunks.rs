@@ -16,6 +16,9 @@ pub struct Distance {
     pub routers: u8,
 }
 
+/// Those that have been tried, with the lower place first. A pair that has none is *cut*.
+pub type Distances = BTreeMap<(Place, Place), Option<Distance>>;
+
 /// The parent of each place. The root is its own.
 pub struct Trunks(Vec<Place>);
 
@@ -33,7 +36,7 @@ impl Trunks {
 
     /// Grows one from the most central place, unless nothing is known. Each step adds the trunk that is
     /// the shortest, shares the least of its way with those beside it, and hangs the least deep.
-    pub fn draw(count: usize, distances: &BTreeMap<(Place, Place), Distance>) -> Option<Trunks> {
+    pub fn draw(count: usize, distances: &Distances) -> Option<Trunks> {
         let terrain = Terrain::new(count, distances)?;
         let remoteness = |from: Place| (0..count).map(|to| terrain.length(from, to)).sum::<f32>();
         let remoteness = Vec::from_iter((0..count).map(remoteness));
@@ -42,17 +45,26 @@ impl Trunks {
         let mut degrees = vec![0.0; count];
         let mut costs =
             Vec::from_iter((0..count * count).map(|it| terrain.length(it / count, it % count)));
-        let (mut joined, mut left) =
-            (vec![root], Vec::from_iter((0..count).filter(|&it| it != root)));
+        for (&(one, other), _) in distances.iter().filter(|it| it.1.is_none()) {
+            costs[one * count + other] += tuning::CUT_PRICE.as_secs_f32();
+            costs[other * count + one] += tuning::CUT_PRICE.as_secs_f32();
+        }
+        let mut left = Vec::from_iter((0..count).filter(|&it| it != root));
+        // The cheapest trunk from each place that is joined. Only those that a step touches are sought anew.
+        let mut best = vec![(0.0, root, None)];
         while !left.is_empty() {
-            let cost = |from: Place, to: Place| costs[from * count + to] + depths[from];
-            let edges = joined.iter().flat_map(|&from| left.iter().map(move |&to| (from, to)));
-            let edges = edges.map(|(from, to)| (cost(from, to), from, to));
-            let (_, from, to) = edges.min_by(|a, b| a.0.total_cmp(&b.0))?;
+            for (cost, from, to) in best.iter_mut().filter(|it| it.2.is_none()) {
+                let edges =
+                    left.iter().map(|&to| (costs[*from * count + to] + depths[*from], Some(to)));
+                (*cost, *to) = edges.min_by(|a, b| f32::total_cmp(&a.0, &b.0))?;
+            }
+            let &(_, from, to) = best.iter().min_by(|a, b| f32::total_cmp(&a.0, &b.0))?;
+            best.iter_mut().filter(|it| it.2 == to).for_each(|it| it.2 = None);
+            let to = to?;
             let way = terrain.way(from, to).0 + tuning::RELAY_PRICE.as_secs_f32();
             (parents[to], depths[to]) = (from, depths[from] + way * tuning::DEPTH_PRICE);
             left.retain(|&it| it != to);
-            joined.push(to);
+            best.push((0.0, to, None));
             for (end, other) in [(from, to), (to, from)] {
                 degrees[end] += 1.0;
                 for &next in &left {
@@ -78,6 +90,15 @@ impl Trunks {
         up.into_iter().skip(1).chain(down.into_iter().rev()).find(|&it| is_there(it))
     }
 
+    /// All other places, as a walk round the tree from this one meets them. It takes each trunk twice.
+    pub fn round_from(&self, home: Place) -> Vec<Place> {
+        let mut places = Vec::from_iter(0..self.0.len());
+        places.sort_by_cached_key(|&it| Vec::from_iter(self.lineage(it).into_iter().rev()));
+        let own = places.iter().position(|&it| it == home).unwrap_or(0);
+        places.rotate_left(own);
+        places.split_off(1)
+    }
+
     /// A place, and all above it.
     fn lineage(&self, place: Place) -> Vec<Place> {
         std::iter::successors(Some(place), |&at| Some(self.0[at]).filter(|&it| it != at)).collect()
@@ -85,11 +106,12 @@ impl Trunks {
 }
 
 impl Terrain {
-    fn new(count: usize, distances: &BTreeMap<(Place, Place), Distance>) -> Option<Terrain> {
+    fn new(count: usize, distances: &Distances) -> Option<Terrain> {
         distances.keys().find(|(one, other)| one != other)?;
-        let floor = distances.values().map(|it| it.time).min()?;
+        let floor = distances.values().flatten().map(|it| it.time).min()?;
         let (mut ways, mut furthest) = (vec![None; count * count], (0.0_f32, 0.0_f32));
         for (&(one, other), it) in distances {
+            let Some(it) = it else { continue };
             // No queue can make routers seem more, so where there are any they go before time.
             let most = if it.routers == 0 {
                 Duration::MAX
@@ -151,7 +173,7 @@ mod tests {
         };
         let count = cells.len() - skipped;
         let pairs = (0..count).flat_map(|a| (a..count).map(move |b| (a, b)));
-        Trunks::draw(count, &pairs.map(|(a, b)| ((a, b), distance(a, b))).collect()).unwrap()
+        Trunks::draw(count, &pairs.map(|(a, b)| ((a, b), Some(distance(a, b)))).collect()).unwrap()
     }
 
     #[test]
@@ -161,6 +183,20 @@ mod tests {
             [1, 2, 3, 4].map(|from| trunks.towards(from, 0, |_| true)),
             [0, 1, 2, 3].map(Some)
         );
+    }
+
+    #[test]
+    fn spokes_that_are_cut_from_each_other_all_hang_on_their_hub() {
+        let spoke = Distance { time: Duration::from_millis(80), routers: 0 };
+        let pairs =
+            (0..12).flat_map(|a| (a + 1..12).map(move |b| ((a, b), (a == 0).then_some(spoke))));
+        let home = ((0, 0), Some(Distance { time: Duration::ZERO, routers: 0 }));
+        assert_eq!(Trunks::draw(12, &pairs.chain([home]).collect()).unwrap().0, [0; 12]);
+    }
+
+    #[test]
+    fn a_round_goes_through_each_branch_before_the_next() {
+        assert_eq!(Trunks(vec![0, 0, 0, 1, 2, 3]).round_from(3), [5, 2, 4, 0, 1]);
     }
 
     #[test]
@@ -183,7 +219,7 @@ mod tests {
             let routers = if a == b { 0 } else { 1 + u8::from(a > 0) };
             Distance { time: Duration::from_millis(4 + 20 * u64::from(routers)), routers }
         };
-        let pairs = (0..9).flat_map(|a| (a..9).map(move |b| ((a, b), distance(a, b))));
+        let pairs = (0..9).flat_map(|a| (a..9).map(move |b| ((a, b), Some(distance(a, b)))));
         assert_eq!(Trunks::draw(9, &pairs.collect()).unwrap().0, [0; 9]);
     }
 
@@ -192,7 +228,7 @@ mod tests {
         let uplink = |it: usize| if it == 0 { 4 } else { 10 + it as u64 };
         let time = |a, b| Duration::from_millis(if a == b { 4 } else { 4 + uplink(a) + uplink(b) });
         let pairs = (0..24).flat_map(|a| {
-            (a..40).map(move |b| ((a, b), Distance { time: time(a, b), routers: 0 }))
+            (a..40).map(move |b| ((a, b), Some(Distance { time: time(a, b), routers: 0 })))
         });
         let trunks = Trunks::draw(40, &pairs.collect()).unwrap();
         let children = |place| (0..40).filter(|&it| it != place && trunks.0[it] == place).count();
