@@ -166,12 +166,7 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     census.rested_at = cx.now + tuning::IDLE_ROUND;
     census.turn_at = Some(census.rested_at);
     let is_orphan = places.of(cx.me).is_some_and(|it| places.is_orphan(it));
-    let is_news = |it: &Finding| {
-        it.joins.is_some()
-            || it.is_rewired
-            || !it.bands.is_empty()
-            || it.is_split && !mesh.was_split(cx.now)
-    };
+    let is_news = |it: &Finding| it.changes_map() || it.is_split && !mesh.was_split(cx.now);
     if let Some(finding) = finding.filter(|it| is_orphan || is_news(it)) {
         let (claim, head) = (finding.claim(cx.me, places, &head.roster), head.clone());
         spreading::push_claim(cx, common, &head, claim);
@@ -331,6 +326,10 @@ impl Finding {
         let closest = nearest.iter().map(|it| it.1).find(|&it| places.of(it) != Some(home));
         let joins = closest.filter(may_join).and_then(|it| places.founding(it));
         Some(Finding { near, joins, bands, trips, is_rewired, is_split })
+    }
+
+    fn changes_map(&self) -> bool {
+        self.joins.is_some() || self.is_rewired || !self.bands.is_empty()
     }
 
     fn claim(self, me: PersonId, places: &Places, roster: &Roster) -> Claim {

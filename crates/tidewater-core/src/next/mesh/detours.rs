@@ -145,6 +145,12 @@ impl Detours {
         due
     }
 
+    /// A member has started anew. It fetches all that it has missed, and would get these twice.
+    pub fn on_restarted(&mut self, person: PersonId) {
+        let left_out = self.held.iter_mut().filter(|it| !it.is_sent);
+        left_out.for_each(|it| it.copies.retain(|copy| copy.to != person));
+    }
+
     /// A standby has taken over this copy's duty.
     pub fn on_moved(&mut self, parcel: &Parcel, relay: PersonId) {
         let held = self.held.iter_mut().filter(|it| it.parcel.id == parcel.id);

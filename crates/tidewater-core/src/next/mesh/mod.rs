@@ -400,6 +400,7 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
 
 /// Has a peer told of the group again, since it may have lost its disk.
 pub fn on_restarted(cx: &Context, common: &mut Common, peer: PersonId) {
+    common.mesh.detours.on_restarted(peer);
     common.mesh.gossip.forget(peer);
     // If it has called, it is about to ask, and in a large group all would then speak twice.
     let wait = cx.view().trips(u32::from(common.mesh.is_large()));
