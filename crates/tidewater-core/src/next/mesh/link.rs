@@ -133,7 +133,7 @@ pub fn set_places(cx: &mut Context, places: &Places) {
     for members in all.into_iter().filter(|_| places.digest().serials > 0) {
         let senior = members.first().filter(|_| !members.contains(&cx.me));
         let name = senior.map(|it| u16::from_le_bytes([it.0[0], it.0[1]]));
-        members.iter().for_each(|&it| cx.transport.net.relabel(cx.now, it, size, name));
+        members.iter().for_each(|&it| cx.transport.net.relabel(it, size, name));
     }
 }
 

@@ -13,6 +13,9 @@ use crate::{ids::PersonId, time::Instant};
 /// What can wait gets one turn in so many, so that it can't starve.
 const SPARE_TURN: u8 = 8;
 
+/// A lower ticket passes all that is fetched.
+pub const LATER: u64 = 1 << 62;
+
 /// Where one peer stands.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Turns(pub Place, pub [Waiting; CLASSES.len()]);
@@ -67,9 +70,8 @@ impl Lines {
 
     /// Whoever is in the middle of each line of this class that is not for abroad.
     pub fn middles(&self, class: Class) -> impl Iterator<Item = PersonId> {
-        let is_meant = move |it: &(Place, Class)| {
-            it.1 == class && matches!(it.0, Place::Home | Place::Astray(_))
-        };
+        let is_meant =
+            move |it: &(Place, Class)| it.1 == class && matches!(it.0, Place::Home | Place::Astray);
         let lines = self.lines.iter().filter(move |it| is_meant(it.0) && it.1.peers.len() > 2);
         lines.filter_map(|(_, line)| Some(line.peers.iter().nth(line.peers.len() / 2)?.1))
     }
@@ -83,7 +85,8 @@ impl Lines {
             if at > now {
                 opens_at = Some(opens_at.map_or(at, |it| it.min(at)));
             } else if let Some(&first) = line.peers.first() {
-                let rank = Some(class).filter(|&it| !is_spare || it < Class::Request);
+                let rank = Some(if first.0 < LATER { Class::Fetch } else { class })
+                    .filter(|&it| !is_spare || it < Class::Request);
                 best = best.into_iter().chain([(rank, first, place, class)]).min();
             }
         }

@@ -263,20 +263,14 @@ impl<T: Clone> Net<T> {
     }
 
     /// Says in which other place a group of this size has found someone, or with no `name`, in none.
-    pub fn relabel(
-        &mut self,
-        now: Instant,
-        person: PersonId,
-        group_size: usize,
-        name: Option<u16>,
-    ) {
+    pub fn relabel(&mut self, person: PersonId, group_size: usize, name: Option<u16>) {
         let (new, label) =
             (Label { name, group_size }, self.table.labels.entry(person).or_default());
         if label.yields_to(new) && std::mem::replace(label, new).name != name {
             self.table.change(person, |peer, shared| {
                 let old = peer.lane(&shared.ways);
                 (peer.label, peer.distance.strays) = (new, 0);
-                shared.ways.on_relabelled(now, old, peer.home(&shared.ways));
+                shared.ways.on_relabelled(old, peer.home(&shared.ways));
             });
         }
     }
@@ -322,7 +316,9 @@ impl<T: Clone> Net<T> {
         } else if peer.sessions.is_empty() && !peer.route.relays.is_empty() {
             self.search.add(now, to, Interest::Suspected, true);
         }
-        let ticket = self.ticket;
+        // A commit that others are to pass on spares all the pulls that would follow it.
+        let is_first = outgoing.is_vital && outgoing.class == Class::Keys;
+        let ticket = if is_first { self.ticket } else { lines::LATER + self.ticket };
         self.ticket += outgoing.bytes.len() as u64 + 1;
         self.table.change(to, |peer, _| peer.enqueue(now, ticket, outgoing));
     }
@@ -359,9 +355,9 @@ impl<T: Clone> Net<T> {
         self.expire_knocks(now);
         while let Some((_, person)) = self.table.first_timer().filter(|&(at, _)| at <= now) {
             let strikes = self.table.change(person, |peer, shared| {
-                let before = peer.record.strikes;
+                let before = peer.record;
                 peer.tick(shared);
-                Some(peer.record.strikes).filter(|&it| it > before)
+                Some(peer.record.strikes).filter(|&it| it > before.strikes && !before.is_down())
             });
             if strikes.flatten() > Some(tuning::SUSPECT_STRIKES) {
                 self.suspect_route(now, person);

@@ -31,6 +31,8 @@ pub const USUAL_TRIPS: (Duration, Duration) = (ms(25), s(2));
 pub const STALL: Duration = ms(15);
 /// No silence is believed for longer, and no ack that is twice as late is timed.
 pub const MEMORY: Duration = s(8);
+/// The datagrams that may be on their way to one peer at first. A stream adds one for each ack.
+pub const FIRST_WINDOW: usize = 6;
 
 // Silence.
 

@@ -33,6 +33,8 @@ struct Frame<T> {
     queued_at: Instant,
     progress_at: Instant,
     is_late: bool,
+    /// Whether nothing of it has arrived since a piece was lost nearly too often.
+    is_stuck: bool,
     /// What is to be sent, last first, and what has not been acknowledged.
     unsent: Vec<Piece>,
     unacked: Vec<Range<usize>>,
@@ -138,11 +140,17 @@ impl<T: Clone> Outbox<T> {
             queued_at: now,
             progress_at: now,
             is_late,
+            is_stuck: false,
             unsent,
             unacked,
         };
         self.frames.insert(at, frame);
         self.frames[at].begin();
+    }
+
+    /// The most pressing piece that is to be sent.
+    pub fn next(&self) -> Option<&Piece> {
+        self.frames.iter().find_map(|it| it.unsent.last())
     }
 
     /// How often the next piece of this class has been lost.
@@ -204,6 +212,7 @@ impl<T: Clone> Outbox<T> {
         frame.unacked =
             frame.unacked.iter().flat_map(around).filter(|gap| !gap.is_empty()).collect();
         let taken = now - std::mem::replace(&mut frame.progress_at, now);
+        frame.is_stuck = false;
         let unsent = std::mem::take(&mut frame.unsent);
         frame.unsent = unsent.into_iter().filter(|piece| frame.lacks(&piece.range)).collect();
         frame.unacked.is_empty().then_some(())?;
@@ -221,11 +230,11 @@ impl<T: Clone> Outbox<T> {
     /// Queues a piece again, unless it has been lost too often.
     pub fn on_lost(&mut self, piece: &Piece) {
         let Some(at) = self.position(piece) else { return };
-        let unsent = &mut self.frames[at].unsent;
-        if piece.losses + 1 >= tuning::MOST_LOSSES {
+        let Frame { unsent, is_stuck, .. } = &mut self.frames[at];
+        if piece.losses >= tuning::MOST_LOSSES - 2 && std::mem::replace(is_stuck, true) {
             self.give_up(|frame| frame.number == piece.frame);
         } else if unsent.iter().all(|it| it.range != piece.range) {
-            unsent.push(Piece { losses: piece.losses + 1, ..piece.clone() });
+            unsent.push(Piece { losses: piece.losses.saturating_add(1), ..piece.clone() });
         }
     }
 

@@ -50,7 +50,7 @@ impl<T: Clone> Peer<T> {
         greeting.person = self.id;
         let at = self.flights.iter().position(|it| it.is_opening && it.number == u32::from(copy));
         if let Some(flight) = at.map(|at| self.flights.remove(at)) {
-            shared.ways.land(flight.slot);
+            shared.ways.on_acked(flight.slot);
             self.on_answer(shared, way, &flight, Some(Duration::ZERO));
         }
         Some(Proven { session, greeting, way: way.clone() })

@@ -1,6 +1,6 @@
 //! One peer: authenticated, encrypted frames over datagrams that get lost.
 //!
-//! Nothing is sent to keep a peer, and it has no window of its own.
+//! Nothing is sent to keep a peer.
 //!
 //! | file | its one idea |
 //! |---|---|
@@ -26,7 +26,7 @@ use repair::Doubt;
 use watch::Watch;
 
 use super::{
-    Class, Outgoing, Reach,
+    CLASSES, Class, Outgoing, Reach,
     bucket::Bucket,
     frames::{
         outbox::{Outbox, Piece},
@@ -91,8 +91,6 @@ struct Flight {
     fate: Fate,
     slot: Slot,
     bytes: usize,
-    /// The tries that had gone unanswered before it.
-    strikes: u8,
     pieces: Vec<Piece>,
 }
 
@@ -130,6 +128,8 @@ pub struct Peer<T> {
     flights: Vec<Flight>,
     /// The latest datagram that it has acknowledged.
     acked: u32,
+    /// How many more than at first may be on their way to it. Its place may be much quicker than it is.
+    growth: u16,
     doubt: Option<Doubt>,
     /// What has just been sent, and is to go once more.
     twin: Vec<Piece>,
@@ -158,6 +158,7 @@ impl<T: Clone> Peer<T> {
             forwarding: Bucket::new(tuning::FORWARDING),
             flights: Vec::new(),
             acked: 0,
+            growth: 0,
             doubt: None,
             twin: Vec::new(),
             owed_ack: None,
@@ -218,10 +219,14 @@ impl<T: Clone> Peer<T> {
             return self.outbox.undelivered.extend(outgoing.token);
         }
         self.sessions.is_wanted |= now >= self.sessions.renew_at;
+        if self.record.answered_at.is_none_or(|at| now - at > tuning::MEMORY / 2) {
+            self.growth = 0;
+        }
         self.outbox.push(now, ticket, outgoing);
         if self.record.is_silent {
             self.begin_doubt(now);
         }
+        self.hasten_doubt();
     }
 
     /// The lines that it should be waiting in. A peer in doubt holds up nobody else.
@@ -232,6 +237,11 @@ impl<T: Clone> Peer<T> {
         }
         if self.has_session() {
             turns.1 = self.outbox.waiting();
+            // What presses has twice the room.
+            let room = [CLASSES.len(), Class::Request as usize]
+                .get(self.flying() / self.window())
+                .copied();
+            turns.1[room.unwrap_or(0)..].fill(None);
             if !self.twin.is_empty() {
                 turns.1[Class::Live as usize].get_or_insert((u64::MAX, 0));
             }
@@ -278,6 +288,17 @@ impl<T: Clone> Peer<T> {
         self.sessions.close();
         (self.reassembly, self.flights, self.acked, self.owed_ack) = Default::default();
         (self.record, self.watch) = (record, Watch::default());
+    }
+
+    fn window(&self) -> usize {
+        tuning::FIRST_WINDOW + usize::from(self.growth)
+    }
+
+    /// The datagrams that it has been sent since the latest that it has acknowledged.
+    fn flying(&self) -> usize {
+        let latest =
+            self.flights.iter().rev().take_while(|it| it.is_opening || it.number > self.acked);
+        latest.filter(|it| matches!(it.fate, Fate::Flying(_))).count()
     }
 
     fn due_at(&self) -> Option<Instant> {

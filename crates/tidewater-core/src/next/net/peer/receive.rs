@@ -53,6 +53,10 @@ impl<T: Clone> Peer<T> {
             let numbers = (oldest, number);
             let since = Instant(now.0.saturating_sub(shared.waited.as_micros() as u64));
             let mut new = OwedAck { session, numbers, way, is_last_word, since };
+            if self.owed_ack.as_ref().is_some_and(|old| number > old.numbers.0 + u64::BITS) {
+                // One ack can't tell of more.
+                self.send_ack(shared).into_iter().for_each(|ack| shared.enqueue(ack));
+            }
             if let Some(old) = self.owed_ack.take().filter(|owed| owed.session == session) {
                 new.numbers = (oldest.min(old.numbers.0), number.max(old.numbers.1));
             }
@@ -64,22 +68,32 @@ impl<T: Clone> Peer<T> {
     fn on_ack(&mut self, shared: &mut Shared, way: &Way, ack: Ack) {
         let now = shared.now;
         let is_covered = |it: &mut Flight| !it.is_opening && ack.covers(it.number).is_some();
+        let is_stream = 2 * self.flying() >= self.window();
         let landed: Vec<_> = self.flights.extract_if(.., is_covered).collect();
         for flight in &landed {
-            shared.ways.land(flight.slot);
+            shared.ways.on_acked(flight.slot);
             shared.mtu.on_acked(now, flight.bytes);
             let taken = flight.pieces.iter().filter_map(|piece| self.outbox.on_acked(now, piece));
             taken.max().inspect(|&taken| shared.usual.on_delivered(taken));
         }
         let Some(newest) = landed.last() else { return };
+        self.growth = self.growth.saturating_add(landed.len() as u16 * u16::from(is_stream));
         self.acked = self.acked.max(newest.number);
         self.twin.retain(|piece| self.outbox.lacking(piece).is_some());
         // Queues keep order. So what is overdue, and was sent before this, is lost.
         let is_lost = |it: &Flight| it.fate == Fate::Overdue && it.number < newest.number;
-        for flight in self.flights.iter().filter(|it| is_lost(it) && it.is_direct) {
+        let lost = || self.flights.iter().filter(|it| is_lost(it));
+        lost().for_each(|it| shared.ways.on_lost(it.slot));
+        // Those that vanish together may have met one full queue.
+        for flight in lost().filter(|it| it.is_direct).take(tuning::MTU_MISSES.0) {
             shared.mtu.on_missed(now, flight.bytes, newest.bytes);
         }
         self.write_off(shared, is_lost);
+        for flight in self.flights.iter_mut().take_while(|it| it.number < newest.number) {
+            if let Fate::Flying(at) = &mut flight.fate {
+                *at = shared.ways.due_at(now, flight.slot, self.distance, 0).min(*at);
+            }
+        }
         let is_timed = ack.covers(newest.number) == Some(0);
         self.is_refusing = false;
         self.on_answer(
@@ -125,10 +139,6 @@ impl<T: Clone> Peer<T> {
             // Whoever waits for an answer waits for processors too.
             shared.usual.on_trip(now - flight.slot.sent_at);
             self.trip = Some(now - flight.slot.sent_at);
-        }
-        // An outage says nothing of how lossy links are.
-        if !self.record.is_down() && !flight.slot.is_counted && flight.is_direct {
-            shared.ways.luck.on_run(flight.strikes);
         }
         self.record.on_answer(now);
         let is_of_use = |it: &Flight| flight.slot.sent_at - it.slot.sent_at < tuning::MEMORY / 16;

@@ -20,7 +20,8 @@ use crate::{
 
 /// What is no longer than this rides on a probe.
 const TINY_BYTES: usize = 64;
-/// Others wait for a relay, so this many probes of one are quick and free while there is no queue.
+/// While there is no queue, so many rounds of probes may carry a repeat. Those of a relay, for whom others
+/// wait, are quick and free.
 const FREE_PROBES: u8 = 4;
 /// Whoever was heard so lately is there, so what it misses tells of the way.
 const PRESENCE: Duration = Duration::from_secs(2);
@@ -29,6 +30,10 @@ const PRESENCE: Duration = Duration::from_secs(2);
 pub struct Doubt {
     since: Instant,
     pub probe_at: Instant,
+    /// When the last probes are overdue. A new frame waits no longer for the next.
+    due_at: Instant,
+    /// Whether a frame has been held back since. That would have cost more than a probe.
+    is_paid: bool,
     /// Rounds of probes, the probes of the last, and the rounds that there was nothing to pay for.
     rounds: u8,
     unanswered: u8,
@@ -37,8 +42,23 @@ pub struct Doubt {
 
 impl<T: Clone> Peer<T> {
     pub(super) fn begin_doubt(&mut self, now: Instant) {
-        let fresh = Doubt { since: now, probe_at: now, rounds: 0, unanswered: 0, refusals: 0 };
+        let fresh = Doubt {
+            since: now,
+            probe_at: now,
+            due_at: now,
+            is_paid: false,
+            rounds: 0,
+            unanswered: 0,
+            refusals: 0,
+        };
+        self.growth >>= u8::from(self.doubt.is_none());
         self.doubt.get_or_insert(fresh);
+    }
+
+    pub(super) fn hasten_doubt(&mut self) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|_| self.record.verdict == Reach::Up) {
+            (doubt.probe_at, doubt.is_paid) = (doubt.probe_at.min(doubt.due_at), true);
+        }
     }
 
     /// It has answered. The doubt goes on if that was to something older than what is overdue.
@@ -55,7 +75,7 @@ impl<T: Clone> Peer<T> {
     }
 
     fn may_be_unlucky(&self, ways: &Ways) -> bool {
-        self.record.verdict == Reach::Up && self.record.strikes < ways.luck.chance_misses()
+        self.record.verdict == Reach::Up && self.record.strikes < ways.luck.patience() - 1
     }
 
     fn was_just_heard(&self, now: Instant) -> bool {
@@ -112,6 +132,7 @@ impl<T: Clone> Peer<T> {
             && now - slot.sent_at > self.trip.unwrap_or_default()
             && shared.ways.is_calm(now, place);
         if is_lost {
+            shared.ways.on_lost(slot);
             shared.mtu.on_missed(now, bytes, shared.mtu.latest());
         }
         let price = if self.may_be_unlucky(&shared.ways) { Price::Repeat } else { Price::Knock };
@@ -178,12 +199,15 @@ impl<T: Clone> Peer<T> {
         };
         doubt.probe_at = ways.rested_at(now, place, class);
         if doubt.probe_at > now {
-        } else if is_free || ways.pay(now, place, price) {
-            doubt.unanswered = self.probe(shared, class);
+        } else if std::mem::take(&mut doubt.is_paid)
+            || ways.pay(now, place, if is_free { Price::Probe } else { price })
+            || is_free && doubt.rounds < FREE_PROBES
+        {
+            doubt.unanswered = self.probe(shared, class, doubt.rounds);
             (doubt.rounds, doubt.refusals) = (doubt.rounds.saturating_add(1), 0);
             let backoff =
                 if is_relay { Duration::ZERO } else { self.backoff(shared, &doubt, timeout) };
-            doubt.probe_at = now + timeout + backoff;
+            (doubt.due_at, doubt.probe_at) = (now + timeout, now + timeout + backoff);
         } else {
             doubt.refusals += 1;
             doubt.probe_at = now + (timeout * doubt.refusals).min(timeout + tuning::CALM_PROBE_GAP);
@@ -207,22 +231,34 @@ impl<T: Clone> Peer<T> {
 
     /// Sends probes, and says how many. On a lossy but calm way losses come in runs, so they go in
     /// twos or threes, and the last may carry a lone piece again.
-    fn probe(&mut self, shared: &mut Shared, class: Class) -> u8 {
+    fn probe(&mut self, shared: &mut Shared, class: Class, round: u8) -> u8 {
         let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
         let has_room = ways.luck.is_bad() && ways.is_calm(now, place) && !self.record.is_silent;
-        let count = if has_room { (ways.luck.run * 0.6).clamp(2.0, 3.0) as u8 } else { 1 };
-        let may_carry = ways.is_calm(now, place) && self.may_be_unlucky(ways);
+        let count = if has_room {
+            (ways.luck.run() * 0.7 + 0.3 * f32::from(round)).clamp(1.0, 4.0) as u8
+        } else {
+            1
+        };
+        let may_carry =
+            ways.is_calm(now, place) && self.may_be_unlucky(ways) && round < FREE_PROBES;
+        let count = 1 + (1..count).filter(|_| shared.ways.afford(place)).count() as u8;
+        let may_carry = may_carry && shared.ways.afford(place);
         for turn in 1..=count {
             let Some(way) = self.route.way() else { break };
             let room =
                 if turn == count && may_carry { tuning::SAFE_BYTES - 100 } else { TINY_BYTES };
             if self.has_session() {
-                let rider = self.doubted_pieces().find(|it| it.range.len() <= room).cloned();
+                let rider = self
+                    .doubted_pieces()
+                    .chain(self.outbox.next())
+                    .find(|it| it.range.len() <= room)
+                    .cloned();
                 let pieces = Vec::from_iter(rider);
                 let Some((number, bytes)) = self.seal(shared, &way, &pieces, true) else {
                     break;
                 };
-                let parcel = Parcel { way, bytes, kind: Kind::Probe };
+                let kind = if pieces.is_empty() { Kind::Probe } else { Kind::Retry };
+                let parcel = Parcel { way, bytes, kind };
                 self.launch(shared, number, &parcel, (false, Some(2))).pieces = pieces;
                 shared.enqueue(parcel);
             } else if self.record.is_silent {

@@ -63,7 +63,7 @@ impl<T: Clone> Peer<T> {
         if is_vital && self.is_worth_a_twin(shared, &parcel) {
             self.twin = pieces.clone();
         }
-        let leisure = usize::from(losses > 0) + class.leisure();
+        let leisure = usize::from(losses > 0) + if self.growth > 0 { 0 } else { class.leisure() };
         self.launch(shared, number, &parcel, (true, Some(leisure))).pieces = pieces;
         Some(parcel)
     }
@@ -104,7 +104,11 @@ impl<T: Clone> Peer<T> {
     ) -> &mut Flight {
         let (now, is_direct) = (shared.now, parcel.way.hops().is_none());
         let place = if is_direct { self.lane(&shared.ways) } else { self.relayed() };
-        let slot = shared.ways.launch(now, place, parcel.air_bytes(), takes_room);
+        let mut slot = shared.ways.launch(now, place, parcel.air_bytes(), takes_room);
+        (!takes_room && leisure.is_some()).then(|| shared.ways.pace(&mut slot));
+        let (missed, flying) = (self.record.misses(), self.flying());
+        slot.misses = (flying < 2 || missed > 0)
+            .then(|| missed.saturating_add(missed.min(1) * flying.min(4) as u8));
         let due_at = leisure.map(|it| shared.ways.due_at(now, slot, self.distance, it));
         let bytes = parcel.air_bytes() - tuning::IP_HEADER_BYTES;
         shared.mtu.on_sent(now, bytes);
@@ -122,7 +126,6 @@ impl<T: Clone> Peer<T> {
             fate: due_at.map_or(Fate::WrittenOff, Fate::Flying),
             slot,
             bytes,
-            strikes: self.record.strikes,
             pieces: Vec::new(),
         })
     }

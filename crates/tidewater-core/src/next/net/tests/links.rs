@@ -58,8 +58,7 @@ fn a_frame_whose_ack_is_lost_is_delivered_once() {
 }
 
 #[test]
-#[should_panic(expected = "too few retries")]
-fn known_issue_a_frame_whose_ack_is_lost_is_repeated_twice_within_200_ms() {
+fn a_frame_whose_ack_is_lost_is_repeated_twice_within_200_ms() {
     assert_delivered_once_without_acks(2);
 }
 

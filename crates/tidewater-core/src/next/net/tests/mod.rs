@@ -6,6 +6,7 @@ mod edge;
 mod links;
 mod paths;
 mod stalls;
+mod streams;
 
 use std::collections::BTreeMap;
 
@@ -88,7 +89,7 @@ impl Mesh {
             nets: Vec::new(),
             ids: (0..count).map(|node| identity(node).id()).collect(),
             addresses: (0..count).map(|node| ([10, 0, 0, 1], node as u16).into()).collect(),
-            rng: Entropy::new([7; 32]),
+            rng: Entropy::new([7.0 as u8; 32]),
             delay: ms(10),
             jitter: ms(0),
             loss: 0.0,

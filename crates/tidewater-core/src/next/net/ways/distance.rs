@@ -1,81 +1,50 @@
 //! How one peer differs from its place.
 //!
-//! Until a survey has parted them, one place holds peers both near and far. The prompt acks of the
-//! near would then hide a full link to the far. So whoever is slow while others are prompt is *astray*,
-//! and shares a way with those who are about as far.
+//! Until a survey has parted them, home holds peers both near and far, and some whose radios sleep. The
+//! prompt acks of the near would hide a full link to the far, and the late ones would brake all. So
+//! whoever is slow while others are prompt is *astray*, and shares a way with its like.
 
-use super::{Path, Place, Seconds, age};
+use super::{CONGESTED, Seconds};
 use crate::time::Instant;
 
 /// No way is longer: a hop by satellite, and some.
 pub const LONGEST: Seconds = 0.8;
-/// The signs in a row that make a peer astray, and the timeouts that do if it has never answered.
-const STRAYING: (u8, u8) = (4, 3);
-/// For how long one peer's answer shows that no queue stands before all.
-pub const COMPARABLE: Seconds = 2.0;
+/// The signs that make a peer astray, and the most that are kept. An answer on time halves them.
+const SIGNS: (u8, u8) = (2, 6);
+/// The timeouts that do the same, if it has never answered.
+const UNANSWERED: u8 = 3;
+/// An answer that is so much later than the others' is a sign.
+pub const STRAY: Seconds = 0.8 * CONGESTED;
 
 #[derive(Clone, Copy, Default)]
 pub struct Distance {
-    /// Its least round trip and its last, without the time for bytes. Zero until it has answered.
-    pub(super) least: Seconds,
+    /// Its last bare round trip, and when that ended. Zero until it has answered.
     last: Seconds,
-    /// How many in a row have been about the same.
-    steady: u8,
-    /// How much further than its place it is.
-    pub(super) offset: Seconds,
-    /// Its timeouts since its last answer.
+    pub(super) acked_at: Instant,
+    /// The shorter of its last two, once others on its way have been seen to be quicker.
+    pub(super) lag: Seconds,
+    /// Its timeouts since its last answer, and when they began.
     pub lost: u8,
+    pub(super) lost_since: Instant,
     pub strays: u8,
 }
 
 impl Distance {
-    /// Its way, if it is said to be at home.
-    pub(super) fn lane(self) -> Place {
-        let is_astray = self.strays >= STRAYING.0 || self.least == 0.0 && self.lost >= STRAYING.1;
-        if is_astray { Place::Astray((self.least * 1e3).log2() as u8) } else { Place::Home }
+    pub(super) fn is_astray(self) -> bool {
+        self.strays >= SIGNS.0 || self.last == 0.0 && self.lost >= UNANSWERED
     }
 
-    /// Takes in an answer from someone at home. `surplus` is how late it was, if it was not prompt and
-    /// others' have just been. Returns the way that it tells of.
-    pub(super) fn sort(
-        &mut self,
-        trip: Seconds,
-        is_prompt: bool,
-        surplus: Option<Seconds>,
-    ) -> Place {
-        let (is_new, before) = (self.least == 0.0, self.lane());
-        let weight = if is_new { STRAYING.0 } else { STRAYING.0 / 2 };
-        let signs = surplus.map_or(0, |it| if it > 0.0 { weight } else { 1 });
-        self.strays = if is_prompt { 0 } else { self.strays.saturating_add(signs) };
-        match is_new {
-            true => Distance { least: trip.min(LONGEST), ..*self }.lane(),
-            false => self.lane().max(before),
-        }
+    /// It has answered late, while others were prompt. Queues keep order, so if it `is_overtaken` that is sure.
+    pub(super) fn stray(&mut self, is_overtaken: bool) {
+        let signs = if is_overtaken || self.last == 0.0 { SIGNS.0 } else { 1 };
+        self.strays = (self.strays + signs).min(SIGNS.1);
     }
 
-    /// Takes in a round trip, and returns what it would have been from the nearest on its `path`.
-    pub(super) fn level(
-        &mut self,
-        now: Instant,
-        path: &Path,
-        (trip, ahead): (Seconds, f32),
-        may_differ: bool,
-    ) -> Seconds {
-        let bare = trip - (ahead * path.trips.byte_time).min(trip / 2.0);
-        let is_steady = (bare - std::mem::replace(&mut self.last, bare)).abs() < bare / 10.0;
-        self.steady = if is_steady { self.steady.saturating_add(1) } else { 0 };
-        // A way of its own has no others to show that this is no queue.
-        let has_moved = self.steady >= 2
-            && self.lane() == Place::Home
-            && age(now, path.clear_at) < COMPARABLE
-            && (1.5 * self.least..LONGEST).contains(&bare);
-        if self.least == 0.0 {
-            self.least = (bare - path.queue.at(now)).clamp(1e-4, LONGEST);
-        } else if has_moved || bare < self.least {
-            self.least = bare;
+    /// Takes in a bare round trip, on a way on which one was last on time at `clear_at`.
+    pub(super) fn on_trip(&mut self, now: Instant, bare: Seconds, clear_at: Instant) {
+        if clear_at > self.acked_at || self.lag > 0.0 {
+            self.lag = bare.min(if self.last > 0.0 { self.last } else { bare }).min(LONGEST);
         }
-        let is_further = may_differ && path.trips.surplus(self.least, 0.0) > 0.0;
-        self.offset = if is_further { self.least - path.trips.least } else { 0.0 };
-        (trip - self.offset).max(path.trips.least.min(trip))
+        (self.last, self.acked_at) = (bare, now);
     }
 }

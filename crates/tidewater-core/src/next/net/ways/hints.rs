@@ -5,11 +5,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CALM, Place, Seconds, Ways, age, queues::HALF_LIFE};
+use super::{
+    CALM, Place, Seconds, Ways, age, distance::LONGEST, queues::HALF_LIFE, spell::suspicion,
+    trips::Trips,
+};
 use crate::time::Instant;
 
 /// What a queue counts in, and the root of a round trip, and a loss.
-const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.005);
+const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.035);
 /// For so long a node's own ack is fresher news than a hint.
 const FRESH: Seconds = 0.5;
 /// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
@@ -40,19 +43,21 @@ impl Ways {
             let is_news = age(now, at) < FRESH + queue && (is_sure || queue >= UNITS.0);
             if is_news { encode(queue, UNITS.0) } else { 0 }
         };
+        let ((chance, run), nibble) = (self.luck.own(), |it: f32| (it.round() as u8).min(15));
         Hints {
             queues: [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())]
                 .map(fresh),
-            least: encode(home.trips.least.sqrt(), UNITS.1).wrapping_add(1),
-            losses: encode(self.luck.calm_losses, UNITS.2),
+            least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1),
+            losses: nibble(chance / UNITS.2) << 4 | nibble(2.0 * (run - 1.0)),
         }
     }
 
     pub fn heed(&mut self, now: Instant, from: Place, hints: Hints) {
         let least = decode(hints.least, UNITS.1).map(|it| it * it).filter(|_| from == Place::Home);
         let rise = least.map_or(0.0, |it| it - self.path(Place::Home).trips.least);
-        if self.spell.bears_out(rise) {
-            self.lengthen_all(now, rise, self.spell.since);
+        if let Some(least) = least {
+            let last = std::mem::replace(&mut self.heard_least, least);
+            self.compare_routes(now, last.min(least), last.max(least));
         }
         // What a neighbour takes for a queue may be known here to be the route.
         let known = if rise.is_finite() { (-rise - CALM).max(0.0) } else { 0.0 };
@@ -60,24 +65,39 @@ impl Ways {
             hints.queues.map(|it| decode(it, UNITS.0).map(|it| (it - known).max(0.0)));
         // The queues of someone abroad are on the way there.
         let abroad = decode(hints.queues[0].max(hints.queues[1]), UNITS.0).filter(|&it| it > 0.0);
-        let (is_young, path) = (self.is_young(now), self.path_mut(from));
+        let path = self.path_mut(from);
         let queue = if from == Place::Home { home } else { abroad };
         if let Some(queue) = queue.filter(|_| age(now, path.acked_at()) > FRESH) {
-            path.peak.raise(now, queue.min(HALF_LIFE));
+            path.gauge.peak.raise(now, queue.min(HALF_LIFE));
             path.brake.on_queue(now, queue);
         }
         if from != Place::Home {
             return;
         }
-        if let Some(least) =
-            least.filter(|it| is_young && !path.has_grown() && 2.0 * it + CALM < path.trips.least)
-        {
-            path.trips.shorten(least);
+        let [chance, run] = [hints.losses >> 4, hints.losses & 15].map(f32::from);
+        if hints != Hints::default() {
+            self.luck.heed((chance * UNITS.2, 1.0 + run / 2.0));
         }
-        decode(hints.losses, UNITS.2).inspect(|&losses| self.luck.heed(losses));
         if let Some(queue) = exit.filter(|_| age(now, self.exit.acked_at) > FRESH) {
             self.exit.peak.raise(now, queue);
             self.exit.brake.on_queue(now, queue);
+        }
+    }
+
+    /// Two neighbours have told of these least round trips. Whoever has not yet learned the route would
+    /// take the first jam for it.
+    fn compare_routes(&mut self, now: Instant, low: Seconds, high: Seconds) {
+        let (is_young, is_stale) = (self.is_young(now), age(now, self.prompt_at) > HALF_LIFE);
+        let home = self.path_mut(Place::Home);
+        let own = home.trips.least;
+        if is_stale && low > own + CALM / 3.0 && suspicion(own, low - own) < 0.5 {
+            home.raise((low - own).min(LONGEST));
+            self.spell = Default::default();
+        } else if home.trips.former.map_or(is_young, |_| home.trips.shortest() == own)
+            && own > 1.5 * high + CALM
+            && suspicion(low, own - low) > 0.5
+        {
+            home.trips = Trips::of(high);
         }
     }
 

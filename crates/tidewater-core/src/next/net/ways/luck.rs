@@ -1,67 +1,82 @@
 //! How much is lost by chance, and so how many misses make a silence.
+//!
+//! Losses come in runs, so there are two figures: how often a first try fails, and for how many tries
+//! that goes on. A full queue shows in the first, and a fading radio mostly in the second.
 
-use super::{Seconds, age};
-use crate::time::Instant;
+use super::Seconds;
 
-/// The most losses for each ack that are put down to chance: 30% each way.
-pub const WORST_LUCK: f32 = 1.1;
-/// The share of those who are there that may be taken for silent.
-const FALSE_SILENCES: f32 = 0.001;
+/// The most first tries that are taken to fail by chance: 30% each way.
+pub const WORST_LUCK: f32 = 0.52;
+/// The share of tries that may end in a silence, though the peer is there.
+const FALSE_SILENCES: f32 = 0.0005;
 const TRIES: (f32, f32) = (4.0, 48.0);
-/// The acks over which losses are averaged.
-const SPAN: f32 = 48.0;
-/// Without acks, what is known of chance counts for half after this time.
-const HALF_LIFE: Seconds = 4.0;
-/// How far one hint moves it.
-const HEARSAY: f32 = 0.05;
-/// What each person who is known adds to the longest guess and spell. A few can't fill a link by their repeats, and
+/// The answers over which losses are averaged.
+const SPAN: f32 = 40.0;
+/// What each person who is known adds to the longest guess. A few can't fill a link by their repeats, and
 /// their bad links look much like full ones.
-const FOR_EACH_PERSON: (Seconds, Seconds) = (0.008, 0.2);
-const SHORTEST_SPELL: Seconds = 4.0;
-const LONGEST_SPELL: Seconds = 60.0;
+const FOR_EACH_PERSON: Seconds = 0.008;
+
+/// A mean of the latest samples, and how many those are.
+#[derive(Clone, Copy)]
+struct Mean(f32, f32);
+
+impl Mean {
+    fn add(&mut self, sample: f32, span: f32) {
+        self.1 = (self.1 + 1.0).min(span);
+        self.0 += (sample - self.0) / self.1;
+    }
+}
 
 pub struct Luck {
     /// The people whom this node knows of, who may all be sending across one link.
     pub crowd: usize,
-    /// The mean number of losses before an ack, and before a prompt one.
+    /// The mean number of losses before an answer, and those of them that are chance.
     pub losses: f32,
     pub calm_losses: f32,
-    /// The mean length of a run of losses to one peer.
-    pub run: f32,
-    acks: f32,
-    /// The same for prompt ones, and when the last came.
-    calm_acks: (f32, Instant),
+    /// The share of first tries that fail: of all, of those whose answer met no queue, and by neighbours' word.
+    failures: [Mean; 3],
+    /// The length of a run of losses to one peer: here, and by neighbours' word.
+    runs: [Mean; 2],
 }
 
 impl Default for Luck {
     fn default() -> Luck {
-        Luck {
-            losses: 0.4,
-            calm_losses: 0.1,
-            run: 1.6,
-            acks: 4.0,
-            calm_acks: Default::default(),
-            crowd: 0,
-        }
+        let (failures, runs) =
+            ([Mean(0.25, 4.0), Mean(0.1, 8.0), Mean(0.0, 0.0)], [Mean(1.6, 1.0); 2]);
+        Luck { crowd: 0, losses: 0.4, calm_losses: 0.1, failures, runs }
     }
 }
 
 impl Luck {
-    /// The longest queue that is made of losses which chance might explain.
-    pub(super) fn longest_guess(&self) -> Seconds {
-        self.crowd as f32 * FOR_EACH_PERSON.0
+    /// The share of first tries that fail by chance. Most nodes send too little to learn that soon.
+    pub fn chance(&self) -> f32 {
+        self.failures[1].0.max(self.failures[2].0).min(WORST_LUCK)
     }
 
-    /// For how long a steady delay with such losses is taken for a queue.
-    pub(super) fn longest_spell(&self) -> Seconds {
-        (SHORTEST_SPELL + self.crowd as f32 * FOR_EACH_PERSON.1).min(LONGEST_SPELL)
+    pub fn run(&self) -> f32 {
+        self.runs[0].0.max(self.runs[1].0)
+    }
+
+    /// Both, as this node has found them itself.
+    pub(super) fn own(&self) -> (f32, f32) {
+        (self.failures[1].0, self.runs[0].0)
+    }
+
+    /// How many times the first tries it takes for an answer that the worst of luck would.
+    pub(super) fn overload(&self) -> f32 {
+        (0.97 - WORST_LUCK) / (1.0 - self.failures[0].0)
+    }
+
+    /// The longest queue that is made of losses which chance might explain.
+    pub(super) fn longest_guess(&self) -> Seconds {
+        self.crowd as f32 * FOR_EACH_PERSON
     }
 
     /// How many tries in a row must fail for a peer to be silent.
     pub fn patience(&self) -> u8 {
-        let losses = self.losses.max(self.calm_losses);
-        let loss = losses / (1.0 + losses);
-        (FALSE_SILENCES.ln() / loss.ln()).max(8.0 * (self.run - 0.6)).clamp(TRIES.0, TRIES.1) as u8
+        let first = self.failures[0].0.max(self.chance()).max(0.01);
+        let next = (1.0 - 1.0 / self.run()).max(first).min(0.95);
+        (1.0 + (FALSE_SILENCES / first).ln() / next.ln()).clamp(TRIES.0, TRIES.1) as u8
     }
 
     /// How many tries make it likely that one is answered.
@@ -71,35 +86,35 @@ impl Luck {
 
     /// How many different peers must miss a try, with no ack between, for that to be no chance.
     pub fn chance_misses(&self) -> u8 {
-        (3.0 + 4.0 * self.calm_losses) as u8
+        (3.0 + 10.0 * self.chance()) as u8
     }
 
     /// Whether much is lost, and through no queue's doing.
     pub fn is_bad(&self) -> bool {
-        self.losses < 1.4 * WORST_LUCK && self.calm_losses > 0.2
+        self.failures[0].0 < 1.25 * WORST_LUCK && self.calm_losses > 0.2
     }
 
-    /// An ack has come from a place, after so many `misses` there.
-    pub fn on_ack(&mut self, now: Instant, misses: f32, is_prompt: bool) {
-        self.acks = (self.acks + 1.0).min(SPAN);
-        self.losses = (self.losses + (misses - self.losses) / self.acks).max(0.01);
-        if is_prompt {
-            let kept = self.calm_acks.0 * (-age(now, self.calm_acks.1) / HALF_LIFE).exp2();
-            self.calm_acks = ((kept + 1.0).clamp(8.0, SPAN), now);
-            let step = (misses - self.calm_losses) / self.calm_acks.0;
-            self.calm_losses = (self.calm_losses + step).clamp(0.0, WORST_LUCK);
+    /// A peer has answered, after so many `misses`.
+    pub fn on_ack(&mut self, misses: f32, is_prompt: bool) {
+        self.failures[..=usize::from(is_prompt)]
+            .iter_mut()
+            .for_each(|it| it.add(misses.min(1.0), SPAN));
+        if misses > 0.0 && is_prompt {
+            // One outage must not pass for the rule.
+            self.runs[0].add(misses.min(4.0 * self.run()), SPAN / 2.0);
         }
+        self.sum_up();
     }
 
-    /// A peer has answered after missing so many tries in a row.
-    pub fn on_run(&mut self, run: u8) {
-        let fading = if self.losses < 0.15 { 0.03 } else { 0.004 };
-        let gain = if run > 0 { 0.15 } else { fading };
-        self.run += (f32::from(run).clamp(1.0, TRIES.1) - self.run) * gain;
+    /// A neighbour has found these for itself.
+    pub fn heed(&mut self, (chance, run): (f32, f32)) {
+        self.failures[2].add(chance, SPAN / 4.0);
+        self.runs[1].add(run, SPAN / 4.0);
+        self.sum_up();
     }
 
-    /// A neighbour loses so much by chance.
-    pub fn heed(&mut self, calm_losses: f32) {
-        self.calm_losses += (calm_losses.min(WORST_LUCK) - self.calm_losses) * HEARSAY;
+    fn sum_up(&mut self) {
+        (self.losses, self.calm_losses) =
+            (self.failures[0].0 * self.run(), self.chance() * self.run());
     }
 }

@@ -4,7 +4,10 @@
 //! | file | its one idea |
 //! |---|---|
 //! | `places`, `distance` | Who shares a way. |
-//! | `trips`, `path`, `queues` | One way's round trip, window and queue. |
+//! | `path` | One way, which is made of those below. |
+//! | `trips`, `spell` | Its round trip, and whether a delay is a queue or a longer route. |
+//! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
+//! | `queues` | Its queue, by delay and by loss. |
 //! | `luck` | What is lost by chance. |
 //! | `hints` | What neighbours have met. |
 //! | `brake`, `pace` | How little is sent behind a queue, and into silence. |
@@ -17,13 +20,16 @@ mod pace;
 mod path;
 mod places;
 mod queues;
+mod rate;
+mod spell;
 mod trips;
+mod window;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use brake::Brake;
-use distance::COMPARABLE;
 pub use distance::Distance;
+use distance::STRAY;
 pub use hints::Hints;
 use luck::Luck;
 use pace::Pace;
@@ -31,7 +37,8 @@ pub use pace::Price;
 use path::{Path, Sample};
 use places::Places;
 pub use places::{Label, Place};
-use queues::{Exit, Spell};
+use queues::{Exit, HALF_LIFE};
+use spell::Spell;
 
 use super::tuning;
 use crate::time::Instant;
@@ -42,12 +49,10 @@ type Seconds = f32;
 const CALM: Seconds = 0.015;
 /// From this pause on, a queue may explain a silence.
 const CONGESTED: Seconds = 0.06;
+/// No run of losses by chance lasts longer than this, and so many round trips.
+const OUTAGE: (Seconds, f32) = (2.0, 12.0);
 /// The least timeouts, by how much leisure there is, whatever is estimated.
 const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
-/// So many datagrams on one way may make a queue by themselves.
-const STREAM: u64 = 3;
-/// The most misses that one answer tells of. After an outage it is half as many.
-const MOST_MISSES: f32 = 6.0;
 
 fn age(now: Instant, then: Instant) -> Seconds {
     now.0.saturating_sub(then.0) as f32 / 1e6
@@ -58,23 +63,33 @@ fn span(seconds: Seconds) -> Duration {
 }
 
 /// A datagram's place in a window.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Slot {
     pub place: Place,
     number: u64,
-    /// The node's own bytes that were still ahead of its end, and all that had been sent there by then.
+    /// Its bytes, and the node's own that were still ahead of it.
+    bytes: f32,
     ahead: f32,
+    /// Those that had not been acknowledged.
+    flying: f32,
+    /// When its train began, and all the bytes that had been sent there with it.
+    train: Instant,
     end: u64,
-    /// Whether so many of the node's own were on the way that they may have made a queue by themselves.
-    is_in_stream: bool,
     pub sent_at: Instant,
     /// Whether it has been counted as lost.
     pub is_counted: bool,
+    /// The tries that its peer had missed before it. None in a stream, where the first speaks for all.
+    pub misses: Option<u8>,
 }
 
 impl Slot {
     pub fn takes_room(self) -> bool {
         self.number > 0
+    }
+
+    /// Whether it has followed another closely.
+    fn is_in_train(self) -> bool {
+        self.ahead > 0.0
     }
 }
 
@@ -92,6 +107,10 @@ pub struct Ways {
     woke_at: Instant,
     /// When anyone at home last answered promptly.
     prompt_at: Instant,
+    /// When the latest that was so answered had left.
+    passed_at: Instant,
+    /// The least round trip that a neighbour has last told of.
+    heard_least: Seconds,
 }
 
 /// What is learned.
@@ -112,34 +131,48 @@ impl Ways {
     }
 
     /// Someone of the `old` place is now taken to be in the `new`.
-    pub fn on_relabelled(&mut self, now: Instant, old: Place, new: Place) {
+    pub fn on_relabelled(&mut self, old: Place, new: Place) {
         if !self.paths.contains_key(&new) {
-            *self.path_mut(new) = self.path(old).inherited(now);
+            let mut path = self.path(old).inherited();
+            if new != Place::Astray && path.gauge.peak.0 < CALM {
+                // They may be much further.
+                path.trips = Default::default();
+            }
+            *self.path_mut(new) = path;
         }
     }
 
     /// A datagram leaves. A probe has been paid for otherwise, and `takes_room` in no window.
     pub fn launch(&mut self, now: Instant, place: Place, bytes: usize, takes_room: bool) -> Slot {
-        if matches!(place, Place::Astray(_)) {
-            self.on_relabelled(now, Place::Home, place);
+        if place == Place::Astray {
+            self.on_relabelled(Place::Home, place);
         }
-        let path = self.path_mut(place);
-        let is_in_stream = path.flying() >= STREAM;
-        let (number, ahead) = if takes_room { path.launch(now, bytes) } else { (0, bytes as f32) };
-        Slot {
-            place,
-            number,
-            ahead,
-            end: path.bytes_sent,
-            is_in_stream,
-            sent_at: now,
-            is_counted: false,
-        }
+        let (bytes, misses) = (bytes as f32, Some(u8::MAX));
+        let mut slot = Slot { place, bytes, sent_at: now, misses, ..Slot::default() };
+        takes_room.then(|| self.path_mut(place).launch(&mut slot, true));
+        slot
+    }
+
+    /// A probe has not waited for the pace, but what follows waits for it.
+    pub fn pace(&mut self, slot: &mut Slot) {
+        self.path_mut(slot.place).launch(slot, false);
     }
 
     /// It is waited for no longer.
     pub fn land(&mut self, slot: Slot) {
-        self.path_mut(slot.place).land(slot.number);
+        self.path_mut(slot.place).window.land(slot);
+    }
+
+    /// It has been acknowledged.
+    pub fn on_acked(&mut self, slot: Slot) {
+        self.land(slot);
+        self.path_mut(slot.place).rate.landed += slot.bytes;
+    }
+
+    /// A later one has been acknowledged, and it has not.
+    pub fn on_lost(&mut self, slot: Slot) {
+        let path = self.path_mut(slot.place);
+        path.rate.on_lost(slot, &path.trips);
     }
 
     /// Its ack is overdue. That counts as a loss only once its peer answers again, since the dead say
@@ -152,12 +185,11 @@ impl Ways {
         is_present: bool,
     ) {
         let path = self.paths.entry(slot.place).or_default();
-        path.land(slot.number);
-        match distance.lost {
-            _ if !is_present => {}
-            0 => path.on_first_miss(now, slot.sent_at, &self.luck),
-            _ => path.on_miss(now, &self.luck),
+        path.window.land(*slot);
+        if is_present {
+            path.on_miss(now, (distance.lost == 0).then_some(slot.sent_at), &self.luck);
         }
+        distance.lost_since = if distance.lost == 0 { now } else { distance.lost_since };
         (slot.is_counted, distance.lost) = (true, distance.lost.saturating_add(1));
     }
 
@@ -173,56 +205,62 @@ impl Ways {
         if slot.sent_at < self.woke_at {
             return;
         }
-        let (trip, is_labelled) = (trip.as_secs_f32(), !self.places.is_routed);
-        let (is_prompt, mut place) = (self.path(home).is_prompt(trip, slot.ahead), home);
-        if home == Place::Home && is_labelled {
-            let is_alone = age(now, self.prompt_at) < COMPARABLE + trip;
-            let surplus = is_alone.then(|| self.path(home).trips.surplus(trip, slot.ahead));
-            place = distance.sort(trip, is_prompt, surplus);
-            self.prompt_at = if is_prompt { now } else { self.prompt_at };
-            self.on_relabelled(now, home, place);
-        }
-        let misses = misses.min(match was_away {
-            true if is_prompt => self.luck.calm_losses,
-            true => MOST_MISSES / 2.0,
-            false => MOST_MISSES,
-        });
+        let trip = trip.as_secs_f32();
+        let bare = self.path(home).bare(slot, trip);
+        let is_prompt = self.path(home).trips.is_prompt(bare);
+        let is_outage = misses > 0.0 && age(now, distance.lost_since) > OUTAGE.0 + OUTAGE.1 * trip;
         // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
-        let is_direct = !matches!(place, Place::Relayed(_));
-        let misses = if is_direct { misses } else { 0.0 };
-        let path = self.paths.entry(place).or_default();
-        // A way that is new may be in a jam, and the peer's own least round trip is older.
-        if path.trips.least.is_infinite() && distance.least > 0.0 {
-            path.trips.least = distance.least;
+        let is_telling =
+            !(matches!(home, Place::Relayed(_)) || (was_away || is_outage) && is_prompt);
+        let misses = slot.misses.filter(|_| is_telling).map(|it| misses.clamp(0.0, it.into()));
+        let sample = Sample { slot, trip, misses, is_prompt };
+        let is_mixed = home == Place::Home && !self.places.is_routed;
+        let place = if is_mixed { self.sort(now, distance, sample) } else { home };
+        if is_prompt && home == Place::Home {
+            (self.prompt_at, self.passed_at) = (now, self.passed_at.max(slot.sent_at));
         }
-        let whole = trip;
-        let trip = distance.level(now, path, (trip, slot.ahead), is_labelled);
-        let delay = path.trips.delay(trip, slot.ahead);
-        let queue = path.on_ack(now, Sample { slot, trip, misses, is_prompt }, &self.luck);
-        let (ahead, luck) = (slot.ahead, self.luck.calm_losses);
+
+        let path = self.paths.entry(place).or_default();
+        distance.on_trip(now, path.bare(slot, trip).max(trip / 2.0), path.gauge.clear_at);
+        let delay = path.delay(sample);
+        path.on_ack(now, sample, &self.luck);
+        let (queue, pause, least) = (path.met, path.brake.pause(now), path.trips.least);
+        let (luck, rate) = (self.luck.calm_losses, 8e-3 / path.rate.byte_time);
         tracing::trace!(
-            "{place:?} trip {whole:.3} ahead {ahead:.0} queue {queue:.3} pause {:.3} luck {luck:.2}",
-            path.brake.pause(now)
+            "{place:?} trip {trip:.3} pause {pause:.3} luck {luck:.2} least {least:.3} kbit/s {rate:.0}"
         );
-        // Only at home is it sure that the least round trip has met no queue.
+
+        // Only at home is it sure that the least round trip has met no queue. A slow pace may hide one.
         let is_homeless = now - self.path(Place::Home).acked_at() > 2 * tuning::MEMORY;
         let is_witness = home == Place::Home || is_homeless && queue == 0.0;
-        if is_direct {
-            self.luck.on_ack(now, misses, is_prompt && is_witness);
-        }
-        // Whoever saves power is late for its own reasons, and now and then not at all.
-        let is_napping = matches!(place, Place::Astray(_))
-            && age(now, self.path(place).clear_at.min(self.prompt_at)) < COMPARABLE / 2.0;
-        if place.is_abroad() && !is_napping {
+        let is_chance = is_prompt && is_witness && trip - bare < CONGESTED + CALM;
+        misses.inspect(|&it| self.luck.on_ack(it, is_chance));
+        // Whoever is astray may only be saving power.
+        if place.is_abroad() && place != Place::Astray {
             self.exit.on_ack(now, place, queue);
         }
         let since = self.spell.since;
         if (place == Place::Home || place.is_abroad())
-            && !slot.is_in_stream
-            && let Some(rise) = self.spell.add(now, delay, misses, &self.luck)
+            && let Some(rise) = self.spell.add(now, delay, &self.luck)
         {
             self.lengthen_all(now, rise, since);
         }
+    }
+
+    /// Takes in an answer from someone who is said to be at home, and returns the way that it tells of.
+    fn sort(&mut self, now: Instant, distance: &mut Distance, sample: Sample) -> Place {
+        let (home, was_astray) = (self.path(Place::Home), distance.is_astray());
+        let surplus = home.trips.surplus(home.bare(sample.slot, sample.trip));
+        let is_alone = self.prompt_at > distance.acked_at
+            && age(now, self.prompt_at) < HALF_LIFE + sample.trip;
+        if surplus < STRAY / 2.0 + home.gauge.queue.at(now) {
+            distance.strays /= 2;
+        } else if surplus > STRAY && is_alone {
+            distance.stray(self.passed_at > sample.slot.sent_at);
+        }
+        let place = if was_astray || distance.is_astray() { Place::Astray } else { Place::Home };
+        self.on_relabelled(Place::Home, place);
+        place
     }
 
     /// An answer has come that says nothing of the way, since one end has been slow to take its datagrams.
@@ -254,7 +292,8 @@ impl Ways {
 
     /// Whose window and brake a peer takes, given its place.
     pub fn lane(&self, place: Place, distance: Distance) -> Place {
-        if place == Place::Home && !self.places.is_routed { distance.lane() } else { place }
+        let is_astray = place == Place::Home && !self.places.is_routed && distance.is_astray();
+        if is_astray { Place::Astray } else { place }
     }
 
     /// The least round trip at home, or else to some other place.
@@ -264,12 +303,13 @@ impl Ways {
 
     /// When the ack of a datagram is overdue. `leisure` is from 0 to 3.
     pub fn due_at(&self, now: Instant, slot: Slot, distance: Distance, leisure: usize) -> Instant {
-        slot.sent_at + self.wait(now, (slot.place, distance), slot.ahead, leisure)
+        slot.sent_at + self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure)
     }
 
     /// How long an answer from there may take, with the brake at the other end.
     pub fn timeout(&self, now: Instant, place: Place, distance: Distance) -> Duration {
-        self.wait(now, (place, distance), tuning::SAFE_BYTES as f32, 0) + self.pause(now, place)
+        self.wait(now, (place, distance), (0.0, tuning::SAFE_BYTES as f32 / 2.0), 0)
+            + self.pause(now, place)
     }
 
     pub fn pause(&self, now: Instant, place: Place) -> Duration {
@@ -278,8 +318,11 @@ impl Ways {
 
     /// Whether there is room for a guess. On a long way a short queue matters less than a round trip.
     pub fn is_calm(&self, now: Instant, place: Place) -> bool {
-        let slack = (self.path(place).trips.least / 3.0).clamp(CALM, 0.1);
+        let path = self.path(place);
+        let rise = path.trips.spell.rise() * (1.0 - path.suspicion());
+        let slack = (path.trips.least / 3.0).clamp(CALM, 0.1) + 1.5 * rise;
         self.braking(now, place, Brake::pause) < slack
+            && path.rate.busy_for(now) < 10.0 * CALM + path.trips.length()
     }
 
     /// Whether a queue may explain a silence there.
@@ -291,13 +334,12 @@ impl Ways {
     pub fn may_be_congested(&self, now: Instant, place: Place) -> bool {
         self.is_congested(now, place)
             || [place, Place::Home].into_iter().any(|it| now < self.path(it).doubted_until)
-            || age(now, self.prompt_at) > COMPARABLE && !self.is_calm_astray(now)
+            || age(now, self.prompt_at) > HALF_LIFE && !self.is_calm_astray(now)
     }
 
     /// Whether none stands on the way to any who are astray.
     pub fn is_calm_astray(&self, now: Instant) -> bool {
-        let mut paths = self.paths.range(Place::Astray(0)..=Place::Astray(u8::MAX));
-        paths.all(|(_, path)| path.brake.proven_pause(now) <= CONGESTED)
+        self.path(Place::Astray).brake.proven_pause(now) <= CONGESTED
     }
 
     /// A queue at home is on the way to everywhere.
@@ -305,13 +347,15 @@ impl Ways {
         &self,
         now: Instant,
         (place, distance): (Place, Distance),
-        ahead: f32,
+        (ahead, bytes): (f32, f32),
         leisure: usize,
     ) -> Duration {
         let (path, exit) = (self.path(place), place.is_abroad().then(|| self.exit.peak.at(now)));
-        let peak = path.peak.at(now).max(self.path(Place::Home).peak.at(now));
-        let calm = path.trips.timeout(ahead).max(FLOORS[leisure]) + distance.offset;
-        span(calm + 1.5 * peak.max(exit.unwrap_or(0.0)))
+        let peak = path.gauge.peak.at(now).max(self.path(Place::Home).gauge.peak.at(now));
+        let lag = if path.trips.surplus(distance.lag) > CALM { 1.15 * distance.lag } else { 0.0 };
+        let queue = peak.max(exit.unwrap_or(0.0));
+        let wait = path.trips.timeout(queue).max(lag) + path.own_time(ahead, bytes);
+        span(wait.max(FLOORS[leisure]))
     }
 
     /// A way that has not been heard of lately is taken to be like the others.

@@ -6,8 +6,8 @@ use crate::{
     time::Instant,
 };
 
-/// The most probes that a place has in hand, and what a prompt ack earns. A late one earns one.
-const CREDIT: (f32, f32) = (12.0, 4.0);
+/// The most probes that a place has in hand, what a prompt ack earns, and a late one.
+const CREDIT: (f32, f32, f32) = (48.0, 4.0, 1.5);
 /// The probes that no ack has paid for: at once, which finds out a small group, and each second.
 const ALLOWANCE: (f32, f32) = (150.0, 3.0);
 /// Between knocks at a place abroad that has given no prompt answer since.
@@ -36,7 +36,7 @@ pub struct Pace {
 impl Path {
     pub(super) fn earn(&mut self, is_prompt: bool) {
         self.knocked_until = if is_prompt { Instant::default() } else { self.knocked_until };
-        self.credit = (self.credit + if is_prompt { CREDIT.1 } else { 1.0 }).min(CREDIT.0);
+        self.credit = (self.credit + if is_prompt { CREDIT.1 } else { CREDIT.2 }).min(CREDIT.0);
     }
 }
 
@@ -61,7 +61,10 @@ impl Ways {
     /// Behind a queue each class pauses after each datagram: keys least, and the others the less the
     /// more datagrams are `waiting`, since whoever serves many needs a larger share.
     pub fn rest(&mut self, now: Instant, place: Place, class: Class, bytes: usize, waiting: usize) {
-        let pause = self.braking(now, place, Brake::pause);
+        let pause = match class >= Class::Request {
+            true => self.braking(now, place, Brake::pause),
+            false => self.path(place).sure.pause(now).max(self.path(Place::Home).sure.pause(now)),
+        };
         // What has left during a rest, as a survey's knocks do, must not put off the rest of its class for ever.
         if pause == 0.0 || self.rested_at(now, place, class) > now {
             return;
@@ -81,7 +84,7 @@ impl Ways {
             matches!(class, Class::Urgent | Class::Live | Class::Backlog | Class::Bulk)
                 || class == Class::Request && bytes > crate::net::tuning::SAFE_BYTES;
         let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
-        let rest = (now, now + span((pause * size * factor * 1.0).min(LONGEST_REST)));
+        let rest = (now, now + span((pause * size * factor).min(LONGEST_REST)));
         match class {
             Class::Urgent | Class::Live => self.path_mut(place).rest = rest,
             _ if place == Place::Strangers => self.path_mut(place).rest = rest,
@@ -103,6 +106,14 @@ impl Ways {
         is_allowed
     }
 
+    /// Pays for what only hastens a repair, if acks from there have left that much over.
+    pub fn afford(&mut self, place: Place) -> bool {
+        let credit = &mut self.path_mut(place).credit;
+        let is_left = *credit >= CREDIT.1;
+        *credit -= f32::from(is_left);
+        is_left
+    }
+
     /// Every repeat and probe is paid for: by an ack from that place, or else from the node's small
     /// allowance. So silence cannot beget traffic.
     pub fn pay(&mut self, now: Instant, place: Place, price: Price) -> bool {
@@ -112,7 +123,7 @@ impl Ways {
             Price::Doubt => (1.0, 0.15),
             Price::Knock => (2.0, 0.5),
         };
-        if self.path(place).credit >= cost {
+        if self.path(place).credit >= cost + reserve * CREDIT.0 {
             self.path_mut(place).credit -= cost;
             return true;
         }

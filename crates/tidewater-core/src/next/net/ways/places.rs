@@ -15,7 +15,7 @@ pub enum Place {
     /// A subnet of a routed mesh.
     Subnet(u64),
     /// Those who are said to be at home, and answer more slowly than the rest there.
-    Astray(u8),
+    Astray,
     /// One peer who is reached through relays. No two such ways are alike.
     Relayed(Hop),
     /// All whom no ledger or card names. They must not be able to feign a jam.

@@ -1,20 +1,17 @@
-//! Three small gauges of a queue: how it fades, where it stands, and whether it is one at all.
+//! Gauges of a queue: by its delay, by its losses, and where it stands.
 
-use super::{
-    CALM, CONGESTED, Place, Seconds, age,
-    brake::Brake,
-    distance::LONGEST,
-    luck::{Luck, WORST_LUCK},
-};
+use super::{Place, Seconds, age, brake::Brake, luck::Luck};
 use crate::time::Instant;
 
 /// Without news a queue is taken to halve in this time. No older ack is compared with a new one.
 pub const HALF_LIFE: Seconds = 2.0;
-
-/// Two delays are level if they differ by no more than jitter and this share.
-const BAND: f32 = 0.25;
-/// So many level delays, over at least this time and two of them, are the route's own.
-const LEVEL: (f32, Seconds) = (5.0, 1.0);
+pub const LONGEST_QUEUE: Seconds = 5.0;
+/// How far one ack can move the estimate of a queue. Acks from peers who slept come all at once.
+const LEAP: Seconds = 0.3;
+/// A way is full once it takes this many times the tries that chance does.
+const FULL: f32 = 1.1;
+/// That stands for a queue of this, times such a power of the overload: 1.3 s if half are dropped.
+const OVERFLOW: (Seconds, i32) = (0.02, 6);
 
 /// A queue, and when it was met.
 #[derive(Clone, Copy, Default)]
@@ -58,48 +55,65 @@ impl Exit {
     }
 }
 
-/// A run of late acks. A delay is the route's own if the quickest of them keep meeting the same: a
-/// queue moves, with the load and with the brakes. A full one does not, but its losses give it away.
-#[derive(Clone, Copy, Default)]
-pub struct Spell {
-    pub since: Instant,
-    floor: Seconds,
-    /// The acks that met about that, all acks, and the misses before them.
-    level: f32,
-    acks: f32,
-    misses: f32,
+/// How late one way's acks are.
+#[derive(Clone, Default)]
+pub struct Gauge {
+    /// The last few, all as of the last, and the most, which only fades.
+    excesses: [Seconds; 3],
+    pub queue: Fading,
+    pub peak: Fading,
+    /// When one last was not late at all.
+    pub clear_at: Instant,
 }
 
-impl Spell {
-    /// Takes in how much longer than usual a trip was, and how much of that may be `jitter`. Returns
-    /// how much longer the route has become, once that is clear.
-    pub fn add(
-        &mut self,
-        now: Instant,
-        (delay, jitter): (Seconds, Seconds),
-        misses: f32,
-        luck: &Luck,
-    ) -> Option<Seconds> {
-        let (floor, band) = (self.floor, jitter + self.floor * BAND);
-        let is_left = delay > floor + band && 2.0 * self.level < self.acks;
-        if floor < CALM || delay < (floor - band).max(CALM) || is_left {
-            *self = Spell { since: now, floor: delay, level: 1.0, acks: 1.0, misses: 0.0 };
-            return None;
-        }
-        (self.acks, self.misses) = (self.acks + 1.0, self.misses + misses);
-        (delay <= floor + band).then_some(())?;
-        (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
-        let is_overflow = self.misses > self.acks * (1.5 * luck.calm_losses + 0.1) + 3.0;
-        let wait = if is_overflow { luck.longest_spell() } else { LEVEL.1 + 2.0 * floor };
-        // A short queue is as steady as a route, and to be wrong about a long one is dear.
-        let wait = wait * if (CONGESTED * 1.5..LONGEST).contains(&floor) { 1.0 } else { 3.0 };
-        let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
-        let is_possible = self.misses < 1.3 * WORST_LUCK * self.acks;
-        (is_clear && is_possible).then(|| std::mem::take(self).floor)
+impl Gauge {
+    /// Returns the queue that stands. That is in the way of one ack after another, as jitter is not.
+    pub fn add(&mut self, now: Instant, excess: Seconds) -> Seconds {
+        let (old, gap) = (self.queue.at(now), age(now, self.queue.1));
+        let most =
+            |old: Seconds| (4.0 * (old + LEAP)).min(LEAP.max(old + 2.0 * gap)).min(LONGEST_QUEUE);
+        self.peak.raise(now, excess.min(most(self.peak.at(now))));
+        self.queue = Fading(excess.max((old * 0.75).min(excess + LEAP)).min(most(old)), now);
+        self.excesses = [excess, self.excesses[0], self.excesses[1]];
+        self.clear_at = if excess == 0.0 { now } else { self.clear_at };
+        // A false alarm must not put off repairs for seconds.
+        self.peak.0 *= if self.excesses == [0.0; 3] { 0.7 } else { 1.0 };
+        let counted = if gap > HALF_LIFE || excess > LEAP { 1 } else { self.excesses.len() };
+        self.excesses.into_iter().take(counted).fold(self.queue.0, f32::min)
     }
 
-    /// Whether the route may well have become so much longer.
-    pub fn bears_out(&self, rise: Seconds) -> bool {
-        self.floor >= CALM && (0.8 * rise..1.5 * rise).contains(&self.floor)
+    pub fn clear(&mut self) {
+        (self.excesses, self.queue.0, self.peak) = Default::default();
+    }
+}
+
+/// A queue may be too short to show, but for its losses.
+#[derive(Clone, Default)]
+pub struct Overflow {
+    /// The misses before each of the last ten acks, and how many in a row were not prompt.
+    strain: f32,
+    tardy: u8,
+}
+
+impl Overflow {
+    /// Takes in an ack that has come after this `gap`.
+    pub fn add(&mut self, gap: Seconds, misses: Option<f32>, is_prompt: bool, luck: &Luck) {
+        let (kept, calm) = ((-gap / (2.0 * HALF_LIFE)).exp2(), luck.calm_losses);
+        self.strain = self.strain.min(calm + (self.strain - calm) * kept);
+        if let Some(misses) = misses {
+            self.strain += (misses.min(4.0 * (luck.run() + 1.0)) - self.strain) / 10.0;
+        }
+        self.tardy = if is_prompt { 0 } else { self.tardy.saturating_add(1) };
+    }
+
+    /// What the losses stand for: those beyond any chance, and while no ack is prompt, those beyond the
+    /// usual and its noise, as far as that delay deserves `suspicion`.
+    pub fn queue(&self, luck: &Luck, suspicion: f32) -> Seconds {
+        let queue = |it: f32| if it > FULL { OVERFLOW.0 * it.powi(OVERFLOW.1) } else { 0.0 };
+        let (chance, tries) = (luck.chance(), 1.0 + self.strain);
+        let usual = 1.0 + luck.run().max(1.0 / (1.0 - chance)) * (chance + 0.4 * chance.sqrt());
+        let likely = queue(tries / usual) * suspicion * f32::from(self.tardy >= 3);
+        let certain = queue(luck.overload().min(tries / 2.0));
+        likely.min(luck.longest_guess()).max(certain.min(HALF_LIFE))
     }
 }

@@ -1,104 +1,113 @@
 //! How long an ack takes on one way while no queue stands.
 //!
-//! The model is `round trip = base + bytes ahead * byte time`. The bytes ahead are those of the node's
-//! own that it reckons are still on their way. Whatever a trip takes beyond that is other people's.
+//! A *bare* trip is one without the time for the node's own bytes. Whatever that takes beyond the least
+//! and its jitter is a queue, or else the route has grown.
 
-use super::{CALM, Seconds, Slot, age};
+use super::{
+    CALM, Seconds, age,
+    distance::LONGEST,
+    rate::LEADS,
+    spell::{Spell, suspicion},
+};
+use crate::time::Instant;
 
 const FIRST_GUESS: Seconds = 0.12;
-/// The least, the first guess (2 Mbit/s), and the most.
-const BYTE_TIMES: [Seconds; 3] = [0.1e-6, 4e-6, 125e-6];
-/// With fewer bytes ahead than this, an error is mostly put down to the base.
-pub const LONG_TRAIN: f32 = 800.0;
-/// The bytes of a train that halve an error in the byte time, and the deviation that doubles them.
-const TRAIN_MEMORY: (f32, Seconds) = (3000.0, 0.01);
-/// How much of its own a node lets queue, which is also the least that an ack may be late by.
-pub const LEAD: Seconds = 0.008;
-const GAIN: f32 = 0.06;
+/// How far one trip moves the usual one and its jitter, and the least upwards: a freak must not stand for ever.
+const GAINS: (f32, f32) = (0.08, 0.03);
+/// For so long a route that seems longer is doubted. No start listens for longer.
+pub const DOUBT: Seconds = 20.0;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Trips {
     pub least: Seconds,
-    base: Seconds,
-    pub byte_time: Seconds,
-    deviation: Seconds,
-    /// The least that the deviation has been.
+    usual: Seconds,
+    last: Seconds,
+    /// How much one differs from the next.
     jitter: Seconds,
-    pub samples: f32,
+    samples: f32,
+    pub spell: Spell,
+    /// The least before the route seemed to grow, and when that was.
+    pub former: Option<(Seconds, Instant)>,
 }
 
 impl Default for Trips {
     fn default() -> Trips {
-        let (base, deviation, byte_time) = (FIRST_GUESS, FIRST_GUESS / 3.0, BYTE_TIMES[1]);
-        Trips { least: f32::INFINITY, base, byte_time, deviation, jitter: deviation, samples: 0.0 }
+        Trips { least: f32::INFINITY, ..Trips::of(FIRST_GUESS) }
     }
 }
 
 impl Trips {
-    pub fn timeout(&self, ahead: f32) -> Seconds {
-        self.expected(ahead) + (2.0 * self.deviation).max(LEAD)
+    /// Those of a route of which nothing else is known.
+    pub fn of(trip: Seconds) -> Trips {
+        let (samples, spell, former) = Default::default();
+        Trips { least: trip, usual: trip, last: trip, jitter: trip / 3.0, samples, spell, former }
     }
 
-    /// How much longer a trip was than jitter and size account for.
-    pub fn surplus(&self, trip: Seconds, ahead: f32) -> Seconds {
-        let (delay, spread) = self.delay(trip, ahead);
-        (delay - spread).max(0.0)
+    /// The least, leaving out a rise that may have been a full queue.
+    pub fn shortest(&self) -> Seconds {
+        let former = self.former.map(|it| it.0);
+        former.filter(|&it| suspicion(it, self.least - it) > 0.5).unwrap_or(self.least)
     }
 
-    /// How much longer than the least it was, but for its size, and how much of that jitter may be.
-    pub fn delay(&self, trip: Seconds, ahead: f32) -> (Seconds, Seconds) {
-        let spread = (6.0 * self.jitter).min(self.least + 4.0 * self.deviation);
-        (trip - self.least - ahead * self.byte_time, spread)
+    /// The least, if a delay that all of the latest acks have met is the route's own.
+    pub fn length(&self) -> Seconds {
+        self.least + self.spell.rise()
     }
 
-    /// Half of all trips are, unless a queue stands.
-    pub fn is_prompt(&self, trip: Seconds, ahead: f32) -> bool {
-        let spread = (3.0 * self.jitter).min(self.least / 2.0 + self.jitter) + CALM / 3.0;
-        let usual = self.base.min(self.least + 6.0 * self.jitter).max(self.least + spread);
-        trip <= usual + ahead * self.byte_time.min(BYTE_TIMES[1] * 3.0)
+    /// What jitter may add to that. More than the route itself is a queue that moves.
+    pub fn spread(&self) -> Seconds {
+        (4.0 * self.jitter).min(self.length())
     }
 
-    /// The route has changed. If it has not, the next quick ack undoes this.
-    pub fn lengthen(&mut self, rise: Seconds) {
-        (self.least, self.base) = (self.least + rise, self.base + rise);
+    /// A longer bare trip has surely met a queue.
+    pub fn longest(&self) -> Seconds {
+        self.length() + self.spread() + LEADS.0
     }
 
-    /// All that has been measured has met a queue, or was of another route.
-    pub fn shorten(&mut self, trip: Seconds) {
-        (self.least, self.base, self.samples) = (trip, trip, 0.0);
-        (self.deviation, self.jitter) = (trip / 4.0, trip / 4.0);
+    /// When a bare trip is overdue, if others have met such a `queue`.
+    pub fn timeout(&self, queue: Seconds) -> Seconds {
+        let calm = self.usual + (2.0 * self.jitter.min(self.least + CALM)).max(LEADS.0);
+        let queued = self.least + self.spread().min(self.least) + 2.0 * CALM + 1.25 * queue;
+        queued.clamp(calm, calm + 1.5 * queue)
     }
 
-    /// Takes in a trip that has met no queue to speak of. Jitter grows only while it `is_sure`.
-    pub fn fit(&mut self, trip: Seconds, ahead: f32, is_sure: bool) {
-        self.samples += 1.0;
-        let (error, gain) = (trip - self.expected(ahead), GAIN.max(1.0 / (self.samples + 1.0)));
-        let share = ahead * ahead / (ahead * ahead + LONG_TRAIN * LONG_TRAIN);
-        self.base = (self.base + gain * (1.0 - share) * error).max(self.least * 0.8);
-        self.slow_by(gain * share * error / ahead);
-        self.deviation += GAIN.max(1.0 / (self.samples + 2.0)) * (error.abs() - self.deviation);
-        self.jitter = (self.jitter * if is_sure { 1.03 } else { 1.0 }).min(self.deviation);
+    /// How much longer a trip was than the least, and than jitter accounts for.
+    pub fn surplus(&self, bare: Seconds) -> Seconds {
+        (bare - self.least - self.spread().min(self.least)).max(0.0)
     }
 
-    /// Datagrams that leave close together arrive as far apart as the slowest link has made them,
-    /// whatever queue stands before it.
-    pub fn fit_train(
-        &mut self,
-        (first, its_trip): (Slot, Seconds),
-        (second, trip): (Slot, Seconds),
-    ) {
-        let (bytes, gap) = ((second.end - first.end) as f32, age(second.sent_at, first.sent_at));
-        if gap <= bytes * self.byte_time + LEAD / 2.0 {
-            let memory = TRAIN_MEMORY.0 * (1.0 + self.deviation / TRAIN_MEMORY.1);
-            self.slow_by((gap + trip - its_trip - bytes * self.byte_time) / (bytes + memory));
+    /// Half of all trips are, unless a queue stands or may.
+    pub fn is_prompt(&self, bare: Seconds) -> bool {
+        bare <= self.shortest() + (self.spread().min(self.shortest()) + CALM) / 3.0
+    }
+
+    /// Takes the route to be so much longer, until a quick ack shows otherwise.
+    pub fn raise(&mut self, rise: Seconds) {
+        (self.least, self.spell) = (self.least + rise, Spell::default());
+        self.usual = self.least + self.spread() / 2.0;
+    }
+
+    /// Notes that it is about to be raised by its own acks, unless those have done so too much already.
+    pub fn may_grow(&mut self, now: Instant, rise: Seconds) -> bool {
+        let former = self.former.map_or(self.least, |it| it.0);
+        let may_grow = self.former.is_none() || self.least + rise - former < LONGEST;
+        self.former = if may_grow { Some((former, now)) } else { self.former };
+        may_grow
+    }
+
+    pub fn add(&mut self, now: Instant, (trip, bare): (Seconds, Seconds), is_alone: bool) {
+        if trip + 2.0 * CALM < self.least / 2.0 {
+            // All that has been measured has met a queue, or was of another route.
+            *self = Trips::of(trip);
+        } else if is_alone && self.is_prompt(bare) {
+            self.least += (bare.max(trip / 2.0) - self.least).max(0.0) * GAINS.1;
         }
-    }
-
-    fn slow_by(&mut self, byte_time: Seconds) {
-        self.byte_time = (self.byte_time + byte_time).clamp(BYTE_TIMES[0], BYTE_TIMES[2]);
-    }
-
-    fn expected(&self, ahead: f32) -> Seconds {
-        self.base + ahead * self.byte_time
+        (self.least, self.samples) = (self.least.min(trip), self.samples + 1.0);
+        let least = self.least;
+        self.former.take_if(|(it, at)| least < *it + CALM || age(now, *at) > DOUBT);
+        let (bare, gain) = (bare.max(0.8 * least), GAINS.0.max(1.0 / (self.samples + 2.0)));
+        let step = (bare - self.last).abs().min(bare.min(self.last) + CALM);
+        self.usual += gain * (bare.min(2.0 * (least + CALM)) - self.usual);
+        (self.jitter, self.last) = (self.jitter + gain * (step - self.jitter), bare);
     }
 }

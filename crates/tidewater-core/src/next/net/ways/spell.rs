@@ -1,0 +1,93 @@
+//! Whether a delay is a queue, or the route has grown.
+//!
+//! It is the route's own if the quickest acks keep meeting the same: a queue moves, with the load and with
+//! the brakes. A full one does not, but its losses give it away.
+
+use super::{
+    CALM, Seconds, age,
+    distance::LONGEST,
+    luck::{Luck, WORST_LUCK},
+};
+use crate::time::Instant;
+
+/// Two delays are level if they differ by no more than jitter and this share.
+const BAND: f32 = 0.25;
+/// So many level delays, over at least this time and two of them, are the route's own.
+const LEVEL: (f32, Seconds) = (5.0, 1.0);
+/// A full queue costs at least this share of first tries. It is ruled out once so many fewer have failed.
+const SPILL: (f32, f32) = (0.2, 2.0);
+/// Until then a level delay of up to so many times the route is taken for one, and for so long.
+const FULL_FOR: (f32, Seconds) = (50.0, 60.0);
+
+/// How likely it is that a steady `delay` with much loss is a full queue, on a `route` of this length. The
+/// longer it is beside that, the sooner windows and brakes would have drained it. So it is another link,
+/// as after a move from a cable to a radio.
+pub fn suspicion(route: Seconds, delay: Seconds) -> f32 {
+    (FULL_FOR.0 * route / delay.max(CALM)).min(1.0).powi(2)
+}
+
+/// What one ack says of that.
+#[derive(Clone, Copy)]
+pub struct Delay {
+    /// The least round trip, how much longer this one was, and how much of that jitter may be.
+    pub route: Seconds,
+    pub delay: Seconds,
+    pub jitter: Seconds,
+    /// What its peer had missed before it, if that tells of the way.
+    pub misses: Option<f32>,
+    /// Whether the node's own bytes on the way may account for much of it.
+    pub may_be_own: bool,
+}
+
+/// A run of late acks.
+#[derive(Clone, Copy, Default)]
+pub struct Spell {
+    /// The least delay of them all.
+    least: Seconds,
+    /// Since when they have had this floor.
+    pub since: Instant,
+    floor: Seconds,
+    /// Of those: the acks that met about that, all acks, and those that took more than one try.
+    level: f32,
+    acks: f32,
+    misses: f32,
+}
+
+impl Spell {
+    /// How much longer the route is, if it is no queue.
+    pub fn rise(&self) -> Seconds {
+        self.least.min(LONGEST)
+    }
+
+    /// Returns how much longer the route has become, once that is clear.
+    pub fn add(&mut self, now: Instant, ack: Delay, luck: &Luck) -> Option<Seconds> {
+        let (Delay { route, delay, jitter, .. }, is_new) = (ack, self.least == 0.0);
+        if delay < CALM / 3.0 + if is_new { jitter } else { 0.0 } {
+            *self = Spell::default();
+            return None;
+        }
+        // A route that only grows longer keeps its jitter, while that of a queue grows with it.
+        let (floor, suspicion) = (self.floor, suspicion(route, self.floor));
+        let band = (jitter + floor * BAND).min((route / 2.0 + CALM) / suspicion);
+        let is_above = delay > floor + band;
+        // The node's own queue must begin no spell.
+        (!ack.may_be_own || !is_new && !is_above).then_some(())?;
+        self.least = if is_new { delay } else { self.least.min(delay) };
+        if is_new || delay < floor - band || is_above && 2.0 * self.level < self.acks {
+            *self = Spell { since: now, floor: delay, level: 1.0, acks: 1.0, misses: 0.0, ..*self };
+            return None;
+        }
+        let spill = luck.chance() + SPILL.0;
+        self.acks += 1.0;
+        self.misses += ack.misses.unwrap_or(spill - SPILL.0 / 5.0).min(1.0);
+        (!is_above).then_some(())?;
+        (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
+        let may_be_full = self.misses > self.acks * spill - SPILL.1;
+        let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR.1 * suspicion * f32::from(may_be_full));
+        // To be wrong about a long one is dear.
+        let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
+        let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
+        let is_possible = self.misses < 1.4 * WORST_LUCK * self.acks;
+        (is_clear && is_possible).then(|| std::mem::take(self).floor)
+    }
+}
