@@ -33,6 +33,17 @@ A block can be lifted, and can end a seat. So one that comes back counts as one 
 
 A mark stops before a message that the user has skipped. A decision goes out within two seconds, and marks after ten minutes, at 5 bytes a second at most.
 
+## What it costs
+
+A cut of `main.toml`, with 480 nodes and 20 s of load, was simulated on two seeds, with copies switched off in a scratch edit and on. The drill accepts every group just before the load, so each node sends its copies once.
+
+| seed | p99 from send to shown, off and on | slowest | air |
+|---|---|---|---|
+| 71 | 255 and 255 ms | 507 and 579 ms | 63.86 and 63.97 MB |
+| 72 | 251 and 251 ms | 513 and 537 ms | 64.65 and 64.69 MB |
+
+A user who reads a group of twelve all day sends under 2 bytes a second of copies, and an idle one none. A test holds both. Thin links were not measured.
+
 ## The liar
 
 The papers say which groups their people were in. If a fetched ledger knows none of those but its giver, the node waits for them too. To wait for each one whom it lacks would have made every giver who is behind cost a wait.
