@@ -78,7 +78,10 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     });
     for (peer, mut names) in due {
         names.keep_shared(common.shared(cx, peer));
-        if !names.0.is_empty() && !link::is_silent(cx, peer) {
+        // No name tells twins apart.
+        if names.0.iter().any(|&it| common.mail.archive.has_twins(&cx.records, it)) {
+            common.mesh.gossip.tell(peer, cx.now);
+        } else if !names.0.is_empty() && !link::is_silent(cx, peer) {
             cx.transport.talk(peer, Class::Request, common.id, Talk::Tip(names.encode()));
         }
     }
