@@ -174,9 +174,10 @@ def in_order(messages: Iterable[dict[str, Any]], ids: dict[int, str]) -> list[st
     """Each counts at the highest clock of all that its sender wrote up to it."""
     highest: dict[str, int] = defaultdict(int)
     places = []
-    for sender, steady, clock, name in sorted((ids[x["by"]], x["steady"], x["clock"], x["id"]) for x in messages):
+    turns = sorted((ids[x["by"]], x["steady"], x["clock"], x.get("tail", ""), x["id"]) for x in messages)
+    for sender, steady, clock, tail, name in turns:
         highest[sender] = max(highest[sender], clock)
-        places.append((highest[sender], sender, steady, clock, name))
+        places.append((highest[sender], sender, steady, clock, tail, name))
     return [place[-1] for place in sorted(places)]
 
 

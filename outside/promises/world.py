@@ -405,7 +405,7 @@ class World:
         kind, x = (what, None) if isinstance(what, str) else next(iter(what.items()))
         if kind in ("shown", "ahead", "late", "accepted"):
             x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": digest(x["content"]["text"]),
-                 "clock": x["clock"], "steady": x["steady_unix_s"], "left_out": x["left_out"], "extras": extras(x["content"]),
+                 "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "left_out": x["left_out"], "extras": extras(x["content"]),
                  **({"marked": True} if x["after_removal"] else {})}
         elif kind == "dated":
             x = {"id": x["id"][:16], "clock": x["clock"], "steady": x["steady_unix_s"]}
