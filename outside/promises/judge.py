@@ -674,6 +674,8 @@ class Judge:
             self.breaks("untrue_word", group, f"{what} is called applied, and they are a member at the end, though nobody has invited them since{where}")
         elif call["op"] == "join" and person not in seats and not self.revoked:
             ours = [x["gen"] for t, x in life.seats.get((group, person), ()) if x["st"] == "standing" and x["by"] == life.n and t >= call["t"] - SLACK_S]
+            if call.get("tap"):  # One for someone who is listed is about the seat that they have.
+                ours += [x["gen"] for x in [x for t, x in life.seats.get((group, person), ()) if t <= call["answered"]][-1:] if x["st"] == "standing"]
             if any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
                 return
             is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))

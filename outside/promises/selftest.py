@@ -320,6 +320,15 @@ def late_while_asking(r, at):
     r.view(at, 2, E2, REST, None).update(other_side={"id": "q"})
 
 
+def taps_a_listed_guest(r, removed_seat):
+    """Node 2 taps for node 5's second seat. Its own later join of a third is overturned."""
+    r.event(45, 2, "seat", p=5, gen=1, st="standing", by=4, undone=False)
+    r.call(50, 2, "join", ["t"], people=[5], key="t", tap=True)
+    r.word(50.1, 2, "t", "join", 5)
+    r.event(60, 0, "seat", p=5, gen=removed_seat, st="removed", by=0, undone=False)
+    r.event(70, 2, "seat", p=5, gen=2, st="standing", by=2, undone=False)
+
+
 def untimed(r, clause):
     FORGERIES[clause](r)
     r.entries[0]["untimed"] = True
@@ -459,6 +468,8 @@ EDGES = {
     "a question about another side before any removal": ("false_question", True, lambda r: r.view(10, 2, E1, ALL, None).update(other_side={"id": "q"})),
     "a member who waits and is doubted": ("wrong_waiting_list", False, lambda r: (waits(r), r.views[2].update(members=[[5, 0]], doubted=[5]))),
     "one who waits and is not": ("wrong_waiting_list", True, lambda r: (waits(r), r.views[2].update(members=[[5, 0]]))),
+    "a tap for a listed guest who is then removed": ("untrue_word", False, lambda r: taps_a_listed_guest(r, 1)),
+    "one whose guest lost only an earlier seat": ("untrue_word", True, lambda r: taps_a_listed_guest(r, 0)),
     "a token that others can read": ("wrong_identity", True, lambda r: r.started(41, 1, mode=0o644)),
     "a file with a secret": ("clear_text", True, lambda r: r.add(301, "files", n=2, clear=["log"])),
     "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),
