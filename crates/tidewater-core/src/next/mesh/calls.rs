@@ -61,8 +61,7 @@ impl Calls {
             self.missing_since.or(Some(cx.now)).filter(|_| !ring.missing.is_empty());
         let is_lacked =
             self.missing_since.is_none_or(|since| since - news_at < tuning::FRESH_SPLIT);
-        let leisure = if (is_lacked || ring.is_lonely || link::is_lossy(cx))
-            && cx.now - news_at < tuning::FRESH_NEWS
+        let leisure = if (is_lacked || link::is_lossy(cx)) && cx.now - news_at < tuning::FRESH_NEWS
         {
             1
         } else {

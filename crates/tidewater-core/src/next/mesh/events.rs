@@ -59,8 +59,12 @@ impl Group {
             let is_next = mesh.ring.partners.first() == Some(&peer)
                 || mesh.ring.bridges.contains(&peer)
                 || link::knocked_at(cx, peer).is_some();
+            // Among few, whoever has news tries everyone, and so sees a split for itself.
+            let is_only_one =
+                mesh.ring.others().len() <= tuning::FEW && mesh.ring.absent().all(|it| it == peer);
             if (is_next || mesh.has_committed || mesh.sweep.has_told(peer))
                 && !mesh.sweep.unheard().contains(&peer)
+                && !is_only_one
             {
                 mesh.muster.doubt(cx.now, Some(peer));
             }

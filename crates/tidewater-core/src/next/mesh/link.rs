@@ -72,6 +72,11 @@ pub fn echo_wait(cx: &Context, peer: PersonId) -> Duration {
     timeout(cx, peer).min(3 * usual).max(crate::tuning::ECHO_WAITS.0)
 }
 
+/// Whether a queue surely stands on the way to a peer. A cut or a longer route often passes for a lesser one.
+pub fn is_jammed(cx: &Context, peer: PersonId) -> bool {
+    cx.transport.net.ways().is_jammed(cx.now, cx.transport.net.lane(peer))
+}
+
 /// Whether no queue stands on the way to a peer.
 pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)

@@ -294,7 +294,7 @@ impl Driver {
         let has_news = rounds::is_fresh(cx, common);
         let Mesh { calls, ring, muster, sweep, .. } = &mut common.mesh;
         if calls.take_hush(cx, ring, has_news) && !sweep.is_told() {
-            muster.doubt(cx.now, None);
+            muster.doubt_company(cx.now);
         }
         muster::poll(cx, common);
         sweep::poll(cx, common);

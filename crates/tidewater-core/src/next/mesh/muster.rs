@@ -100,6 +100,12 @@ impl Muster {
         }
     }
 
+    /// This node may be hearing hardly anyone.
+    pub fn doubt_company(&mut self, now: Instant) {
+        self.doubt(now, None);
+        self.lacks_company = true;
+    }
+
     /// The sweep has found that many are heard. If it says so at once, time after time, there is a way round
     /// the cut, and the caller looks ever less often.
     pub fn on_heal(&mut self, now: Instant) {
@@ -135,8 +141,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     if is_unexplained && (is_unanswered || signs.0 && !was_lonely)
         || signs.1 > followers && muster.split.is_none()
     {
-        muster.doubt(now, None);
-        muster.lacks_company = true;
+        muster.doubt_company(now);
     }
     let others = ring.others().len();
     muster.is_expecting &= is_unexplained;
@@ -170,7 +175,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
 fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
     let (now, muster) = (cx.now, &mut mesh.muster);
     muster.rested_at = now + tuning::RESTLESS_ROUND;
-    link::is_calm(cx, cx.me).then_some(())?;
+    (!link::is_jammed(cx, cx.me)).then_some(())?;
     let is_impatient = muster.impatient_at.is_some_and(|at| at <= now);
     muster.impatient_at = is_impatient.then(|| now + tuning::IDLE_ROUND).or(muster.impatient_at);
     let cause = muster.due.take().and_then(|it| it.1);
@@ -261,13 +266,17 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
     if let Some(&(last, person)) = batch.last() {
         let wait = link::echo_wait(cx, person);
         // Behind a queue silence says nothing, so it waits for that to end.
-        let is_sent = batch.iter().all(|it| link::is_calm(cx, it.1) && link::sound(cx, it.1, wait));
+        let is_sent =
+            batch.iter().all(|it| !link::is_jammed(cx, it.1) && link::sound(cx, it.1, wait));
         call.next = if is_sent { last + 1 } else { call.next };
         let is_last = batch.len() < tuning::FEW || call.next >= width.min(call.people.len());
         call.due_at = match (is_sent, is_last) {
             (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
-            (true, false) => now + tuning::SWEEP_GAPS[0] * batch.len() as u32,
+            (true, false) => {
+                now + tuning::SWEEP_GAPS[usize::from(!link::is_calm(cx, person))]
+                    * batch.len() as u32
+            }
         };
         return Some(call);
     }
@@ -280,7 +289,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         Stage::Seniors if call.passes < 3 && !silent.is_empty() => return Some(call),
         Stage::Seniors if silent.len() < tuning::CHECKED_SAMPLE => Stage::Sample,
         Stage::Seniors => Stage::All,
-        _ if tuning::SPLIT_SHARE * silent.len() <= call.people.len() => {
+        _ if silent.len() < 2 || tuning::SPLIT_SHARE * silent.len() <= call.people.len() => {
             return conclude(cx, common, Vec::new());
         }
         _ if !is_done => return Some(call),

@@ -277,7 +277,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         gossip.drop_threads(now);
     }
     if sweep.due_at.take_if(|at| *at <= now).is_some() {
-        sweep.due_at = sweep.knock(cx).map(|wait| now + wait);
+        sweep.due_at = sweep.knock(cx, ring.is_lonely).map(|wait| now + wait);
         if sweep.misses == 0 && std::mem::take(&mut sweep.is_borne_out) {
             ring.take_word([]);
         }
@@ -305,12 +305,12 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let is_settled = is_shared || knocks_left == 0;
         sweep.list.iter_mut().for_each(|it| it.is_bridged |= is_settled);
         // Behind a queue, silence is no sign that a link is rare.
-        if is_shared || !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
+        if is_shared || link::is_jammed(cx, person) {
             continue;
         }
         if let Some(knocks_left) = knocks_left.checked_sub(1) {
             match is_own {
-                true => _ = sweep.knock(cx),
+                true => _ = sweep.knock(cx, ring.is_lonely),
                 false => _ = link::sound(cx, person, Duration::ZERO),
             }
             let due_at = now + if knocks_left == 0 { 2 * wait } else { wait / 3 };
@@ -327,11 +327,11 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
 
 impl Sweep {
     /// Tries the next of the unheard, and says how long to wait after that.
-    fn knock(&mut self, cx: &mut Context) -> Option<Duration> {
+    fn knock(&mut self, cx: &mut Context, is_lonely: bool) -> Option<Duration> {
         let List { people, gap, .. } = self.list.as_ref()?;
         let next = people.partition_point(|&it| cx.me.affinity(it) <= self.cursor);
         let &person = people.get(next).or(people.first())?;
-        if !link::is_calm(cx, cx.me) || !link::is_calm(cx, person) {
+        if link::is_jammed(cx, person) {
             // It may be the queue of a heal.
             self.misses = 0;
             return Some(tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>()).max(*gap));
@@ -340,6 +340,7 @@ impl Sweep {
         if link::sound(cx, person, *gap * people.len() as u32 / 2) {
             (self.cursor, self.misses) = (cx.me.affinity(person), self.misses + 1);
         }
-        Some(*gap)
+        let is_calm = is_lonely || link::is_calm(cx, cx.me) && link::is_calm(cx, person);
+        Some(if is_calm { *gap } else { tuning::RESTLESS_ROUND.max(2 * *gap) })
     }
 }

@@ -330,6 +330,11 @@ impl Ways {
         self.braking(now, place, Brake::proven_pause) > CONGESTED
     }
 
+    /// The same, and neither chance, a cut nor a longer route can explain that.
+    pub fn is_jammed(&self, now: Instant, place: Place) -> bool {
+        [place, Place::Home].into_iter().any(|it| self.path(it).sure.pause(now) > CONGESTED)
+    }
+
     /// The same, or one has just stood, or may have been taken for a longer route. A wrong guess must cost only time.
     pub fn may_be_congested(&self, now: Instant, place: Place) -> bool {
         self.is_congested(now, place)
