@@ -84,7 +84,9 @@ impl Trips {
     /// Takes the route to be so much longer, until a quick ack shows otherwise.
     pub fn raise(&mut self, rise: Seconds) {
         (self.least, self.spell) = (self.least + rise, Spell::default());
-        self.usual = self.least + self.spread() / 2.0;
+        // A way that nobody has answered on has only its guess.
+        let is_known = self.least.is_finite();
+        self.usual = if is_known { self.least + self.spread() / 2.0 } else { FIRST_GUESS + rise };
     }
 
     /// Notes that it is about to be raised by its own acks, unless those have done so too much already.
@@ -109,5 +111,17 @@ impl Trips {
         let step = (bare - self.last).abs().min(bare.min(self.last) + CALM);
         self.usual += gain * (bare.min(2.0 * (least + CALM)) - self.usual);
         (self.jitter, self.last) = (self.jitter + gain * (step - self.jitter), bare);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_way_with_no_answer_yet_keeps_a_finite_timeout_when_all_routes_grow() {
+        let mut trips = Trips::default();
+        trips.raise(0.1);
+        assert!(trips.timeout(0.0) < 1.0, "{}", trips.timeout(0.0));
     }
 }
