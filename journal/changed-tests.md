@@ -793,3 +793,8 @@ Nobody else has read these yet.
 | Four more that end in a schism, and held or broke only `untrue_word` | They now break `wrong_roster` too, and demand of `untrue_word` what they did. Two in `calm` and `old_seats` have a question where they had a report. The story of the drill's removal of the parted is deleted with it |
 | The outside check's `schism`, `never_agreed` and `agreed_late` | **Looser, as the format is:** two sides that removals for cause keep apart are excused and counted, where every schism broke. With three removals in ten for cause, nearly every long split has such a removal. So the new profile `reunion` has none, and no excuse |
 | Its `untrue_word` and `removed_and_back` | Stricter without cause: the smaller side's words are judged by the group. With cause, a starter who is out is judged by the side whose members it lists, and not always by the larger |
+
+## A wiped holder of a file
+
+Nobody else has read this yet. `a_holder_that_is_wiped_after_it_has_filed_does_not_count_by_its_receipt_alone` needs a holder that gets the message back and not the file. It relied on a wiped node
+forgetting that its user had accepted the group. That now comes back, so the node fetched the file and the message was rightly saved. The node now has no room for files. The assertion is the same.

@@ -19,6 +19,7 @@ pub const MAX_PREVIEW_BYTES: usize = 8 * 1024;
 /// What a message says of its file. The rest is fetched.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct File {
     /// Covers the group, the sender and the ciphertext. It is no hash of the plain bytes.
     pub hash: FileHash,

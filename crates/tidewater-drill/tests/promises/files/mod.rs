@@ -1,6 +1,7 @@
 //! Files: read whole and right or not at all, by those who may, for as long as their messages last.
 
 mod keeping;
+mod links;
 mod secrecy;
 mod sending;
 

@@ -102,6 +102,7 @@ fn a_holder_that_is_wiped_after_it_has_filed_does_not_count_by_its_receipt_alone
     let sent = send(&mut mesh, 0, group, PHOTO);
     mesh.wait_for(secs(10), |mesh| mesh.delivery(0, group, sent.id).holders.len() == 1);
     mesh.restart(1, NodeFault::Wipe);
+    mesh.call(1, |node, _| node.set_file_cap(0));
     mesh.wait_for(secs(15), |mesh| sent.state(mesh, 1).is_some());
     mesh.inflict(2, NodeFault::Resume);
     mesh.run_for(secs(30));

@@ -139,6 +139,8 @@ impl<T: Clone> Peer<T> {
             // Whoever waits for an answer waits for processors too.
             shared.usual.on_trip(now - flight.slot.sent_at);
             self.trip = Some(now - flight.slot.sent_at);
+            let stream = (self.place(&shared.ways), self.id);
+            shared.ways.bulk.on_trip(now, stream, flight.bytes, trip.as_secs_f32());
         }
         self.record.on_answer(now);
         let is_of_use = |it: &Flight| flight.slot.sent_at - it.slot.sent_at < tuning::MEMORY / 16;

@@ -28,6 +28,9 @@ impl<T: Clone> Peer<T> {
             false => self.send_frames(shared, turn.class)?,
         };
         shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
+        if turn.class == Class::Bulk {
+            shared.ways.bulk.on_sent(now, place, parcel.bytes.len());
+        }
         if self.route.is_relayed() && shared.ways.is_calm(now, self.lane(&shared.ways)) {
             for way in self.route.take_direct_tries(now) {
                 self.try_way(shared, way);
@@ -45,6 +48,10 @@ impl<T: Clone> Peer<T> {
         let is_kept = is_dropped && losses < 2 * tuning::LOSSES_PER_HALVING;
         let least = if is_kept { tuning::SAFE_BYTES } else { 0 };
         let capacity = shared.mtu.bytes(shared.now, losses).max(least).saturating_sub(headers);
+        let capacity = match class {
+            Class::Bulk => capacity.min(shared.ways.bulk.most_bytes(self.place(&shared.ways))),
+            _ => capacity,
+        };
         let is_twin = self.outbox.waiting()[class as usize].is_none();
         let pieces = match is_twin {
             true => std::mem::take(&mut self.twin),

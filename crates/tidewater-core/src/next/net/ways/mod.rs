@@ -11,8 +11,10 @@
 //! | `luck` | What is lost by chance. |
 //! | `hints` | What neighbours have met. |
 //! | `brake`, `pace` | How little is sent behind a queue, and into silence. |
+//! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
+mod bulk;
 mod distance;
 mod hints;
 mod luck;
@@ -96,6 +98,7 @@ impl Slot {
 #[derive(Default)]
 pub struct Ways {
     pub places: Places,
+    pub bulk: bulk::Bulk,
     pub luck: Luck,
     paths: BTreeMap<Place, Path>,
     unknown: Path,

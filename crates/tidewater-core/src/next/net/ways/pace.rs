@@ -50,6 +50,9 @@ impl Ways {
     /// When anything of this class may. Messages rest for each place apart, since few send them abroad
     /// and each for many. A rest that another way has asked for holds up a calmer one only briefly.
     pub fn rested_at(&self, now: Instant, place: Place, class: Class) -> Instant {
+        if class == Class::Bulk && now < self.bulk.opens_at(place) {
+            return self.bulk.opens_at(place);
+        }
         let (since, until) = match class {
             Class::Urgent | Class::Live => self.path(place).rest,
             _ if place == Place::Strangers => self.path(place).rest,

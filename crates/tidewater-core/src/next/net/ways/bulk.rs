@@ -1,0 +1,160 @@
+//! The pace of files, which leaves no queue for a message to stand in.
+//!
+//! The brake acts on a queue that stands, and on every class. So a file must never make one. Its
+//! datagrams leave evenly, a little faster for each that comes back on time, and slower as soon as one
+//! does not. Alone that nearly fills a link. Several senders' datagrams meet by chance, so between them
+//! they leave more of it free, which keeps the wait as short.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Place, Seconds, age, span};
+use crate::{ids::PersonId, net::tuning, time::Instant};
+
+/// A stream that is idle for this long begins anew, and a least round trip counts for twice as long.
+const MEMORY: Seconds = 10.0;
+/// How late a timer may be without costing a stream anything.
+const SLACK: Seconds = 0.002;
+/// The round trips by which jitter is judged.
+const SAMPLES: usize = 32;
+/// What a datagram carries while a byte takes longer than this, as it does below 800 kbit/s.
+const THIN_BYTES: f32 = 650.0;
+const THIN: Seconds = 10e-6;
+/// Between two datagrams: until one is acknowledged, and at most.
+const FIRST_GAP: Seconds = 0.2;
+const LONGEST_GAP: Seconds = 2.0;
+/// The same in round trips: after that, so that ten streams can begin together, and at most.
+const GAPS: (f32, f32) = (3.0, 16.0);
+/// The queue that is allowed on the shortest way, and on one where a stream's acks may wait for its own datagrams.
+const QUEUES: (Seconds, Seconds) = (0.003, 0.014);
+/// On a long way it is this share of the round trip.
+const LONG_QUEUE: f32 = 0.15;
+/// A quick stream's datagrams must be late for this long, since among so many some always are.
+const FREAK: Seconds = 0.008;
+/// The least by which a stream then slows.
+const SLOWING: f32 = 1.15;
+/// What each round trip adds to its quickening after that, and the most, with which it begins.
+const GROWTH: (f32, f32) = (0.005, 0.25);
+/// A shorter round trip counts as this, or the streams of one cell would all be back at once.
+const LEAST_ROUND: Seconds = 0.05;
+
+/// The streams of a node, by place.
+#[derive(Default)]
+pub struct Bulk(BTreeMap<Place, Stream>);
+
+#[derive(Default)]
+struct Stream {
+    byte_time: Seconds,
+    /// When the last datagram was due, and its bytes.
+    last: (Instant, f32),
+    /// When the pace was last what a datagram had waited for.
+    limited_at: Instant,
+    slowed_at: Option<Instant>,
+    /// By how much it quickens in a round trip.
+    growth: f32,
+    /// For how much of the stream's time its datagrams have lately been late.
+    lateness: Seconds,
+    /// By peer and size.
+    baselines: BTreeMap<(PersonId, usize), Baseline>,
+}
+
+/// What a round trip takes that meets no queue.
+#[derive(Default)]
+struct Baseline {
+    /// The least of this period, and of the last.
+    least: [Seconds; 2],
+    since: Instant,
+    latest: VecDeque<Seconds>,
+    jitter: Seconds,
+}
+
+impl Bulk {
+    /// When the next datagram may leave for a place.
+    pub fn opens_at(&self, place: Place) -> Instant {
+        self.0.get(&place).map(Stream::opens_at).unwrap_or_default()
+    }
+
+    /// The most that it may carry. A message may have to wait for all of it.
+    pub fn most_bytes(&self, place: Place) -> usize {
+        let is_quick = self.0.get(&place).is_some_and(|it| it.byte_time < THIN);
+        if is_quick { usize::MAX } else { THIN_BYTES as usize }
+    }
+
+    pub fn on_sent(&mut self, now: Instant, place: Place, bytes: usize) {
+        self.0.retain(|_, it| age(now, it.opens_at()) < MEMORY);
+        let fresh =
+            || Stream { byte_time: FIRST_GAP / THIN_BYTES, growth: GROWTH.1, ..Stream::default() };
+        let stream = self.0.entry(place).or_insert_with(fresh);
+        let is_limited = age(now, stream.opens_at()) <= SLACK;
+        stream.limited_at = if is_limited { now } else { stream.limited_at };
+        stream.last = (if is_limited { stream.opens_at() } else { now }, bytes as f32);
+    }
+
+    /// A datagram of any class has been acknowledged.
+    pub fn on_trip(
+        &mut self,
+        now: Instant,
+        (place, peer): (Place, PersonId),
+        bytes: usize,
+        trip: Seconds,
+    ) {
+        let Some(stream) =
+            self.0.get_mut(&place).filter(|_| 2 * bytes > tuning::LEAST_DATAGRAM_BYTES)
+        else {
+            return;
+        };
+        let trip = trip.max(SLACK / 20.0);
+        if stream.baselines.is_empty() {
+            stream.byte_time = stream.byte_time.min(GAPS.0 * trip / THIN_BYTES);
+        }
+        stream.baselines.retain(|_, it| age(now, it.since) < 2.0 * MEMORY);
+        let excess = stream.baselines.entry((peer, bytes / 64)).or_default().excess(now, trip);
+        stream.follow(now, bytes as f32 * stream.byte_time, trip, excess);
+    }
+}
+
+impl Stream {
+    fn opens_at(&self) -> Instant {
+        self.last.0 + span(self.last.1 * self.byte_time)
+    }
+
+    /// Takes in a datagram that stands for so much of the stream's `time`.
+    fn follow(&mut self, now: Instant, time: Seconds, trip: Seconds, excess: Seconds) {
+        self.lateness = if excess > 0.0 { self.lateness + time } else { 0.0 };
+        if excess <= 0.0 && age(now, self.limited_at) <= trip + SLACK {
+            let round = self.slowed_at.map_or(trip, |_| trip.max(LEAST_ROUND));
+            let share = (time / round).min(1.0);
+            self.byte_time /= 1.0 + self.growth * share;
+            self.growth = (self.growth + GROWTH.0 * share).min(GROWTH.1);
+        } else if self.lateness >= trip.min(FREAK)
+            && self.slowed_at.is_none_or(|at| age(now, at) > trip)
+        {
+            let longest_gap = (GAPS.1 * trip).min(LONGEST_GAP);
+            self.byte_time =
+                (self.byte_time * (SLOWING + excess / trip)).min(longest_gap / THIN_BYTES);
+            (self.slowed_at, self.growth) = (Some(now), 0.0);
+        }
+    }
+}
+
+impl Baseline {
+    /// Takes in a round trip, and says by how much it is late.
+    fn excess(&mut self, now: Instant, trip: Seconds) -> Seconds {
+        if self.latest.is_empty() {
+            (self.least, self.since) = ([trip; 2], now);
+        } else if age(now, self.since) > MEMORY {
+            (self.least, self.since) = ([trip, self.least[0]], now);
+        }
+        self.least[0] = self.least[0].min(trip);
+        self.latest.truncate(SAMPLES - 1);
+        self.latest.push_front(trip);
+        // Jitter spreads out the quickest trips too. Others' datagrams delay some, and leave those alike.
+        let mut sorted = Vec::from(self.latest.clone());
+        sorted.sort_unstable_by(f32::total_cmp);
+        let (count, spread) = (sorted.len() as f32, sorted[(sorted.len() + 1) / 4] - sorted[0]);
+        self.jitter += (spread - self.jitter) * 2.0 / (count + 1.0);
+        let (least, trust) =
+            (self.least[0].min(self.least[1]), (2.0 * count / SAMPLES as f32).min(1.0));
+        let queue = (least / 2.0).clamp(QUEUES.0, QUEUES.1).max(least * LONG_QUEUE);
+        trip - least - queue.max((4.0 * self.jitter * trust).min(least))
+    }
+}

@@ -1,0 +1,172 @@
+//! What files make of a thin link, and leave of it. `--nocapture` prints the figures.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tidewater_core::api::Happening;
+use tidewater_drill::{
+    director::Runner,
+    link::{Layout, LinkFault},
+    scenario::NodeFault,
+    sim::{Hardware, Mesh},
+};
+
+use super::*;
+use crate::{is_frame, numbered, tap};
+
+const SITE: NodeIndex = 12;
+
+/// A base, and so many camps that each have a link of their own to it. All are in one group.
+fn sites(camps: NodeIndex, kbit_s: u32, loss: f64) -> (Script, GroupId) {
+    let (nodes, seed) = (SITE * (1 + camps), seed());
+    let air = "air = { kbit_s = 39000, packet_us = 130 }";
+    let scenario = format!(
+        "seed = {seed}\nnodes = {nodes}\nduration_s = 1
+        link = {{ delay_ms = 2, jitter_ms = 1, loss = {loss:?}, mtu = 1200 }}
+        [[cells]]\nname = 'base'\nnodes = '0..{SITE}'\n{air}
+        [[cells]]\nname = 'camp'\ncount = {camps}\nnodes = '{SITE}..{nodes}'\nparent = 'base'\n{air}
+        uplink = {{ kbit_s = {kbit_s}, delay_ms = 20 }}"
+    );
+    let mesh = Script::on(Mesh::new(Layout::of(&scenario.parse().unwrap()), Hardware::FAST));
+    let (mut mesh, group) = accepted_on(mesh, nodes);
+    mesh.change_links(&LinkFault::EndSetUp);
+    chat(&mut mesh, group, 120, |_| false);
+    (mesh, group)
+}
+
+/// Members take turns to write, twice a second, so many times or until `is_done`. Returns how long
+/// each reading took, in order, in ms.
+fn chat(
+    mesh: &mut Script,
+    group: GroupId,
+    count: u32,
+    is_done: impl Fn(&Script) -> bool,
+) -> Vec<u64> {
+    let nodes = mesh.nodes();
+    let mut cursors = Vec::from_iter((0..nodes).map(|it| mesh.node(it).unwrap().0.cursor()));
+    let (mut sent, mut waits) = (BTreeMap::new(), Vec::new());
+    for step in 0.. {
+        assert!(step < (count + 60) * 250, "some text was never shown");
+        if step % 250 == 0 && step / 250 < count && !is_done(mesh) {
+            let id = mesh.send(step / 250 * 7 % nodes, group, &numbered(step as usize, 100));
+            sent.insert(id, mesh.now());
+        } else if step % 250 == 0 && waits.len() == sent.len() * (nodes as usize - 1) {
+            break;
+        }
+        mesh.run_for(ms(2));
+        for (node, cursor) in
+            (0..).zip(&mut cursors).filter(|(it, at)| mesh.node(*it).unwrap().0.cursor() > **at)
+        {
+            for event in mesh.node(node).unwrap().0.events_after(*cursor, 100).unwrap() {
+                *cursor = event.cursor;
+                if let Happening::Shown(message) = event.what {
+                    waits.extend(sent.get(&message.id).map(|at| (mesh.now() - at) / 1000));
+                }
+            }
+        }
+    }
+    waits.sort_unstable();
+    waits
+}
+
+/// How many times a file's bytes reach a camp from outside, while `act` runs.
+fn crossings(mesh: &mut Script, size: usize, act: impl FnOnce(&mut Script)) -> Vec<f64> {
+    mesh.tap();
+    act(mesh);
+    let site_of = BTreeMap::from_iter((0..mesh.nodes()).map(|it| (mesh.address(it), it / SITE)));
+    let mut bytes = vec![0; (mesh.nodes() / SITE) as usize];
+    for it in mesh.take_tapped().iter().filter(|it| it.from / SITE != site_of[&it.to]) {
+        bytes[site_of[&it.to] as usize] += it.bytes.len();
+    }
+    bytes[1..].iter().map(|&it| it as f64 / size as f64).collect()
+}
+
+/// At a loss of about 1% the p99 jumps between the time of a first try and that of a repeat, photos or not.
+fn ten_photos(senders: Range<NodeIndex>, loss: f64) {
+    let (mut mesh, group) = sites(1, 500, loss);
+    let p99 = |waits: &[u64]| waits[waits.len() * 99 / 100];
+    let (mut calm, mut busy, mut took) = (Vec::new(), Vec::new(), 0);
+    // One loss on the link delays a whole camp, so a p99 takes many messages.
+    for _ in 0..4 {
+        calm.extend(chat(&mut mesh, group, 400, |_| false));
+        let (senders, began) = (senders.clone().cycle().step_by(5).take(10), mesh.now());
+        let photos = Vec::from_iter(senders.map(|by| send(&mut mesh, by, group, PHOTO)));
+        let have_crossed = |mesh: &Script| photos.iter().all(|it| it.is_at(mesh, 0..2 * SITE));
+        busy.extend(chat(&mut mesh, group, 480, have_crossed));
+        assert!(have_crossed(&mesh));
+        took = took.max((mesh.now() - began) / 1_000_000);
+    }
+    [&mut calm, &mut busy].into_iter().for_each(|it| it.sort_unstable());
+    let p50 = [&calm, &busy].map(|it| it[it.len() / 2]);
+    let figures = format!(
+        "p99 {} ms, and {} beside the photos; p50 {p50:?}; they took {took} s",
+        p99(&calm),
+        p99(&busy)
+    );
+    println!("{senders:?} at {loss}: {figures}");
+    assert!(2 * p99(&busy) <= 3 * p99(&calm), "text is slowed: {figures}");
+}
+
+#[test]
+fn ten_photos_of_one_sender_raise_the_p99_of_text_by_half_at_most() {
+    ten_photos(3..4, 0.03);
+}
+
+#[test]
+fn ten_photos_of_ten_senders_on_both_sides_raise_the_p99_of_text_by_half_at_most() {
+    ten_photos(0..2 * SITE, 0.03);
+}
+
+#[test]
+#[should_panic(expected = "text is slowed")]
+fn known_issue_ten_photos_of_ten_senders_raise_the_p99_of_text_by_half_at_most_with_no_loss() {
+    ten_photos(0..2 * SITE, 0.0);
+}
+
+#[test]
+fn a_lone_file_gets_seven_tenths_of_a_thin_link() {
+    const SIZE: usize = 3_000_000;
+    let (mut mesh, group) = sites(1, 500, 0.01);
+    let sent = send(&mut mesh, 3, group, SIZE);
+    let share = SIZE as f64 * 8.0 / sent.open(&mut mesh, SITE).as_secs_f64() / 500_000.0;
+    println!("a lone file got {share:.2} of the link");
+    assert!(share >= 0.7, "it got only {share:.2}");
+}
+
+#[test]
+fn a_file_crosses_once_to_each_site_however_many_there_read_it() {
+    for (size, kbit_s) in [(PHOTO, 500), (2_000_000, 500), (PHOTO, 24)] {
+        let (mut mesh, group) = sites(3, kbit_s, 0.01);
+        let copies = crossings(&mut mesh, size, |mesh| {
+            let sent = send(mesh, 3, group, size);
+            (0..4 * SITE).filter(|_| size > PHOTO).for_each(|node| sent.ask(mesh, node));
+            mesh.wait_for(secs(600), |mesh| sent.is_at(mesh, 0..4 * SITE));
+        });
+        // That counts headers, repeats, acks and all other talk.
+        println!("{size} bytes crossed {copies:.2?} times at {kbit_s} kbit/s");
+        assert!(copies.iter().all(|it| (1.0..1.5).contains(it)), "{copies:?}");
+    }
+}
+
+#[test]
+fn a_site_whose_first_reader_dies_in_mid_fetch_still_gets_each_piece_about_once() {
+    let (mut mesh, group) = sites(1, 500, 0.01);
+    let camp = SITE..2 * SITE;
+    let frames = Vec::from_iter(camp.clone().map(|node| tap(&mut mesh, node)));
+    let copies = crossings(&mut mesh, 2_000_000, |mesh| {
+        let sent = send(mesh, 3, group, 2_000_000);
+        camp.clone().for_each(|node| sent.ask(mesh, node));
+        let ahead = |mesh: &Script| {
+            camp.clone().find(|&it| sent.progress(mesh, it).unwrap().held > 500_000)
+        };
+        mesh.wait_for(secs(60), |mesh| ahead(mesh).is_some());
+        let first = ahead(mesh).unwrap();
+        mesh.inflict(first, NodeFault::Destroy);
+        mesh.wait_for(secs(120), |mesh| {
+            camp.clone().all(|it| it == first || sent.is_at(mesh, [it]))
+        });
+    });
+    assert!(copies[0] < 1.5, "{copies:?}");
+    assert!(
+        frames.iter().all(|it| it.try_iter().filter(|it| is_frame(it, "file piece")).count() < 75)
+    );
+}
