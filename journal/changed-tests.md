@@ -775,6 +775,7 @@ Tests that had a known backup's draft sent unasked could not stay as they were. 
 | `order::a_leftover_follows_an_older_message_…`, `order::a_leftover_in_a_backup_…` | The user taps. The order asserted is the same |
 | `lost_disks::a_message_that_is_sealed_again_…` | Its two cases with runs in between assert that the draft is offered, and that nobody has it |
 | `written_times::a_message_that_goes_on_waiting_causes_no_commits` | Its last line asserts that the draft is offered |
+| `extensions::the_messages_draft_and_retry_key_of_the_first_release_…` | Its folder passes for the one that the release wrote, as in the other tests of upgrades. It had been a copy, which is a restore. The assertions are the same |
 | Four tests of placing by date, two of them known issues | Two in `unsent.rs` have their stories |
 | `old_disks::…only_a_removed_senders_draft_is_left…` | The sender is invited again, and taps |
 

@@ -25,3 +25,8 @@ None shows it. That run takes over ten minutes.
 ## Attempts to break it
 
 None yet.
+
+## On the next network layer
+
+That seed was run once more, and all five promises held. The restored member was in the epoch after 10.0 s, and wrote after 28.8 s. The wiped one took 2.9 and 22 s, and the eight who had only been off 0.8 to 5.0 s, and at most 7.5 s.
+The first two must hear all 450 before they write. Why the restored one reached the epoch last has not been traced.

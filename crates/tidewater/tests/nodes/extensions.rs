@@ -7,8 +7,8 @@ use tidewater_core::{
 };
 
 use crate::{
-    formats::{copy_of, kept},
     harness::{Node, PRIVATE, eventually, refusal},
+    upgrades::as_written,
 };
 
 fn message(node: &Node, id: MessageId) -> Option<Message> {
@@ -89,7 +89,7 @@ fn the_longest_message_opens_and_longer_or_misshapen_extensions_are_refused() {
 /// An ID is worked out from the stored bytes each time that a message is read or sealed.
 #[test]
 fn the_messages_draft_and_retry_key_of_the_first_release_keep_their_ids_and_have_no_times() {
-    let copy = copy_of(&kept("present"));
+    let copy = as_written("present");
     let then = std::fs::read(copy.path().join("events.json")).unwrap();
     let then: Vec<Event> = serde_json::from_slice(&then).unwrap();
     let node = Node::start_in(copy.path(), &PRIVATE);

@@ -54,13 +54,16 @@ fn shown(data: &Path) -> Value {
 }
 
 /// A checked-out folder is a copy. This one passes for the files that the release itself wrote.
-fn as_written(name: &str) -> TempDir {
+pub fn as_written(name: &str) -> TempDir {
     let copy = copy_of(&kept(name));
     let data = copy.path();
     let mark = Store::open(data, &key_of(data, "database")).unwrap().mark();
     rows_after(data, |disk| disk.put(&[&[45][..], &[0; 20]].concat(), &mark));
-    let index = open_encrypted(&data.join("conversations.db"), &key_of(data, "conversation index"));
-    index.unwrap().execute("UPDATE progress SET disk_mark = ?", [mark]).unwrap();
+    if data.join("conversations.db").exists() {
+        let index =
+            open_encrypted(&data.join("conversations.db"), &key_of(data, "conversation index"));
+        index.unwrap().execute("UPDATE progress SET disk_mark = ?", [mark]).unwrap();
+    }
     if let Ok(text) = fs::read(data.join("phones.json")) {
         let mut phones: Value = serde_json::from_slice(&text).unwrap();
         let origin = tidewater::folder::Origin::of(&data.join("phones.json").metadata().unwrap());
