@@ -3,6 +3,8 @@
 use tidewater_core::{
     Disk,
     api::{MAX_FILE_BYTES, MAX_PREVIEW_BYTES},
+    files::{FileTalk, Holding},
+    wire::{Frame, Talk},
 };
 use tidewater_drill::scenario::{LinkKeys, NodeFault};
 
@@ -107,6 +109,25 @@ fn a_holder_that_is_wiped_after_it_has_filed_does_not_count_by_its_receipt_alone
     mesh.inflict(2, NodeFault::Resume);
     mesh.run_for(secs(30));
     assert_eq!((sent.holders(&mesh), sent.is_saved(&mesh)), (vec![0, 2], false));
+}
+
+/// A receipt waits for the sync too, but an eviction goes by this word alone.
+#[test]
+fn nobody_says_that_a_file_is_filed_before_it_is_synced() {
+    let (mut mesh, group) = accepted(3, 3);
+    let frames = tap(&mut mesh, 0);
+    let is_filed = |bytes: &Vec<u8>| {
+        let Some(Frame::Talk(_, Talk::File(_, talk))) = codec::decode(bytes) else { return false };
+        matches!(talk, FileTalk::Holding(_, Holding::Filed))
+    };
+    let sent = send(&mut mesh, 0, group, PLAN);
+    mesh.wait_for(secs(10), |mesh| sent.progress(mesh, 1).is_some_and(|it| it.held > 0));
+    (1..3).for_each(|node| mesh.set_sync_time(node, 60_000_000));
+    mesh.wait_for(secs(40), |mesh| sent.is_at(mesh, 0..3));
+    mesh.run_for(secs(5));
+    assert_eq!(frames.try_iter().filter(is_filed).count(), 0);
+    mesh.run_for(secs(130));
+    assert!(frames.try_iter().any(|it| is_filed(&it)));
 }
 
 #[test]
