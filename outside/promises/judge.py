@@ -675,7 +675,7 @@ class Judge:
         elif call["op"] == "join" and person not in seats and not self.revoked:
             ours = [x["gen"] for t, x in life.seats.get((group, person), ()) if x["st"] == "standing" and x["by"] == life.n and t >= call["t"] - SLACK_S]
             if call.get("tap"):  # One for someone who is listed is about the seat that they have.
-                ours += [x["gen"] for x in [x for t, x in life.seats.get((group, person), ()) if t <= call["answered"]][-1:] if x["st"] == "standing"]
+                ours = [x["gen"] for x in [x for t, x in life.seats.get((group, person), ()) if t <= call["answered"] + SLACK_S][-1:]]
             if any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
                 return
             is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))
@@ -920,10 +920,20 @@ class Judge:
                         fault = f"whose inviters {sorted(inviters)}, or theirs, were removed for cause"
                     else:
                         continue
+                    if person in view.get("doubted", ()) and self._is_new_to_a_returner(self.lives[entry["n"]][entry["l"]], group, person, entry["t"]):
+                        self.excused["someone who had been out doubted a member whom they did not know"] += 1
+                        continue
                     self.breaks("wrong_waiting_list", group, f"node {entry['n']} offers node {person} at {self.at(entry['t'])}, {fault}")
         self.checked["ledgers taken"] += sum(call["status"] == 200 for call in self.calls if call["op"] == "take")
         self.checked["removals withdrawn"] += sum(call["status"] == 200 for call in self.calls if call["op"] == "withdraw")
         self.checked["taps"] += sum(call["status"] == 200 and not call.get("again") for call in self.calls if call.get("tap"))
+
+    def _is_new_to_a_returner(self, life, group, person, moment):
+        """Whether the node has been out, and has written nothing to the person since they were last removed."""
+        removed = max((call["t"] for call in self._removals(group, person, moment)), default=0)
+        return (any(x == "out" and t <= moment for t, x in life.standings[group])
+                and not any(kind == "delivery" and g == group and x["st"] == "sent" and removed + CALM_S < t < moment and person in self.rosters_of.get((g, x["ep"]), ())
+                            for t, _, g, kind, x, _ in life.events))
 
     # The API.
 

@@ -329,6 +329,13 @@ def taps_a_listed_guest(r, removed_seat):
     r.event(70, 2, "seat", p=5, gen=2, st="standing", by=2, undone=False)
 
 
+def doubts(r, person, was_out):
+    r.message(45, 2, "d", E2, REST)
+    if was_out:
+        r.event(50, 2, "standing", "out")
+    r.views[2].update(waiting_list=[person], doubted=[person])
+
+
 def untimed(r, clause):
     FORGERIES[clause](r)
     r.entries[0]["untimed"] = True
@@ -470,6 +477,9 @@ EDGES = {
     "one who waits and is not": ("wrong_waiting_list", True, lambda r: (waits(r), r.views[2].update(members=[[5, 0]]))),
     "a tap for a listed guest who is then removed": ("untrue_word", False, lambda r: taps_a_listed_guest(r, 1)),
     "one whose guest lost only an earlier seat": ("untrue_word", True, lambda r: taps_a_listed_guest(r, 0)),
+    "a returner who doubts a stranger": ("wrong_waiting_list", False, lambda r: doubts(r, 5, True)),
+    "one who doubts a member to whom it has written": ("wrong_waiting_list", True, lambda r: doubts(r, 3, True)),
+    "a member who was never out, and doubts a stranger": ("wrong_waiting_list", True, lambda r: doubts(r, 5, False)),
     "a token that others can read": ("wrong_identity", True, lambda r: r.started(41, 1, mode=0o644)),
     "a file with a secret": ("clear_text", True, lambda r: r.add(301, "files", n=2, clear=["log"])),
     "doubt of someone who has not joined since their removal": ("false_doubt", True, lambda r: r.views[4].update(is_in_doubt=True)),
