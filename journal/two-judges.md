@@ -14,3 +14,45 @@ Only the milder ran with the tests, and its own clauses never met the harder one
 
 Two are narrower. Checks 15 and 30, on when a removal is settled and on a lost device, were judged under load, and are one story. `sealed_for_others` and `wrong_left_out` know only bounds once a node has been out, since it may then begin with another ledger.
 Two are stricter. The stories of backups were not judged with the tests, and now are. A story whose scene is never set made a run unusable, and now breaks it.
+
+On their first runs the moved clauses raised three false alarms, on a copied folder's token, an heir who is not left out, and a stale tap's error. They also found that the app breaks a tie by the end of an ID, where the API's page said the ID.
+
+## What a tap may excuse
+
+The format has the drill answer after five seconds, and members agree from ten seconds into the quiet phase on. No commit arrives in one instant, so a late answer breaks the second rule. The options, on 600 random splits of 6 to 14 people with lost disks, which heal as the quiet phase begins:
+
+| | runs that break `convergence` |
+|---|---|
+| Five seconds, and no excuse | 17 |
+| An answer at once, and no excuse | 0. Three broke `untrue_word`, and the two that were traced had two taps in one instant |
+| **Five seconds, and ten for the answer's own commit** | 0 |
+
+An answer at once was not chosen. It hides five seconds from every message that waits for a user, and a question at the tenth second would still raise a false alarm. So [the excuse was narrowed](changed-tests.md#three-excuses-read-again) instead.
+
+## Long splits
+
+The example `splits` plays four hours' updates, one every 1.5 s, in a group of five among ten people. Its last words give the expected members.
+
+| | seeds | end as two | other members than expected | write unasked to someone removed | two until a user takes the ledger | mean taps | mean removals that fall |
+|---|---|---|---|---|---|---|---|
+| Before [the new rules](membership.md) | 60, from 1000 | 44 | 12 more | 36 | | 20.6 | 16.3 |
+| Their first draft | 260, from 1000 | 0 | 2 | 0 | 11 | 3.6 | 0.1 |
+| The same, for one hour | 150, from 2000 | 0 | 3 | 1 | 29 | 2.9 | 0.1 |
+| The second draft, for one hour | the same | 0 | 0 | 0 | 38 | 2.9 | 0 |
+| **046d4bb7** | **300, from 5101** | **0** | **0** | **0** | **16** | **3.8** | **0** |
+
+One hour found more than four. In the first draft, members who were out dropped removals that they had applied, crossed holds left nobody to tap, and nine held joins were refused for a seat that their starters had kept.
+The drafts' counts of takings include those inside a side, where someone acted within 1.5 s of their removal. On the second draft, 2,700 random splits, 1,500 of them with lost disks, broke no promise, and one met a panic in the next layer's census, since fixed.
+
+`storm.toml`, simulated, on seeds 5101 to 5103. The network layer differs between the rows too, most of all in the last. Of the two runs with no report, one met that panic, and the other's end was not traced.
+
+| | p99, s | slower of its two heals, s |
+|---|---|---|
+| Before | no report; 4.6; 2.4 | 6.4; 4.3 |
+| The second draft | 2.8; 2.9; no report | 4.7; 4.4 |
+| 341a02a6, with holds in each | 1.7; 1.4; 2.5 | 3.8; 4.7; 5.7 |
+
+## Can someone who was removed read?
+
+In 6,000 random walks on 046d4bb7 a removed member and two friends used the shipped program and their backups, and the others said yes to everyone else. The removed member read nothing, and no member from before the removal leaked.
+In six walks a newcomer wrote unasked to one of the friends, after it had come to hold the removal. By their stories each had got its ledger from that side. Five had frequent summaries, which fits the limit that the threat model gives for a puppet's summary. None was traced further, and nothing was forged.
