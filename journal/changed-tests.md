@@ -799,3 +799,20 @@ Nobody else has read these yet.
 
 Nobody else has read this yet. `a_holder_that_is_wiped_after_it_has_filed_does_not_count_by_its_receipt_alone` needs a holder that gets the message back and not the file. It relied on a wiped node
 forgetting that its user had accepted the group. That now comes back, so the node fetched the file and the message was rightly saved. The node now has no room for files. The assertion is the same.
+
+## The outside check, after its first runs on the new rules
+
+Both changes came after runs had failed, and those records were judged again. Each has a control and forgeries. Nobody else has read them.
+
+| clause | the change |
+|---|---|
+| `untrue_word` | A tap for someone who is listed is about the seat that they have, and not the next that its starter gives them |
+| `wrong_waiting_list` | **One new excuse,** which is counted: a node that has been out may doubt a member to whom it has not written since that one was last removed. The protocol allows that only after a dropped removal or a ledger that is apart, which the record can't show |
+
+## Drafts, files and removals for cause, read by another
+
+Someone who wrote none of these read their diffs, and ran none of them.
+
+- **The three attacks through a later joiner** now remove for cause, and demand the same. Their twins without cause demand that nothing is read and who seals, and they assert the loss: the victims are out. Two thieves now remove for cause themselves, so that their attacks still work. No twin has a summary, which is where [the random walks](two-judges.md#can-someone-who-was-removed-read) leaked. The other tests that changed with those rules were not read.
+- **A backup's drafts.** The tests that moved to an image, or gained a tap, are as strict. The two cases in `lost_disks` and the one in `written_times` demand the new design. **The test in `old_disks` of a removed sender's draft is a new demand, and not the old one met:** that saved message is read only once its sender is invited again and taps. The format excuses that, since unsealed text is no copy.
+- **The wiped holder of a file,** and the first release's draft, are as strict.
