@@ -12,8 +12,8 @@ use crate::{
 
 /// The sizes that groups are sorted into, each with its least.
 const SIZES: [(usize, &str); 4] = [(0, ""), (1, "3-9"), (10, "10-99"), (100, "100-500")];
-/// So many of the busiest channels get a table, and as many again a line.
-const CHANNELS_SHOWN: usize = 4;
+/// So many of the busiest cells, and of the other channels, get a table, and as many again a line.
+const CHANNELS_SHOWN: usize = 3;
 /// A kind with a smaller share of a channel's bytes gets no line.
 const LEAST_SHARE: f64 = 0.005;
 /// A channel's course is shown in steps of so many seconds, each with the kinds that took the most time.
@@ -129,7 +129,10 @@ impl fmt::Display for Tables {
         }
         let mut channels = Vec::from_iter(&self.channels);
         channels.sort_by_cached_key(|it| Reverse(it.1.total().offered));
-        for (rank, (id, table)) in channels.into_iter().take(2 * CHANNELS_SHOWN).enumerate() {
+        let (mut airs, mut links) = (0.., 0..);
+        for (id, table) in channels {
+            let ranks = if matches!(id, ChannelId::Air(_)) { &mut airs } else { &mut links };
+            let Some(rank) = ranks.next().filter(|&it| it < 2 * CHANNELS_SHOWN) else { continue };
             let Row { datagrams, bytes, dropped, offered, waited } = table.total();
             writeln!(
                 f,
