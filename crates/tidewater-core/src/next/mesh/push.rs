@@ -83,7 +83,11 @@ pub fn plan(
 }
 
 /// Who sends this node's items abroad, unless it does so itself.
-fn head(cx: &Context, Mesh { places, ring, shunned, .. }: &Mesh) -> Option<PersonId> {
+fn head(cx: &Context, Mesh { places, ring, shunned, gossip, .. }: &Mesh) -> Option<PersonId> {
+    // The head may have no way there but back through this node.
+    if gossip.followers().any(|it| gossip.is_thread(it) && !places.are_together(cx.me, it)) {
+        return None;
+    }
     let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
     let mut seniors = seniors.skip_while(|&it| Some(it) != ring.head);
     seniors.find(|&it| !shunned.has(it) && !ring.is_absent(cx, it))
@@ -148,7 +152,9 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     let (mut heads, mut left) = (BTreeMap::new(), Vec::new());
     for (&place, readers) in &mut readers {
         readers.sort_by_cached_key(|&it| places.seat(it).map(|it| it.1));
-        match ring.first_of(cx, readers.iter().copied()) {
+        let is_held = |&it: &PersonId| mesh.gossip.is_thread(it) && !ring.is_absent(cx, it);
+        let thread = readers.iter().copied().find(is_held);
+        match thread.or_else(|| ring.first_of(cx, readers.iter().copied())) {
             Some(head) => _ = heads.insert(place, head),
             None => left.append(readers),
         }
