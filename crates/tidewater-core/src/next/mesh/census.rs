@@ -45,6 +45,8 @@ pub struct Census {
     is_drawn: bool,
     /// Whether some at home are known to be there, though this node does not hear them.
     is_cut: bool,
+    /// The same for a whole other place.
+    is_bypassed: bool,
     /// When much of the group was last known to be silent.
     pub split_at: Option<Instant>,
 }
@@ -66,12 +68,15 @@ impl Census {
                 .rng
                 .random_ratio(1, tuning::SILENCES_PER_CHECK * places.around(cx.me).len() as u32);
         }
-        // Others may still hear its place, and the trunks should then go by them.
-        if let Some((home, place)) = places.of(cx.me).zip(places.of(person))
+    }
+
+    /// An item has come round from this member. If its place is silent here, the trunks should go that way too.
+    pub fn on_item(&mut self, cx: &Context, places: &Places, ring: &Ring, author: PersonId) {
+        if let Some((home, place)) = places.of(cx.me).zip(places.of(author))
             && (home != place && places.count() > 2 && ring.head.is_none())
+            && ring.first_of(cx, places.members(place).iter().copied()).is_none()
         {
-            let head = ring.first_of(cx, places.members(place).iter().copied());
-            self.is_drawn |= head.is_none() && !places.are_cut(home, place);
+            self.is_bypassed |= is_open(cx, places) && !places.are_cut(home, place);
         }
     }
 
@@ -85,6 +90,31 @@ impl Census {
     pub fn on_return(&mut self, cx: &Context, places: &Places, is_head: bool, person: PersonId) {
         let pair = places.of(cx.me).zip(places.of(person)).filter(|(home, it)| home != it);
         self.is_drawn |= is_head && pair.is_some_and(|(home, it)| !places.are_apart(home, it));
+    }
+
+    fn begin_if_due(
+        &mut self,
+        cx: &mut Context,
+        places: &Places,
+        head: &Epoch,
+        (is_ready, is_in_use): (bool, bool),
+    ) {
+        let turn = is_ready.then(|| turn(cx, places, head)).flatten();
+        self.turn_at = turn.map(|wait| self.turn_at.unwrap_or(cx.now + wait));
+        let is_turn = self.turn_at.take_if(|at| *at <= cx.now).is_some();
+        let may_check = is_ready && is_open(cx, places);
+        // A band that has been parted by silence may well be several places that don't hear each other.
+        self.is_cut = may_check && (self.is_cut || is_turn && is_in_use);
+        self.is_bypassed &= may_check;
+        if std::mem::take(&mut self.is_drawn) && may_check
+            || is_turn
+            || self.is_cut
+            || self.is_bypassed
+        {
+            self.is_quiet = !is_in_use && link::is_calm(cx, cx.me);
+            self.survey = Some(begin(cx, places, self.is_quiet || self.is_cut, self.is_quiet));
+            self.first = None;
+        }
     }
 
     /// An item has been pushed here. Of a burst, only the first counts.
@@ -108,22 +138,10 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     }
     let Some(head) = head else { return };
     if census.survey.is_none() {
-        let turn = is_ready.then(|| turn(cx, places, head)).flatten();
-        census.turn_at = turn.map(|wait| census.turn_at.unwrap_or(cx.now + wait));
-        let is_turn = census.turn_at.take_if(|at| *at <= cx.now).is_some();
-        census.is_cut &= is_ready && is_open(cx, places);
-        // A band that has been parted by silence may well be several places that don't hear each other.
-        let is_orphan = is_turn && is_open(cx, places);
-        census.is_cut |= is_orphan && mesh.is_in_use;
-        if std::mem::take(&mut census.is_drawn) && is_ready && is_open(cx, places)
-            || is_turn
-            || census.is_cut
-        {
-            census.is_quiet = !mesh.is_in_use && link::is_calm(cx, cx.me);
-            census.survey =
-                Some(begin(cx, places, census.is_quiet || census.is_cut, census.is_quiet));
-            census.first = None;
-        }
+        // A split is the muster's to find out, and each claim has all members compare their state again.
+        census.is_drawn &= !mesh.sweep.is_told();
+        let has_room = !mesh.is_in_use || cx.transport.yields_until().is_none();
+        census.begin_if_due(cx, places, head, (is_ready && has_room, mesh.is_in_use));
     }
     let Some(survey) = census.survey.as_mut().filter(|it| it.due_at <= cx.now) else { return };
     let people = survey.step(cx.now, cx.view().trips(1), &mut cx.rng);
@@ -166,7 +184,13 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     census.rested_at = cx.now + tuning::IDLE_ROUND;
     census.turn_at = Some(census.rested_at);
     let is_orphan = places.of(cx.me).is_some_and(|it| places.is_orphan(it));
-    let is_news = |it: &Finding| it.changes_map() || it.is_split && !mesh.was_split(cx.now);
+    // Ways come and go with a split too, and the tree is then best left as it is.
+    let is_whole = census.split_at.is_none_or(|at| cx.now - at > tuning::IDLE_ROUND);
+    let may_rewire = std::mem::take(&mut census.is_bypassed) || is_whole && !mesh.sweep.is_told();
+    let is_news = |it: &Finding| {
+        it.changes_map(may_rewire && link::is_calm(cx, cx.me))
+            || it.is_split && !mesh.was_split(cx.now)
+    };
     if let Some(finding) = finding.filter(|it| is_orphan || is_news(it)) {
         let (claim, head) = (finding.claim(cx.me, places, &head.roster), head.clone());
         spreading::push_claim(cx, common, &head, claim);
@@ -328,8 +352,8 @@ impl Finding {
         Some(Finding { near, joins, bands, trips, is_rewired, is_split })
     }
 
-    fn changes_map(&self) -> bool {
-        self.joins.is_some() || self.is_rewired || !self.bands.is_empty()
+    fn changes_map(&self, may_rewire: bool) -> bool {
+        self.joins.is_some() || self.is_rewired && may_rewire || !self.bands.is_empty()
     }
 
     fn claim(self, me: PersonId, places: &Places, roster: &Roster) -> Claim {

@@ -166,7 +166,8 @@ impl Rounds {
         let is_seeking = seek(cx, common, silent, &self.elders);
         let is_calm = cx.now - self.changed_at >= tuning::CALM_KEYS;
         let has_accounts = errands::settle_accounts(cx, common, hellos, is_seeking, is_calm);
-        self.is_cold |= std::mem::take(&mut common.mesh.shunned.has_changed);
+        self.is_cold |=
+            std::mem::take(&mut common.mesh.shunned.has_changed) && link::has_own_air(cx);
         let has_room = common.mesh.is_placed(cx.view()) && link::is_calm(cx, cx.me);
         if has_room && std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);

@@ -134,6 +134,7 @@ fn relay(
         }
         let misses_some = mesh.ring.missing.iter().any(|&it| mesh.places.are_together(cx.me, it));
         mesh.pulse.on_new(cx.now, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
+        mesh.census.on_item(cx, &mesh.places, &mesh.ring, parcel.author);
         mesh.census.draw_lot(cx, misses_some);
         let dependants = mesh.dependants(cx.me, [*from, parcel.author]);
         positions.extend(dependants.into_iter().filter_map(|it| parcel.roster.position(it)));
