@@ -816,3 +816,11 @@ Someone who wrote none of these read their diffs, and ran none of them.
 - **The three attacks through a later joiner** now remove for cause, and demand the same. Their twins without cause demand that nothing is read and who seals, and they assert the loss: the victims are out. Two thieves now remove for cause themselves, so that their attacks still work. No twin has a summary, which is where [the random walks](two-judges.md#can-someone-who-was-removed-read) leaked. The other tests that changed with those rules were not read.
 - **A backup's drafts.** The tests that moved to an image, or gained a tap, are as strict. The two cases in `lost_disks` and the one in `written_times` demand the new design. **The test in `old_disks` of a removed sender's draft is a new demand, and not the old one met:** that saved message is read only once its sender is invited again and taps. The format excuses that, since unsealed text is no copy.
 - **The wiped holder of a file,** and the first release's draft, are as strict.
+
+## The push
+
+| test | the change |
+|---|---|
+| `crowds::a_removed_author_still_gives_out_the_shares_that_only_it_holds` | It demanded that over half of the members *enter* the removed author's epoch. That is a race with the commit on top of it, and it failed on half of all seeds because the merge came first. It now demands that the last epoch descends from that one, and that *every* member reads a message sealed under it within the same ten seconds |
+| `jams::hundreds_behind_short_queues_are_shown_everything_in_half_a_minute_on_seed_2` | No longer expected to fail. Of seeds 1 to 10, only 6 does |
+| `jams::known_issue_members_agree_in_ten_seconds_while_a_backlog_crosses_a_thin_pipe` | It has 32 seeds and had 8, since only 4 of 20 are still late |

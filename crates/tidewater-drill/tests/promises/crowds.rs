@@ -8,7 +8,7 @@ use tidewater_drill::{
     sim::{self, Script},
 };
 
-use crate::{head, reference_link, secs, settled_on};
+use crate::{descends, head, reference_link, secs, settled_on};
 
 /// Enough for pushes to go by relays.
 const MEMBERS: NodeIndex = 70;
@@ -79,14 +79,18 @@ fn a_removed_author_still_gives_out_the_shares_that_only_it_holds() {
     mesh.commit(0, group, 2);
     mesh.run_for(secs(1));
     let winner = head(&mesh, 1, group);
+    mesh.send(1, group, "under the winner");
     mesh.remove(2, group, 0);
     mesh.run_for(secs(2));
     mesh.heal();
     mesh.run_for(secs(10));
 
     assert!(mesh.agree(group, 1..MEMBERS));
-    let has_entered = |&node: &_| mesh.entries(node, group).iter().any(|entry| entry.id == winner);
-    assert!((3..MEMBERS).filter(has_entered).count() > MEMBERS as usize / 2);
+    assert!(descends(&mesh, (group, 0..MEMBERS), head(&mesh, 1, group), winner));
+    // Whoever is pushed the next commit first never enters the winner, and still needs its key.
+    for node in 2..MEMBERS {
+        assert_eq!(mesh.inbox(node, group), ["under the winner"], "node {node}");
+    }
 }
 
 #[test]
