@@ -168,8 +168,7 @@ fn a_group_of_60_that_has_just_grown_a_tail_of_6_resolves_a_fork() {
 }
 
 #[test]
-#[should_panic(expected = "they agreed late")]
-fn known_issue_a_tail_of_6_that_loses_a_quarter_of_all_datagrams_resolves_a_fork() {
+fn a_tail_of_6_that_loses_a_quarter_of_all_datagrams_resolves_a_fork() {
     assert_in_time((1..=32).map(|seed| chain(seed, 60, 6, 0.25)));
 }
 
@@ -229,5 +228,17 @@ fn a_member_of_72_who_has_moved_and_has_one_link_is_found() {
         mesh.run_for(secs(60));
         mesh.restart(0, NodeFault::Move);
         time_to_agree(&mut mesh, group, 72)
+    }));
+}
+
+#[test]
+fn a_wiped_member_of_52_is_found_by_the_only_other_who_runs() {
+    assert_in_time((1..=6).map(|seed| {
+        let (mut mesh, group) = formed(seed, 52, 0.05, &[]);
+        let (survivor, wiped) = (seed as NodeIndex, 10 + 6 * seed as NodeIndex);
+        (0..52).filter(|&it| it != survivor).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.run_for(secs(2));
+        mesh.restart(wiped, NodeFault::Wipe);
+        mesh.wait_for(secs(120), |mesh| mesh.agree(group, [survivor, wiped]))
     }));
 }
