@@ -262,14 +262,15 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         _ => usize::MAX,
     };
     let left = call.people.iter().copied().enumerate().take(width).skip(call.next);
-    let batch = Vec::from_iter(left.filter(|it| !is_heard(cx, it.1)).take(tuning::FEW));
+    let mut left = left.filter(|it| !is_heard(cx, it.1));
+    let batch = Vec::from_iter(left.by_ref().take(tuning::FEW));
+    let is_last = left.next().is_none();
     if let Some(&(last, person)) = batch.last() {
         let wait = link::echo_wait(cx, person);
         // Behind a queue silence says nothing, so it waits for that to end.
         let is_sent =
             batch.iter().all(|it| !link::is_jammed(cx, it.1) && link::sound(cx, it.1, wait));
         call.next = if is_sent { last + 1 } else { call.next };
-        let is_last = batch.len() < tuning::FEW || call.next >= width.min(call.people.len());
         call.due_at = match (is_sent, is_last) {
             (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
