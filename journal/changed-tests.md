@@ -824,3 +824,13 @@ Someone who wrote none of these read their diffs, and ran none of them.
 | `crowds::a_removed_author_still_gives_out_the_shares_that_only_it_holds` | It demanded that over half of the members *enter* the removed author's epoch. That is a race with the commit on top of it, and it failed on half of all seeds because the merge came first. It now demands that the last epoch descends from that one, and that *every* member reads a message sealed under it within the same ten seconds |
 | `jams::hundreds_behind_short_queues_are_shown_everything_in_half_a_minute_on_seed_2` | No longer expected to fail. Of seeds 1 to 10, only 6 does |
 | `jams::known_issue_members_agree_in_ten_seconds_while_a_backlog_crosses_a_thin_pipe` | It has 32 seeds and had 8, since only 4 of 20 are still late |
+
+## The watch's two debts
+
+Nobody else has read this yet.
+
+| test | the change |
+|---|---|
+| `next`: `watching_costs_a_knock_for_each_peer…` | It has the first layer's limits again: 35, 88 and 264 B/s for 3, 8 and 24 peers. For one it keeps 16, where that had 35. |
+| `next`: `a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it` | It is back, word for word. Those that had replaced it stay. |
+| `an_image_waits_as_long_for_a_lossy_witness…`, `one_pair_joins_two_places…`, `a_tail_of_6_that_loses…` | They were expected to fail, and are now plain. Their bodies are the same. |

@@ -15,7 +15,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
-| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
@@ -264,6 +263,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
 | hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
+| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |

@@ -1,6 +1,6 @@
 # A wiped member of a large group was found only after 12 s, when one other member was running
 
-**Open.** Lateness. Found by the check of the promises.
+**Fixed.** Lateness. Found by the check of the promises.
 
 ## How it showed
 
@@ -12,15 +12,15 @@ By reading: a wiped node knows nobody, and has to be greeted. The one who runs h
 
 ## Fix
 
-None has been tried.
+A member who hears hardly anyone now [sweeps the whole group](../network-finding.md), with news or without.
 
 ## Cost
 
-None.
+Up to 42 soundings a second for ten minutes, and then three.
 
 ## Tests
 
-None shows it. In 38 simulated runs of that size it was found in time.
+`ten_seconds::a_wiped_member_of_52_is_found_by_the_only_other_who_runs`. In a group of 60, 32 runs took at most 4 s. The simulator never showed the bug on the first layer, in 38 runs, and the profile has not been run again.
 
 ## Attempts to break it
 

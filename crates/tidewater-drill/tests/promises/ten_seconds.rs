@@ -95,6 +95,12 @@ fn one_pair_joins_the_halves_of_200_after_a_minute() {
     assert_in_time((1..=1).map(|seed| one_pair(seed, 200, secs(60))));
 }
 
+#[test]
+#[should_panic(expected = "they agreed late")]
+fn known_issue_one_pair_joins_the_halves_of_48_after_twelve_minutes() {
+    assert_in_time((1..=16).map(|seed| one_pair(seed, 48, secs(720))));
+}
+
 /// The control: the same split, and a heal that joins everyone.
 #[test]
 fn a_whole_heal_joins_the_halves_of_72_after_two_minutes() {
