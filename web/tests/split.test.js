@@ -183,6 +183,10 @@ test("where a split has removed every inviter, one answer releases what was writ
   await mesh.split(nodes[1], nodes[3]);
   for (const side of [0, 1]) {
     await nodes[side].api("DELETE", `/groups/${group}/members/${nodes[1 - side].id}`);
+    // A node that has only just joined signs a removal some seconds later.
+    const isAlone = async () =>
+      (await nodes[side].api("GET", `/groups/${group}`)).members.length === 1;
+    await until("the removal is signed", isAlone);
     await nodes[side].api("POST", `/groups/${group}/members`, { cards });
     await nodes[2 + side].joined(group);
   }

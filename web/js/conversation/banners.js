@@ -173,7 +173,9 @@ function* waiting(group) {
       ? [choose]
       : [
           [t.letIn(people.length), () => letIn(group, people)],
-          people.length > 1 || !hasSeat(group) ? choose : [t.leaveOut, () => remove(group, people[0])],
+          people.length > 1 || !hasSeat(group)
+            ? choose
+            : [t.leaveOut, () => remove(group, people[0])],
         ];
   const note = group.doubted.length > 0 ? t.doubtedNote : t.waitingNote;
   yield { icon: "warning", text: note(listOf(group, people, MOST_NAMES)), choices };

@@ -52,7 +52,8 @@ function Person({ group, id }) {
   const write = async () => (await run(() => writeTo(id))) && closeDialog();
   const person = personIn(group, id);
   // Where they are out already, those who wait may be their guests.
-  const mayHaveGuests = (each) => each.waiting_list.length + each.waiting_singly.length > 0 && personIn(each, id);
+  const mayHaveGuests = (each) =>
+    each.waiting_list.length + each.waiting_singly.length > 0 && personIn(each, id);
   const exposed = acceptedGroups().filter((each) => isIn(each, id) || mayHaveGuests(each));
   const reportLost = () => (isOfficer() ? openRevoke(name, id) : openLost(name, id, exposed));
   function offerAgain({ new: heir }) {

@@ -383,13 +383,16 @@ export default {
   chooseWaiting: "Who comes in?",
   chooseWaitingNote:
     "Untick anyone whom you don't know. They are left out, and can be added later.",
-  chooseWaitingNoAdmin: "If there is anyone whom you don't know, ask an admin to remove them first.",
-  chooseSinglyNote: "Those who are not ticked had been removed, or came in a doubtful way. Tick them only if you are sure.",
+  chooseWaitingNoAdmin:
+    "If there is anyone whom you don't know, ask an admin to remove them first.",
+  chooseSinglyNote:
+    "Those who are not ticked had been removed, or came in a doubtful way. Tick them only if you are sure.",
   doubtedNote: (names) =>
     `Do you know ${names}? They came in through someone who was removed meanwhile. Your messages wait until you answer.`,
   otherSide: {
     preview: "Changes from a split need your answer",
-    note: (names) => `${names} went on changing this group after being removed, perhaps out of reach. Those changes don't count here yet.`,
+    note: (names) =>
+      `${names} went on changing this group after being removed, perhaps out of reach. Those changes don't count here yet.`,
     look: "See the changes",
     refuse: "Refuse them",
     takeTitle: "Take these changes?",

@@ -390,13 +390,16 @@ export default {
         : `Dejar entrar a ${number(n)} personas`,
   chooseWaiting: "¿Quién entra?",
   chooseWaitingNote: "Desmarca a quien no conozcas. Queda fuera, y se le puede añadir más tarde.",
-  chooseWaitingNoAdmin: "Si no conoces a alguien, pide antes a quien administra el grupo que lo quite.",
-  chooseSinglyNote: "A quienes no llevan marca se les había quitado, o entraron de forma dudosa. Márcalos solo si no tienes dudas.",
+  chooseWaitingNoAdmin:
+    "Si no conoces a alguien, pide antes a quien administra el grupo que lo quite.",
+  chooseSinglyNote:
+    "A quienes no llevan marca se les había quitado, o entraron de forma dudosa. Márcalos solo si no tienes dudas.",
   doubtedNote: (names) =>
     `¿Conoces a ${names}? Se quitó mientras tanto a quien les abrió el paso. Tus mensajes esperan hasta que respondas.`,
   otherSide: {
     preview: "Hay cambios de la otra parte por responder",
-    note: (names) => `Hay cambios en este grupo hechos por ${names} tras su salida, quizá fuera de alcance. Aquí todavía no cuentan.`,
+    note: (names) =>
+      `Hay cambios en este grupo hechos por ${names} tras su salida, quizá fuera de alcance. Aquí todavía no cuentan.`,
     look: "Ver los cambios",
     refuse: "Rechazarlos",
     takeTitle: "¿Aceptar estos cambios?",

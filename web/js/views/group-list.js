@@ -68,7 +68,8 @@ function secondLine(group) {
   if (group.is_request) return t.requestFrom(nameOf(group, inviterOf(group)));
   const unsent = stalledIn(group.id).filter(({ error }) => error?.code !== NOT_THEIRS);
   if (unsent.length > 0) return `${t.unsentCount(unsent.length)}: ${gist(unsent.at(-1).content)}`;
-  const waiting = group.replacements.length + group.waiting_list.length + group.waiting_singly.length;
+  const waiting =
+    group.replacements.length + group.waiting_list.length + group.waiting_singly.length;
   if (group.other_side) return t.otherSide.preview;
   if (group.may_bring_back || waiting > 0) return t.someoneWaits;
   if (!hasSeat(group)) return t.notAMember;
