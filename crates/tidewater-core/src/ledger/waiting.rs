@@ -130,12 +130,15 @@ impl Ledger {
             || self.is_unconfirmed_heir(person)
     }
 
-    /// Whether a person would be cleared, but for removals that are not sound.
-    pub(super) fn would_be_trusted(&self, me: PersonId, person: PersonId) -> bool {
-        let mut seats = (0..=self.seats.next_generation(person)).rev().take(self.len());
-        seats.find(|&it| self.seats.has_sound_seat(person, it)).is_some_and(|seat| {
-            !self.removals(person, seat).any(|it| it.author == me || self.is_sound(it))
-        })
+    /// Those who would be cleared, but for removals that are not sound.
+    pub(super) fn trusted_people(&self, me: PersonId) -> BTreeSet<PersonId> {
+        let is_trusted = |&person: &PersonId| {
+            let mut seats = (0..=self.seats.next_generation(person)).rev().take(self.len());
+            seats.find(|&it| self.seats.has_sound_seat(person, it)).is_some_and(|seat| {
+                !self.removals(person, seat).any(|it| it.author == me || self.is_sound(it))
+            })
+        };
+        self.seats.all().map(|it| it.0).filter(is_trusted).collect()
     }
 
     /// The removals that ended the seat before this one.

@@ -161,6 +161,38 @@ fn those_who_are_held_let_each_other_in_once_no_member_is_left() {
     assert_eq!(mesh.group(4, group).unwrap().doubted, [mesh.person(3)]);
 }
 
+/// Node 2 is removed, and its later guest, node 3, hears of that, taps itself and goes on alone. Node 3 then
+/// invites someone, who writes. Returns what node 3 has read.
+fn invited_by_a_puppet(guest: NodeIndex) -> Vec<String> {
+    let (mut mesh, group) = settled(5, 3);
+    mesh.partition([0..2, 2..5]);
+    (1..3).rev().for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.add(2, group, 3);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    mesh.partition([0..3, 3..5]);
+    mesh.remove(3, group, 0);
+    (0..3).for_each(|_| rename_often(&mut mesh, 3, group));
+    mesh.add(3, group, guest);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3, 4])]);
+    mesh.converge(group, [3, guest]);
+    mesh.send(guest, group, "secret");
+    mesh.run_for(secs(30));
+    mesh.inbox(3, group)
+}
+
+#[test]
+fn a_former_member_whom_a_puppet_invites_with_a_summary_writes_nothing_unasked() {
+    assert_eq!(invited_by_a_puppet(1), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the puppet reads")]
+fn known_issue_a_newcomer_who_begins_at_a_puppets_summary_writes_nothing_unasked() {
+    assert_eq!(invited_by_a_puppet(4), [""; 0], "the puppet reads");
+}
+
 /// Node 3 removes node 2, invites node 4 and has messages kept for a minute, while node 0 removes it.
 fn unvouched() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 4);
@@ -205,7 +237,7 @@ fn one_no_ends_the_question_for_all_members_and_the_other_side_is_told() {
     assert!(words.iter().all(|it| it.state == UpdateState::Refused(Refusal::StarterLostSeat)));
 }
 
-/// Each side of ten has turned over twice, with `remove`. Returns what all send in the third minute after the heal.
+/// The founders of two sides of ten `remove` each other, and people come and go. Returns what all send in the third minute after the heal.
 fn bytes_at_rest(
     remove: fn(&mut Script, NodeIndex, GroupId, NodeIndex) -> tidewater_core::UpdateId,
     lists_all: bool,

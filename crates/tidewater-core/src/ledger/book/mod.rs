@@ -213,7 +213,16 @@ impl Book {
     ) -> Vec<SignedUpdate> {
         let lost = self.aside.lost;
         let start = |ledger: &mut Ledger, _: &Records| ledger.start_over((me, lost), peer, theirs);
-        self.metered(now, me, |book| book.change(records, me, start)).unwrap_or_default()
+        let go_by_theirs = |book: &mut Book| {
+            let is_strangers = book.len() > 0 && !book.seats.clears(peer.0);
+            let known = (is_strangers && !book.seats.stands(me)).then(|| book.trusted_people(me));
+            let new = book.change(records, me, start);
+            if let Some(known) = known.filter(|_| !new.is_empty()) {
+                book.know_only(records, known);
+            }
+            new
+        };
+        self.metered(now, me, go_by_theirs).unwrap_or_default()
     }
 
     /// Goes by a ledger that is apart from this one, since this one is disowned. Either may be the false one.

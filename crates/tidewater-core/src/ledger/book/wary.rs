@@ -2,7 +2,8 @@
 //!
 //! A removed member may get to put a node out, for cause. That node then drops the removal, and with it
 //! all that made the thief's guests doubted. So when one of those invites it again, it trusts only those
-//! whom it knew before, until its user has answered about the rest.
+//! whom it knew before, until its user has answered about the rest. So it does if a stranger invites it
+//! with a summary, which could hide anything.
 
 use std::collections::BTreeSet;
 
@@ -34,9 +35,11 @@ impl Book {
             return;
         }
         // Those whose removal is dropped are questions already.
-        let is_known = |person| removed.contains(&person) || old.would_be_trusted(me, person);
-        let mut known =
-            BTreeSet::from_iter(old.seats.all().map(|it| it.0).filter(|&it| is_known(it)));
+        self.know_only(records, &old.trusted_people(me) | &removed);
+    }
+
+    /// It trusts nobody else until its user has answered.
+    pub(super) fn know_only(&mut self, records: &mut Records, mut known: BTreeSet<PersonId>) {
         known.retain(|it| self.roots.known.as_ref().is_none_or(|earlier| earlier.contains(it)));
         self.set_known(records, Some(known));
     }
