@@ -74,7 +74,10 @@ fn removes_from_a_backup(meets_one_who_is_behind: bool) -> NodeSet {
     mesh.partition([NodeSet::from([0, 2]), [1, 3, 4].into()]);
     mesh.wait_for(secs(120), |mesh| mesh.update(0, group, removal) == UpdateState::Applied);
     mesh.heal();
-    meets_one_who_is_behind.then(|| crate::unite(&mut mesh, 2, group));
+    mesh.run_for(secs(10));
+    if meets_one_who_is_behind && mesh.group(2, group).unwrap().other_side.is_some() {
+        crate::unite(&mut mesh, 2, group);
+    }
     mesh.run_for(secs(60));
     crate::let_in_waiting(&mut mesh, 2, group, &[3, 4]);
     mesh.roster(2, group)

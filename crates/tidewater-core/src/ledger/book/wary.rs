@@ -44,12 +44,8 @@ impl Book {
         self.set_known(records, Some(known));
     }
 
-    /// The user has invited these people, or let them in.
-    pub(super) fn get_to_know(
-        &mut self,
-        records: &mut Records,
-        people: impl Iterator<Item = PersonId>,
-    ) {
+    /// The user has invited these people or let them in, or only a thief had removed them.
+    pub fn get_to_know(&mut self, records: &mut Records, people: impl Iterator<Item = PersonId>) {
         let known = self.roots.known.as_ref().map(|it| it.iter().copied().chain(people).collect());
         self.set_known(records, known);
     }
