@@ -116,7 +116,7 @@ impl Walk {
                     format!("lets {whom} stay"),
                 )
             }
-            (_, ..) if is_outcast && !view.unheard.is_empty() => {
+            _ if is_outcast && !view.unheard.is_empty() => {
                 let mut unheard = view.unheard.into_iter();
                 let done =
                     mesh.call(by, |it, now| unheard.try_for_each(|p| it.pass_over(now, group, p)));
