@@ -1,4 +1,4 @@
-//! The formats of the default layer.
+//! The formats of the old layer.
 
 use std::time::Duration;
 

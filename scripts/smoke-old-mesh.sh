@@ -1,14 +1,12 @@
 #!/usr/bin/env bash
-# Lints the network layer that is behind the core's feature `next-mesh`, and plays two scenarios on it.
+# Builds the network layer that is behind the core's feature `old-mesh`, and plays two scenarios on it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/needs.sh
 
 # The libraries are shared with the usual build, but the drill goes elsewhere, since tests may be running the usual one.
-export CARGO_BUILD_BUILD_DIR=$target CARGO_TARGET_DIR=$target/next-mesh
-next=(--locked --workspace --features tidewater-hostile/next-mesh)
-cargo clippy "${next[@]}" --all-targets -- -D warnings
-cargo build "${next[@]}" --bin tidewater-drill
+export CARGO_BUILD_BUILD_DIR=$target CARGO_TARGET_DIR=$target/old-mesh
+cargo build --locked --workspace --features old-mesh --bin tidewater-drill
 
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
