@@ -10,7 +10,7 @@ All figures are simulated p99s in seconds, with labels unless it says otherwise,
 | `sites` | A subnet is as wide as the node's own. Within one, an echo says its sender's site. Whoever has invited members knocks at each once, and claims them. A roamer claims itself |
 | `census` | Only those with no site and no routers are sorted by delay. Each place's head measures the ways to the others, and pushes the nearest 24 |
 | `trunks` | Every member draws the same tree from those. Routers go before time, and a stretch that two trunks share is dear |
-| `push` | A place is cut into ranges of 24, and all authors choose the same relay in each. A busy group has several *stripes* of relays. A relay whose line has waited folds its copies by halves |
+| `push` | A place is cut into ranges of 24, and on shared air all authors choose the same relay in each, or a few in a busy group. Elsewhere [each has its own](network-push.md). A relay whose line has waited folds its copies by halves |
 | `asking` | What is abroad is left to the head. Another member first tells the head, and then waits while backlog comes round or the way is full |
 | `errands` | When a whole place starts together, its first four hear from abroad, and the rest from them |
 | `leaves` | A large group that is in use leaves first leaves out of what it compares |
@@ -40,12 +40,41 @@ The geometric mean of 24 cut fields fell from 6.6 to 4.5 with the first four row
 | A price for an uplink that may hide in the jitter, which grows with a place's trunks | 23 to 33 | 2.8 | Seconds 15 to 35 of 6700011, against its first 30. It was not run whole again. Ways that no claim told of had seemed to share nothing, so all hung on one place |
 | Fewer trips in a claim among many places, and one echo where routers count | 35.2 | 22.9 | valleys, cut at 30 and 20 s. Whole maps had been 32% of its busiest link. **The model has 0.4** |
 
+## A second pass
+
+Seed 1 or the field's own, all tuned on. The link, the search and the pulls changed meanwhile.
+
+| change | without | with | where |
+|---|--:|--:|---|
+| The ring of heads goes round the tree, receipts are asked for further down, and a query's hello waits | 25.0 | 20.1 | The first 30 s of valleys. Its first uplinks fell from 11.7 to 9.1 times their floor |
+| First leaves are lazy from the start in a group of over eight places | 20.1 | 4.2 | The same. Requests for them, and their probes, were 90% of a link's time as the load began |
+| Receipts further down | 0.46 | under 0.12 | The longest `saved_ms` of the only member at a site |
+| Charts name silent places, and trunks avoid those ways. The first helper to answer is kept | 9.8 | 1.0 | 3122 of `80..170`, a row of four sites. Set-up has no cuts, so a trunk led over one. On 3100, a row with little talk: 17.1 and 16.2 |
+| New addresses are pushed | 7.7 | 9.4 | far-clinic. **No gain in the p99.** The roam's ledger pulls went, and its link was offered 154, 72, 42 and 20% in steps of 4 s, where it had 142, 96, 65 and 50 |
+| An author who holds a thread uses it | 3 | 5 | The seeds, of 10, on which two camps with one link had a p99 under 0.2 s. The rest wait about 20 s for the map to be divided |
+| No check by lot in a split, no survey while keys are short of air, a cut only once items come round it, and no new sessions for a shunned relay's sake on shared air | 44 | 3 to 42, median 11 | `jams/short-air.toml`. Seeds 1 to 3 were still jammed 30 s after the heal. Now 9 of 10 are not |
+
+**The charts' cuts caused part of that jam.** At first any silent place made its neighbours chart again, so a split and its heal each set off a claim from every head, and each claim a round of hellos.
+Four mends in the link were tried for it first, in vain. Doubled timeouts with no folding did nothing either.
+
+**On a fresh seed the gap to the model is still there.** Seed 77, whole runs, before this pass and at bd1613f2, with all of the layer's changes:
+
+| | p99 before | after | target | air ÷ floor, before | after |
+|---|--:|--:|--:|--:|--:|
+| camps | 0.086 | 0.109 | 0.15 | 1.78 | 1.87 |
+| sites | 3.2 | 1.4 | 0.5 | 1.87 | 2.11 |
+| far-clinic | 6.8 | 6.4 | 1.0 | 2.28 | 2.34 |
+| valleys | not run | 19.0 | the model has 0.4 | | 1.80 |
+
+far-clinic and valleys missed the ten seconds. In valleys one uplink was offered 1.3 of its time all through, at first mostly in knocks. town and city were not run.
+
 ## What failed
 
 | tried | result |
 |---|---|
 | Steady relays that folded by the bytes in their queue | 770002 rose from 1.6 to 3.7, and 770019 from 0.9 to 2.5. Windows and rests hold a line up far more than its bytes do |
 | Folding at 75 ms and not 300 | 3.7 to 5.4, and 2.5 to 4.0, on those two |
+| No knocks for a late relay behind a queue | valleys' first 30 s: 4.2 to 3.9. far-clinic: 9.4 to 14.9, and 6.2 to 5.3. Noise |
 | Four times the stripes | 3.7 to 3.3, and 2.5 to 1.9: noise |
 | Pulling at once when a peer has plainly more, and not waiting behind a queue then | 5.2 to 5.4 in the geometric mean of eight heals. Taken out |
 | Backlog in the class of requests, and never yielding to keys | 5.4 to 4.3 on those eight. Not kept, since what it costs the ten seconds was not measured |
@@ -61,9 +90,8 @@ Steady relays make that worse than before. None of this paragraph was tested wit
 
 ## What to do next, in order
 
-First the red tests. Three are probably of this design, and were not traced: `links::a_members_first_message_after_half_…` (perhaps a stripe's relay has no session yet),
-`bridges::a_hub_sends_as_fast_…` (9 s against 7; perhaps it folds its copies for spokes who don't hear each other) and `frames::a_member_who_follows_…`.
-`frames::made_up_labels_…` takes 270 kB of 262, for the size of a claim. On 20 s of `main.toml` the p99 was 0.25 s, as in the first port, where the present layer has 0.20. Then:
+First, **the survey divides a flat mesh** where processors are starved or much is lost ([the push](network-push.md#real-processes)). Next, a claim should not count as new keys, which is what makes each so dear.
+And the holder of a thread could divide the map from the muster's list, with no survey. Then:
 
 1. **Backlog through a tight link** is what leaves readings unshown: 770011, 5500005, 6600036. A page of 32 kB is one frame, so nothing moves on until all of it has come, and each request lists up to 1.7 kB. Try small pages for those abroad, and a head who pushes on what it has pulled.
 2. **Joiners** are most of the broken ten seconds that were looked at: the first hello or the ledger waits in a jam.
@@ -72,5 +100,5 @@ First the red tests. Three are probably of this design, and were not traced: `li
 5. **A mass restart** of small scattered groups: each dials all its members across the thin links (5500044).
 6. Pass by a relay that acks and drops, and one on a lossy link. Hellos already show who was missed.
 7. Small hellos that leave out what is in flight, and the sieve. Neither was built.
-8. Cut: `leaves`, `Pulse::lateness` and passing by, unless they show a gain; and the census's division by queue, now that sites are read. The mesh has 5,900 lines, 1,000 more than the first port, and must shrink.
-9. A hundred sites, where acks, probes and the hellos of middling groups fill the links. Also each member draws the tree in places³ steps at each claim, and a joiner fetches all claims.
+8. Cut: `Pulse::lateness` and passing by, unless they show a gain; and the census's division by queue, now that sites are read. The mesh has 5,900 lines, 1,000 more than the first port, and must shrink.
+9. A hundred sites, where acks, probes and the hellos of middling groups fill the links. Also whoever lacks one claim fetches them all. The tree now keeps each place's cheapest trunk between steps, which was not timed.

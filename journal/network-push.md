@@ -1,0 +1,65 @@
+# The push on `main.toml`
+
+**The problem.** In the simulator the [next layer](network-layer.md) had a p99 of 248 ms, and the older one 197. The target is 180 on real processes, with air at 1.6 times the floor.
+Figures are simulated, one run each, unless they say otherwise. *The cut* is `main.toml` with 480 nodes, 60 teams and 20 s, on seed 1, which was tuned on.
+
+## The roofline
+
+Nine readings in ten are in groups of over 100, and most of those in the one of 480. A hop takes 20 to 30 ms, and a copy 0.6 to 2.2 ms of a radio. There is a sync of 2 ms at each end. One copy in twenty is lost, and can be repeated after about 61 ms.
+So the slowest percent is long texts, late in a range, that are lost once. A Monte Carlo model of just that, with no other traffic, gives these p99s in ms:
+
+| ranges | one copy to each relay | a twin after all first copies | each twin at once | twins after, repeats after 55 ms | twins on the last hop too |
+|---|--:|--:|--:|--:|--:|
+| 12 of 40 | 187 | 167 | 176 | 162 | 152 |
+| 16 of 30 | 182 | 161 | 173 | 157 | 143 |
+| **20 of 24** | 177 | **160** | 176 | 155 | 141 |
+| 24 of 20 | 176 | 162 | 181 | 157 | 141 |
+| 32, 31, 30 and so on | 172 | 158 | 169 | 153 | 138 |
+
+So the floor is 160, with a p50 of 78. **Wrong guess: that the shape matters.** Staggered ranges gain 2 ms, and were not built. Twins for all would gain 19 ms for twice the air.
+
+## What each change gained
+
+| the cut | p50 | p99 | air ÷ floor |
+|---|--:|--:|--:|
+| Steady relays, several in a busy group | 111 | 261 | 1.60 |
+| Each author its own relays, with sessions opened beforehand | 83 | 202 | 1.62 |
+| And a draft of [the link's](network-link.md) pacing by the rate of acks, with other changes that don't bear on a flat mesh | 82 | 175 | 1.80 |
+
+With steady relays an item waited in a radio behind another, and a busy group's further relays had no sessions. Those two were mended together.
+Relays are drawn by a hash of the pair. By position, each join would have moved most of them.
+Then a trace showed that nodes took a byte for 5.5 to 6.8 µs, where the radio has 4: a train that is paced by a belief confirms it.
+
+| whole, on the fresh seed 4711, at d632d1b6 | p50 | p99 | max | `saved_ms` p99 | air ÷ floor |
+|---|--:|--:|--:|--:|--:|
+| `main.toml` | 79 | 169 | 1,454 | 132 | 1.86 |
+| `main-failures.toml` | 80 | 194 | 10,894 | 848 | 1.98 |
+
+**Air misses its target, and has grown.** Last-hop repeats are 20% of first copies, where lost copies and acks explain 10%. That is 0.13. The hints in every datagram are 0.05, and the twins 0.05.
+
+## What own relays cost
+
+A member writes once a minute, so it would find each dead relay by a timeout. So whoever finds a member down says so with its next item, and all shun that one.
+The test of a first message after half the group has died holds on 12 of 12 seeds with that, and failed with steady relays.
+
+| tried | result |
+|---|---|
+| Saying it as soon as a member is silent | Where losses come in runs, many messages named somebody, and heads were passed by. Now it must be down |
+| Own relays in cells with a long delay | 9.1 s against 8.7, in the geometric mean of seven fields, and 479 against 379 ms on the roomy one. Cells keep steady relays |
+| Folding in cells only by the bytes in line | 8.9 against 8.7. Not kept |
+| Knocking at all who were left out, once one is back | The test of repeats after a heal failed on 4 of 12 seeds, against 5. The cause was the link's hush. Not kept |
+| Opening no sessions while listening | The test of a backlog's count failed on 10 of 12 seeds. Not kept |
+
+## Real processes
+
+110 nodes, a group of 100 and 20 teams, 25 s, on five cores of a busy machine. Every promise held.
+
+| | simulated: p50, p99 | real: p50, p99 | real `saved_ms` p99 |
+|---|---|---|--:|
+| Own relays, on a busy disk | 67, 172 | 122, 362 in the large group | 354 |
+| a7607723, disks in memory | 66, 145 | 72, 257 | 139 |
+
+A node took 6.8 ms of processor a second in the median, and a profile has no hot spot.
+**The real tail is not the simulated one.** About five nodes were slow both as readers and as authors, all through the run, as if they were two hops further away.
+The likely cause is that set-up's survey took a starved processor for distance, and gave them places of their own. That was not confirmed. It is the first thing to do:
+on a long way, a band should need a gap that is a share of the round trip, or a second survey, and the push should not chain places that no queue has parted.
