@@ -816,6 +816,7 @@ Someone who wrote none of these read their diffs, and ran none of them.
 - **The three attacks through a later joiner** now remove for cause, and demand the same. Their twins without cause demand that nothing is read and who seals, and they assert the loss: the victims are out. Two thieves now remove for cause themselves, so that their attacks still work. No twin has a summary, which is where [the random walks](two-judges.md#can-someone-who-was-removed-read) leaked. The other tests that changed with those rules were not read.
 - **A backup's drafts.** The tests that moved to an image, or gained a tap, are as strict. The two cases in `lost_disks` and the one in `written_times` demand the new design. **The test in `old_disks` of a removed sender's draft is a new demand, and not the old one met:** that saved message is read only once its sender is invited again and taps. The format excuses that, since unsealed text is no copy.
 - **The wiped holder of a file,** and the first release's draft, are as strict.
+- **`crowds::a_removed_author_still_gives_out_…`** demands more of the readers. But node 1 can give them that key too, so it does not show what its name says.
 
 ## The push
 

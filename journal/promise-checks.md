@@ -334,3 +334,20 @@ No promise about the loss, secrecy or order of messages broke, beyond the excuse
 | sealed for someone whose removal no disk held | 2 | 0 |
 | a revoked key was given what a thief's puppet held | 3 | 0 |
 | everyone in the group was out | 5 | 1 |
+
+## The next network layer, and the new rules on members
+
+Four partial passes, on three cores that builds shared. The list grew to 82 promises when [the first check was merged in](two-judges.md). The 46 runs had 31,925 messages, 19,636 updates, 1,329 kills, 146 restores and 362 wipes.
+No saved message was lost, and none was sealed for someone removed, beyond the list's excuses. `large`, `storm` and `restore-large` were not run.
+
+| program, seed | held | did not |
+|---|---|---|
+| e16968f6, 5101 | 14 of 20 | **`pass-over`: a retry after a lost disk was shown twice,** since fixed. Late: `thin` 33.8 s, `harsh` 20.7 s, `thread` 15.7 s. `disk` and `revocation` met false alarms of new clauses |
+| 046d4bb7, 5101, and `schism` on 5001 too | 5 of 7, `thread` and `schism` among them | **`schism` 5001: a node that was out got no `seat` event** for a removal behind a summary, which broke `wrong_left_out`. It also met a false `untrue_word`. `pass-over` found that the API's page misstated a tie |
+| 341a02a6, 5201 | 8 of 13 | Late: `thin` over 43.9 s, `harsh` 23.0 s. `split` and `turnover` broke `wrong_waiting_list`, and hold by [a new excuse](changed-tests.md#the-outside-check-after-its-first-runs-on-the-new-rules). `schism` met that false `untrue_word`, and is unusable without it |
+| ad9c80f5, 5301 | 4 of 6 | **`schism`: a removal that fell with its side is still called applied** by its starter, who is out, and two answers about the other side got a false `ledger_full`. **`reunion`: a node held nine old keys** |
+
+Two trials on the rules' first draft are not counted. In its `schism`, seed 5001, 40 nodes sent 290 MB after the heal, with no load, and six words were untrue. That seed sent 75 MB on 046d4bb7.
+
+`quick` also held in six untimed runs, three of them at once on three cores, and one on two. Three more were spoilt by a slip in a story. **On a7607723 it broke: a file of 50 KB was not saved in 90 s.**
+With 15 ms of delay and up to 25 of jitter, 1.5 MB had hardly moved after 45 s in six groups of six, with or without loss. That took 9 to 12 s before files had a pace of their own. With up to 10 ms on 20 it takes 5 to 9 s.

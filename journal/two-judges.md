@@ -40,6 +40,8 @@ The example `splits` plays four hours' updates, one every 1.5 s, in a group of f
 | The same, for one hour | 150, from 2000 | 0 | 3 | 1 | 29 | 2.9 | 0.1 |
 | The second draft, for one hour | the same | 0 | 0 | 0 | 38 | 2.9 | 0 |
 | **046d4bb7** | **300, from 5101** | **0** | **0** | **0** | **16** | **3.8** | **0** |
+| 341a02a6, with the four hours in full | 60, from 6001 | 0 | 0 | 0 | 3 | 3.3 | 0 |
+| **a6d82806** | **300, from 7001** | **0** | **0** | **0** | **21** | **3.9** | **0** |
 
 One hour found more than four. In the first draft, members who were out dropped removals that they had applied, crossed holds left nobody to tap, and nine held joins were refused for a seat that their starters had kept.
 The drafts' counts of takings include those inside a side, where someone acted within 1.5 s of their removal. On the second draft, 2,700 random splits, 1,500 of them with lost disks, broke no promise, and one met a panic in the next layer's census, since fixed.
