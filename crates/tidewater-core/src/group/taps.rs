@@ -83,13 +83,17 @@ pub fn unite(cx: &mut Context, common: &mut Common, id: UpdateId) -> Result<(), 
     tracing::debug!(?question, "the user takes the other side's updates");
     let room = common.quota.room_to_unfold(cx, &common.keys.book);
     common.keys.book.unfold(&mut cx.records, updates.iter().flat_map(|it| it.anchors()), room);
+    let book = &common.keys.book;
+    let is_folded = |it| !book.holds(it) && book.has_all(&cx.records, &[it]);
+    let lacks_room = updates.iter().flat_map(|it| it.anchors()).any(is_folded);
     let new = common.keys.book.adopt(&mut cx.records, cx.me, &updates);
     common.on_updates(cx, &new);
     common.emit(cx, GroupOutput::Rumour);
     if common.knows(question.from) {
         common.emit(cx, GroupOutput::Tell(question.from));
     }
-    if new.is_empty() { Err(Error::LedgerFull) } else { Ok(()) }
+    let refusal = if lacks_room { Error::LedgerFull } else { Error::NothingToConfirm };
+    if new.is_empty() { Err(refusal) } else { Ok(()) }
 }
 
 /// The cards of these people, if each still waits, or has been let in by a quicker member.
