@@ -835,3 +835,19 @@ Nobody else has read this yet.
 | `next`: `watching_costs_a_knock_for_each_peer…` | It has the first layer's limits again: 35, 88 and 264 B/s for 3, 8 and 24 peers. For one it keeps 16, where that had 35. |
 | `next`: `a_node_that_knows_nobody_is_found_by_a_peer_who_does_not_watch_it` | It is back, word for word. Those that had replaced it stay. |
 | `an_image_waits_as_long_for_a_lossy_witness…`, `one_pair_joins_two_places…`, `a_tail_of_6_that_loses…` | They were expected to fail, and are now plain. Their bodies are the same. |
+
+## When a plain removal ceased to overturn
+
+[Steps 4 to 6](membership.md) are the reason. Nobody else has read these changes yet.
+
+| test | now |
+|---|---|
+| Stories of overturned joins in `camps`, `missed_removals`, `out`, `givers`, `past`, `saved` and `seats`, the attacks in `lost`, `limits` and `removed`, and the ledger's unit tests | They remove for cause, or by step 2's removal. The assertions are the same |
+| The three attacks through a later joiner, and that with a second key | They remove for cause, and each has a twin without cause in which nothing is read |
+| Four in `answers` on a removal that fell, the ring in `out`, and the busy side in `camps` | Rewritten for the new rules |
+| Two in `witnesses` | They lack their first write |
+| One in `second_disks`, and the churn example | Users answer the new questions if they are asked |
+| Six in `camps` on carrying, one on wavering, and `out::known_issue_whoever_is_told_…` | Deleted with that code |
+| The model of summaries | A node drops an update at most once, as the product does |
+| The exhaustive model | Its removals are for cause, and nobody crosses over. **Looser:** two may stay apart if the member's user is told. With an outsider, someone may also stay out under the join that they lost, and a known issue checks that size without this excuse |
+| Known issues in `waiting`, `answers`, `camps` (five), `admins`, `out` (two), `outbox`, `early_updates`, `requests`, `second_disks` (two) and `limits` | Plain |

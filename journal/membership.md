@@ -47,15 +47,28 @@ One more amendment would take an offer that two former members had signed in, wh
 
 | step | | what it gained by itself |
 |--:|---|---|
-| 1 | `stands` is for the network and `clears` for every right. They are still equal. | Nothing that a user sees. |
+| 1 | `stands` is for the network and `clears` for every right. | Nothing that a user sees. |
 | 2 | A removal has a cause, and keeps its person out until an invitation has seen it. | An invitation from the other side of a split no longer brings a removed person back, nor shuts every sender's gate with a question. A joiner at a summary keeps them out too. |
 | 3 | A waiting list, one tap for it, and the user's choice of cause. | Overturned guests come back by one member's one answer, where each took a card and a command. |
-| 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. **Not built.** | So long splits still end as two groups, as often as before. |
+| 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. They landed as one. | Long splits end as one group, after [a few taps](#what-the-drill-shows). Crossing over, wavering and carrying are deleted. |
 
 Step 2 has a price. Someone who is removed, or leaves, on both sides and is invited again on one is put out at the heal, and what they had waiting is unsent. It takes one more invitation.
 
-`tests/model/amended.rs` is the model, cut to listing and clearing. On 3,000 random ledgers everyone who stands is listed by it. On the 1,637 where no inviter has both a sound and an unsound join, those
-who stand are exactly those whom it clears. The rest differ because the ledger judges an update by the one join that it names, and the model by any.
+`tests/model/amended.rs` is the model. The ledger is compared with it on 3,000 random ledgers, each as three people see it, on 1,500 with summaries, and on 1,500 walks of a thief.
+The exhaustive model beside it has only removals for cause.
+
+## Where the code departs from the model
+
+- **A removal for cause still overturns** what it had not seen, as stored removals must. So such removals can still fall, and can still keep two sides apart.
+- **A join is sound by its own past alone.** That takes one pass where the model searches, and clears nobody whom the model doubts.
+- **A tap beside any removal for cause is stale.** Its user had not seen that removal, and is asked again.
+- **A node that is out still drops some updates:** those that a member would neither take nor be asked about, and each at most once. That is how it learns what was refused.
+- **Any removal or invitation raises the question about the other side.** When only those of listed people did, removals fell.
+- **A held join is called applied** if its starter has kept a seat. If holds cross and nobody stands, someone who is out may tap.
+- **A node that comes back among strangers is wary** (`book/wary.rs`). A twin of an attack test found that leak: a thief puts the members out for cause, and its puppet invites them back.
+- **The tap of someone who is no admin** stays on their own disk.
+
+A node remembers which ledger it has fetched from each peer, and two sides that stay apart speak every 30 s. That took them from 450 bytes a second and node to under 100. A united group takes 8.
 
 ## The formats
 
@@ -64,14 +77,31 @@ Whatever is signed or stored must open in every later release, so step 2 made al
 - **The cause** shares a byte with the flag for a repeat. The two old values mean *unstated*: for cause, and in no need of being seen. So old removals keep their IDs and their meaning.
 - **Unanswered removals** take two bits of a former member's record that were always 0. So old summaries keep their hashes.
 - **A tap** is a join with a tag of its own, so that step 4 can make it a root of trust without guessing which joins were taps.
-- **A hold** has its tag and its fields, and counts in no ledger.
+- **A hold** got its tag and its fields, and counts since step 5.
 
-A summary is checked against its past, so step 4 must not change what a stored update does to the seats. Its removals, which overturn nobody, should take new values of the cause's byte.
+A summary is checked against its past, so step 4 could not change what a stored update does to the seats. Its removals, which overturn nobody, took a new cause, `Ordinary`. Step 2's plain removal is now called `Sweeping`.
 
 ## What the drill shows
+
+| 300 splits of four hours, in the drill | before steps 4 to 6 | after |
+|---|--:|--:|
+| end as two groups | 73% | 0, and 5.3% need the tap that takes the other side |
+| removals that fall, in a run | 16.3 | 0 |
+| taps, in a run | | 3.8 |
+
+Of splits of one hour, 28% need that tap. On real processes, seed 5001 of `schism` is at rest 45 s after the heal, and sends 75 MB where it sent 290.
 
 Steps 2 and 3 are not meant to move the drill's figures, and don't. Of 300 small swarm seeds 8 failed before them, 8 after step 2 and 7 after step 3, all by being late or stuck on bad links, and none by a wrong answer.
 The churn example broke no rule in 240 histories.
 
 A removal's ID has changed, and with it which branch wins a tie, so every seeded run takes another course. One of the three seeds of `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal`
 is now jammed. That test was always near its limit: on six other seeds, two were jammed before and one after.
+
+## What is left
+
+Each has its line in the [known issues](../docs/known-issues.md).
+
+- **Hole 4 is open for someone who begins at a puppet's summary.** `tests/outcasts.rs` lets a removed member and two puppets use the app at random. In 6 of 6,000 walks a puppet read such a newcomer's message.
+  A former member who is invited with such a summary is now asked. A true newcomer has nobody whom it knows.
+- **Without crossing over, a guest can stay out** whose join a removal for cause has overturned, if that removal has fallen for the rest and the only witness is gone. The exhaustive model shows it.
+- Two wrong answers of a node that is out, both seen on real processes: it can go on calling a fallen removal applied, and it gives no event for a removal that lies behind a summary.

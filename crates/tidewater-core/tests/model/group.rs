@@ -71,6 +71,8 @@ pub struct Group {
     pub limits: Limits,
     /// The names of the [situations](properties::SITUATIONS) that have to come up.
     expected: Vec<&'static str>,
+    /// Whether someone may stay out who is listed under the very join that they lost. A known issue.
+    pub excuses_a_lost_join: bool,
     first: Node,
     rules: Mutex<Rules>,
 }
@@ -79,7 +81,13 @@ impl Group {
     pub fn new(limits: Limits, expected: &[&'static str]) -> Group {
         let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
         let first = Node { ledger, head: Some(rules.commit(0, None, ledger)), lost: None };
-        Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
+        Group {
+            limits,
+            expected: expected.to_vec(),
+            excuses_a_lost_join: false,
+            first,
+            rules: Mutex::new(rules),
+        }
     }
 
     pub fn rules(&self) -> MutexGuard<'_, Rules> {

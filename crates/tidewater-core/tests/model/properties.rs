@@ -137,7 +137,11 @@ fn nobody_is_left_out(group: &Group, state: &State) -> bool {
         let mut state = state.clone();
         state.nodes[gone] = Node::default();
         for _ in 0..MOST_ROUNDS {
-            let is_wrong = |&(me, peer): &_| me != gone && is_left_out(rules, &state, me, peer);
+            let is_wrong = |&(me, peer): &(Person, Person)| {
+                let is_excused = group.excuses_a_lost_join
+                    && state.nodes[me].lost == state.seat(rules, peer, me);
+                me != gone && !is_excused && is_left_out(rules, &state, me, peer)
+            };
             if !state.pairs().any(|it| is_wrong(&it)) {
                 return true;
             }
