@@ -39,28 +39,6 @@ So the link alone was worse than the present one. With one mechanism off at a ti
 - An allowance of a dozen probes at once. A node that was cut off was slow to find that out.
 - A fourfold sharper brake on overflow: 3.4 s became 4.1 on 96 small fields. Longer rests for keys were no better either.
 
-## How its wire differs from [the protocol](../docs/protocol.md)
-
-```text
-opening   01  version  from:3  noise  copy  mac:16
-answer    02  to:3  from:3  noise  copy
-unknown   03  to:3  padding
-knock     04  to:3  mac:2  padding
-Greeting = { sign: bool, boot: [4], seen_at: Address? }
-Entry    = ... | 4 Hints([4])
-MeshTalk = ... | 1 Unheard(check: u8, Positions)
-```
-
-- The sender of a handshake is the person whose X25519 form is its static key, and whose last bit is `sign`. Later versions must keep `sign` first, so that their openings can be named.
-- Only `copy` changes when an opening is repeated. Its answer repeats that, so that it can be timed.
-- A knock's `mac` is made as an opening's is, over its first four bytes. The answer is at least two bytes shorter than the knock. That to a knock of 10 bytes has the site, masked.
-- `Hints` are its sender's queues at home and abroad, its least round trip at home, and its loss by chance. They may be ignored.
-- No ack waits. `highest` is the highest number that is owed one. A `held_ms` of 255 says that it can't be timed.
-- `Unheard` lists members by their positions among those who stand, with a byte of that list's hash. An empty one ends a sweep.
-
-For the threat model: a member who answers late, leaves datagrams unanswered or sends false hints brakes what a node sends to its place, until others there answer promptly.
-One at home brakes all that it sends, and keeps it from finding anyone down. A stranger brakes only what goes to strangers. A member can set off a sweep, at its fixed rate. None of that is measured.
-
 ## What each change gained
 
 *Small* is 46 fields of 40 to 120 nodes, from 1000. *Mixed* adds 14 to 16 of 80 to 560 nodes, chosen because they were slow.
@@ -111,7 +89,7 @@ with other changes to the mesh between.
 | Timing no ack that was held for over half its round trip | On a fast link that is every ack, so the window never grew, and four attacks could not send enough |
 | Sending each first repeat twice | The cut of `main.toml` below: the same p99, and 6% more air |
 
-## Where it stands
+## Where the first port stood
 
 | | present layer | next |
 |---|--:|--:|
@@ -122,33 +100,62 @@ with other changes to the mesh between.
 
 `net` and `transport` have about 7,000 lines and 120 constants, so nothing has been cut. Astray, hints and the hush off together gave the same p99 on small fields, and one field took three times as long.
 
-## The red tests
+## The second pass
 
-`scripts/next-mesh.sh` holds them to `scripts/next-mesh-red.txt`. The list comes from one run of 1,418 tests. That left out most that take over 25 s, the known issues in `jams`, and the programs
-`nodes`, `networks`, `theft`, `secrecy`, `lasting`, `roomy`, `simulated` and `processes`. So the first whole run may add to it, once. Several of the ten seconds pass or fail with any change.
+A lone stream got a quarter of a thin link. A longer route or a lossy link passed for a jam for up to a minute, and the absent spent the probes that the unlucky needed.
+[The protocol](../docs/protocol.md#sending) has the result. *Sixteen* are the fields of 40 to 110 nodes from 1000 that were quick to run, most of them slow or made worse on the way. All were tuned on, and their mean moves by 10% by chance.
+The mesh changed meanwhile, so only figures in one cell can be compared. A *rush* is the test of that name, at a queue of 20 ms, on a channel of 250 kB/s: the mean of five or ten seeds.
 
-| tests | what is known |
+| change | by itself |
 |---|---|
-| `marks::a_joiner_is_not_marked…` | An honest message is marked. A ledger crosses 64 kbit/s far too slowly: see the first item below |
-| `hoarding::…small_disk…`, `…one_ration…`, `strangers::folded_ledgers…` | They guard the disk and memory. Not traced |
-| `frames::made_up_labels…` | 282 kB, where 262 are allowed. By reading, it is 500 claims of a larger type, the attacker's copies too |
-| `hellos::the_lists…` | The attack does not take place: the intruder has not sent its 16 MB in time |
-| `ten_seconds::…halves_of_200…` | Beyond the sweep's budget |
-| `…halves_of_72…`, `jams::one_pair…`, `a_small_camp…`, `a_member_of_72…` | Not traced. The halves of 12 and of 24 pass |
-| `the_commit_of_a_member_of_48…` | A lonely author pushes to members at whom it has only knocked in vain |
-| `net::tests::congestion`, three on delay and loss | Closer: a lossy link had a p99 of 14 s and has 4.4, against 2 |
-| `when_the_whole_network_slows…` | Its steady chat counts as a stream |
-| `stalls::a_few_whose_radios_save_power…` | Kernel stamps can't show that wait. Such peers still hold up others at times |
-| Two `known_issue` tests | They no longer fail, which counts as red |
+| The pace follows the acks of a train, in place of a fit of round trips | With the next three, a lone stream gets 77 to 94% of links of 64 to 2,000 kbit/s, at up to 20 ms each way and 5% loss, if their queue holds 500 ms |
+| Sums of time and bytes over the last round trip, and not a filter of each gap | On one channel acks queue behind the data and come in a heap. The queue of the full pipe fell from 1.1 s to under 0.5, with a window that halves |
+| A lone datagram's delay bounds the pace, and sets it after a loss | 64 kbit/s with a queue of 30 ms: 4 to 7% in six cases of nine became 56 to 73% in all |
+| A window for each peer | Four far peers had been sent 3.8 s of their pipe before the first ack |
+| Two brakes: what presses takes a sudden delay for the route | 40 fields, with the first pace: 1.73 to 1.78 s. No gain there, but the three tests on delay and loss pass |
+| Chance as a share of first tries and a run, credit of 48 with a reserve, repeats that ride on probes | Not alone. With all above, sixteen: 3.07 to 2.70 s. The lossy link's p99: 4.4 to 1.4 s |
+| Further probes and riders are paid by acks alone | With every delay believed to be a route, 1011 collapsed at 32 times the floor. Then 10.5, and it drained |
+| A node that knows no route yet takes its neighbours' | Rush: 700 to 400 kB/s offered. Quiet nodes had taken the first jam for the route, and taught the others its losses as chance |
+| One way astray, entered only beside another peer's prompt ack, and no offset for each peer | A fifth of the acks of `main.toml` had been astray. With no astray at all, sixteen had 2.65 s against 2.70. It stays for the pipe and for sleepers |
+| A timeout allows for a pace that was too quick | A cut of `main.toml`: about 1.8 to 1.7 times the floor |
+
+A delay on top of a round trip of under 1.2 ms is believed within a second or two, as a move from a cable to a radio. The drill forms its groups on perfect links, so **every simulated run gains from that rule**.
+A real route that grows and loses more at once is taken for a full queue for up to a minute.
+
+| tried, and dropped | result |
+|---|---|
+| Counting a timeout as overflow before its peer answers again | Sixteen: 2.70 to 4.23 s, since a split then brakes all. The rush was the same |
+| Any node takes its neighbours' longer route | One who was fooled fooled all. Rush: 1,090 kB/s, and 11% undelivered |
+| Forgetting chance within seconds | Rush: 430 to 500 kB/s |
+| Draining by pacing 5% under the acks | It ratchets when probes fill the radio: 16 kbit/s on one of 256 |
+| A full queue only up to 50 times the route | Half a cell took 240 ms on 3 for a route |
+| Hints brake what presses abroad | `far-clinic.toml`: 8 to 23 s, one run each |
+| No hush | Sixteen: 2.70 to 3.00 s, and 1015 from 4.7 to 22 |
+| Rests five times as long for keys, or overflow five times as sharp | `short-air.toml` stayed jammed. The cause was the census |
+
+### The heal of `harsh.toml`
+
+It took 12 to 20 s, where the old layer took 8.2 on the one seed that was compared. The load was cut at 72 s.
+
+| change | seconds to agree |
+|---|---|
+| Keys with a duty pass answers to pulls. The committer's radio had been full of those | Still 14 to 20 on three seeds |
+| All keys go twice where a quarter of first tries fail | 12.0, 13.0, 15.8 to 11.2, 9.9, 14.4 |
+| A commit is not folded by the backlog that it passes | A tenth had it after 0.7 s, not 2.6. But the heal took 13 to 18 |
+| The senior asks for the other side's leaves before the ledgers are equal, and keys do not wait for a probe | 16.7, 17.7 to 12.8, 10.8 |
+| Rumours do not wait for fetches after a split, and probes can't slow the pace | 13 seeds: 8.4 to 14.9, four in time |
+| **No survey on lossy air of one's own.** The one place had 48 labels, so half of all peers were abroad | 14.9, 14.9, 12.7, 12.6, 12.4 to 8.0, 7.7, 9.6, 6.0, 14.1, with no survey in use at all. As it landed, 12 seeds: 5.8 to 10.0, median 8.0, one late by 14 ms |
+| Dropped: surveying all the same while a queue seems to stand | 12 seeds: 8.0 to 16.9, four in time |
+| Dropped: gathering for 3.5 s before a commit | 12.8, 10.8 to 15.6, 10.4 |
+| Dropped: rumours to four more members by lot | 8.5, 8.8 to 13.3, 11.6 |
+
+The last cause was found last, so the rows above it may gain little now. They were not taken out again one by one. What its rule costs lossy sites with no labels was not measured.
 
 ## To do, in order
 
-1. **One stream over a thin link.** 37 kB take about 20 s at 64 kbit/s. The first burst overflows, the time for a byte stays at a third of the truth, and about twice the bytes are sent.
-   That is the listening's limit, so `seam::a_start_seals_nothing_while_the_ledger…` passes or fails by a hair. Pace by the rate at which bytes are acknowledged, and drop `fit_train`.
-2. Trace the attacks that guard memory and disk, and run the rest of the tests.
-3. Slow air at 20 to 30% loss, as in 6600001, 6600050 and 6600036, which leave readings unshown or take 90 s. Probes and acks are most of the datagrams there.
-4. A mass restart, as in 5500044. Handshakes are 40% of the thin link, since in a small group each listener dials each member.
-5. One budget for each node, for the rolls and sweeps of all its groups, the search and the probes. That is what `vain_addresses` needs. Then decide on the halves of 200.
-6. `main.toml`. What is left is probably the push's third hop.
-7. Cut astray once maps are right, and the search's three paces. Bound what one member's hints can do. `Route::is_usurped` fires for a witness at 60% loss.
-8. Rewrite "Sending" in the protocol, and drop `View::is_said_down`.
+1. Live messages of many senders across one thin link: the known issues in `net/tests/jams.rs`, and `far-clinic.toml`, with a p99 of 8 s.
+2. Make the survey itself sound under loss, and drop the rule that avoids it.
+3. Slow air at 20 to 30% loss, as in 6600001, 6600050 and 6600036. And a mass restart, as in 5500044.
+4. A stream gets 55% of 8 Mbit/s at 150 ms each way, and offers up to twice what a link with next to no queue carries.
+5. Bound what one member's hints can do. Send hints in one datagram of eight while all is calm.
+6. Drop `View::is_said_down`.

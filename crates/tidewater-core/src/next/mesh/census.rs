@@ -137,6 +137,11 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
         (census.survey, census.turn_at, census.is_drawn, census.is_cut) = Default::default();
     }
     let Some(head) = head else { return };
+    if mesh.is_in_use && link::is_noisy(cx) {
+        // A survey would part one place into many. Often it is its own knocks that show the loss.
+        (census.survey, census.turn_at, census.is_drawn, census.is_cut) = Default::default();
+        return;
+    }
     if census.survey.is_none() {
         // A split is the muster's to find out, and each claim has all members compare their state again.
         census.is_drawn &= !mesh.sweep.is_told();

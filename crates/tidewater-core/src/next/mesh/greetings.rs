@@ -220,12 +220,16 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
             || hello.refreshes > refreshes
             || hello.refreshes == refreshes && missing > 0
     };
+    // The ledger that it merges equals neither side's, and a commit without their leaves calls for another.
+    let is_merger = mesh.ring.rank < tuning::SUCCESSORS
+        && hello.head.is_some_and(|it| !is_on_branch(it))
+        && mesh.was_split(cx.now);
     // In one epoch, the difference is probably a leaf that the push or a bridge has yet to bring.
     let is_pressing = hello.head != keys.head.tag() || keys.is_about_to_commit();
     if has_leaves
         && (is_pressing || mesh.is_mine(cx.me, peer))
         && differs
-        && has_same_members()
+        && (has_same_members() || is_merger)
         && is_ahead()
     {
         let wait = if is_pressing {

@@ -88,6 +88,11 @@ pub fn has_own_air(cx: &Context) -> bool {
     !is_in_cell && cx.transport.net.ways().path(crate::net::Place::Home).is_long()
 }
 
+/// Whether this node has air of its own, where a fifth of all first tries fail by chance.
+pub fn is_noisy(cx: &Context) -> bool {
+    has_own_air(cx) && cx.transport.net.ways().luck.chance() > 0.2
+}
+
 /// How long a new copy would wait in this node's own queue.
 pub fn backlog(cx: &Context) -> Duration {
     let (net, class) = (&cx.transport.net, crate::net::Class::Live);

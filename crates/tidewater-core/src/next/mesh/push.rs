@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use super::{Mesh, link, places::Place, relays};
-use crate::{context::Context, ids::PersonId, seam::Parcel, tuning};
+use crate::{context::Context, ids::PersonId, seam::Parcel, tuning, wire::Item};
 
 /// One copy to send.
 #[derive(Clone)]
@@ -67,7 +67,11 @@ pub fn plan(
         at_home.iter_mut().for_each(|it| it.readers.retain(|&it| it != head));
     }
     let each = link::pace_at_home(cx, parcel.bytes + tuning::COPY_OVERHEAD_BYTES).0;
-    let turn = (tuning::LONGEST_TURN).saturating_sub(link::backlog(cx));
+    let turn = match parcel.item {
+        // It passes all that waits, and each further hop may first have to fetch what it builds on.
+        Item::Commit(..) => tuning::LONGEST_TURN + cx.transport.trips(3),
+        _ => tuning::LONGEST_TURN.saturating_sub(link::backlog(cx)),
+    };
     // Whoever follows this node may hear nobody else.
     let followers = Vec::from_iter(at_home.extract_if(.., |it| mesh.gossip.is_follower(it.to)));
     copies.extend(fold(at_home, turn.div_duration_f32(each) as usize));

@@ -262,13 +262,18 @@ fn spread_rumour(cx: &Context, common: &mut Common) {
     // But the first leaves of a crowd trickle in for seconds.
     let leaves = is_merging.then_some(Topic::Leaves);
     let mut topics = [Topic::Ledger, Topic::Updates, Topic::Head].into_iter().chain(leaves);
-    if !mesh.gossip.has_rumour || topics.any(|it| mesh.asker.is_asking(it)) {
+    // After a split there is much to fetch. Where each has a radio of its own, round trips are dear and air is not.
+    let is_hasty = mesh.was_split(cx.now)
+        && mesh.is_large()
+        && link::has_own_air(cx)
+        && link::is_calm(cx, cx.me);
+    if !mesh.gossip.has_rumour || !is_hasty && topics.any(|it| mesh.asker.is_asking(it)) {
         return;
     }
     let Mesh { ring, places, .. } = &*mesh;
     let mut peers = ring.heap(cx, places, |_| true);
     // What lacks a commit goes only up, to the senior. Its commit then comes down by the push.
-    if is_merging && !ring.is_lonely {
+    if is_merging && !ring.is_lonely && !is_hasty {
         peers.truncate(usize::from(ring.head.is_some()));
     }
     peers.extend(ring.bridges.iter().copied().chain(mesh.followers(cx)));

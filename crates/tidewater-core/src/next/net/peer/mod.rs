@@ -233,6 +233,16 @@ impl<T: Clone> Peer<T> {
     pub fn turns(&self, ways: &Ways) -> Turns {
         let mut turns = Turns(self.place(ways), Default::default());
         if self.doubt.is_some() || self.record.is_silent {
+            // Agreement takes many exchanges in a row, and each would wait for a probe.
+            let is_there = self.heard_at > Some(self.record.struck_at) || self.may_be_unlucky(ways);
+            if is_there
+                && self.has_session()
+                && self.flying() < self.window()
+                && ways.path(turns.0).is_clear()
+            {
+                let keys = ..=Class::Keys as usize;
+                turns.1[keys].copy_from_slice(&self.outbox.waiting()[keys]);
+            }
             return turns;
         }
         if self.has_session() {

@@ -74,7 +74,7 @@ impl<T: Clone> Peer<T> {
         self.record.misses() < tuning::SUSPECT_STRIKES || self.was_just_heard(now)
     }
 
-    fn may_be_unlucky(&self, ways: &Ways) -> bool {
+    pub(super) fn may_be_unlucky(&self, ways: &Ways) -> bool {
         self.record.verdict == Reach::Up && self.record.strikes < ways.luck.patience() - 1
     }
 

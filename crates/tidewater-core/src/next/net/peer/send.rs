@@ -64,10 +64,16 @@ impl<T: Clone> Peer<T> {
             false => Kind::First,
         };
         shared.last_frame = frames().next().map(|it| std::sync::Arc::downgrade(&it.bytes));
-        let is_vital = kind == Kind::First && frames().any(|it| it.is_vital);
+        // Where much is lost, a loss is likely in some exchange that agreement waits for.
+        let has_keys =
+            shared.ways.luck.chance() > 0.25 && frames().any(|it| it.class <= Class::Keys);
+        let is_vital = kind == Kind::First && (has_keys || frames().any(|it| it.is_vital));
         let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
         let parcel = Parcel { way, bytes, kind };
-        if is_vital && self.is_worth_a_twin(shared, &parcel) {
+        if is_vital
+            && (has_keys || parcel.bytes.len() < tuning::SAFE_BYTES)
+            && self.is_worth_a_twin(shared)
+        {
             self.twin = pieces.clone();
         }
         let leisure = usize::from(losses > 0) + if self.growth > 0 { 0 } else { class.leisure() };
@@ -76,10 +82,9 @@ impl<T: Clone> Peer<T> {
     }
 
     /// On a long way a timeout is dear, and a second copy is cheap while there is no queue.
-    fn is_worth_a_twin(&self, shared: &Shared, parcel: &Parcel) -> bool {
+    fn is_worth_a_twin(&self, shared: &Shared) -> bool {
         let (ways, place) = (&shared.ways, self.place(&shared.ways));
-        parcel.bytes.len() < tuning::SAFE_BYTES
-            && place == Place::Home
+        place == Place::Home
             && ways.path(place).is_long()
             && ways.luck.losses > 0.02
             && ways.is_calm(shared.now, place)

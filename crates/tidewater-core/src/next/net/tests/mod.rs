@@ -3,6 +3,7 @@
 mod chat;
 mod congestion;
 mod edge;
+mod jams;
 mod links;
 mod paths;
 mod stalls;

@@ -90,12 +90,12 @@ impl Ways {
         let (is_young, is_stale) = (self.is_young(now), age(now, self.prompt_at) > HALF_LIFE);
         let home = self.path_mut(Place::Home);
         let own = home.trips.least;
-        if is_stale && low > own + CALM / 3.0 && suspicion(own, low - own) < 0.5 {
+        if (is_stale || low < CALM) && low > 2.0 * own && suspicion(own) < 0.5 {
             home.raise((low - own).min(LONGEST));
             self.spell = Default::default();
         } else if home.trips.former.map_or(is_young, |_| home.trips.shortest() == own)
             && own > 1.5 * high + CALM
-            && suspicion(low, own - low) > 0.5
+            && suspicion(low) > 0.5
         {
             home.trips = Trips::of(high);
         }

@@ -223,7 +223,12 @@ impl Ways {
             (self.prompt_at, self.passed_at) = (now, self.passed_at.max(slot.sent_at));
         }
 
+        let nearest = self.path(Place::Home).trips.shortest();
         let path = self.paths.entry(place).or_default();
+        if nearest.is_finite() {
+            // No way is shorter than that at home, which is used more and so is known sooner.
+            path.trips.least = path.trips.least.max(nearest.min(trip));
+        }
         distance.on_trip(now, path.bare(slot, trip).max(trip / 2.0), path.gauge.clear_at);
         let delay = path.delay(sample);
         path.on_ack(now, sample, &self.luck);
@@ -306,7 +311,11 @@ impl Ways {
 
     /// When the ack of a datagram is overdue. `leisure` is from 0 to 3.
     pub fn due_at(&self, now: Instant, slot: Slot, distance: Distance, leisure: usize) -> Instant {
-        slot.sent_at + self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure)
+        let path = self.path(slot.place);
+        let overrun = span(path.rate.overrun(slot).min(path.trips.longest()));
+        slot.sent_at
+            + overrun
+            + self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure)
     }
 
     /// How long an answer from there may take, with the brake at the other end.

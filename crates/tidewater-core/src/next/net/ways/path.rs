@@ -72,6 +72,11 @@ impl Path {
         self.trips.least.is_finite().then(|| span(self.trips.least))
     }
 
+    /// Whether the last ack has met no queue.
+    pub fn is_clear(&self) -> bool {
+        self.met == 0.0
+    }
+
     pub fn acked_at(&self) -> Instant {
         self.gauge.queue.1
     }
@@ -94,7 +99,7 @@ impl Path {
 
     /// How likely it is that a delay which all acks meet is a full queue, if much is lost.
     pub(super) fn suspicion(&self) -> f32 {
-        suspicion(self.trips.shortest(), self.trips.length() - self.trips.shortest())
+        suspicion(self.trips.shortest())
     }
 
     pub(super) fn delay(&self, Sample { slot, trip, misses, .. }: Sample) -> Delay {

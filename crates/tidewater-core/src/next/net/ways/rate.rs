@@ -67,6 +67,13 @@ impl Rate {
         if self.idle_at < now { 0.0 } else { age(self.idle_at, self.train) }
     }
 
+    /// How much of its train is still queued before a datagram, if the pace was quicker than the link.
+    pub fn overrun(&self, slot: Slot) -> Seconds {
+        let time = age(slot.sent_at, slot.train) * f32::from(slot.is_in_train())
+            + slot.ahead * self.byte_time;
+        time * (self.spacing.0 / self.spacing.1 / self.byte_time - 1.0).max(0.0)
+    }
+
     pub fn launch(&mut self, slot: &mut Slot) {
         let now = slot.sent_at;
         self.train = if self.idle_at < now { now } else { self.train };
@@ -83,10 +90,14 @@ impl Rate {
             self.alone = if slot.is_in_train() { self.alone.min(self.slowest) } else { alone };
             self.set(self.byte_time);
         } else if !is_clear {
-            self.slowest = self.slowest.max((trip - memory) / slot.bytes);
+            self.slowest = self.slowest.max((trip - memory) / slot.bytes.max(4.0 * SMALL_BYTES));
         }
         let Some((gap, bytes)) = self.measure(slot, trip, trips) else { return };
         let measured = self.spacing.0 / self.spacing.1 / (self.arrived / ARRIVAL.0).min(1.0);
+        // A few probes, or a fan-out that is no longer than the jitter, can't show that a link is slow.
+        let doubt = (jitter * 0.5 * f32::from(slot.misses.is_some()) / self.spacing.0).min(1.0);
+        let sure = measured * (1.0 - doubt) * (self.spacing.1 / (8.0 * SMALL_BYTES)).min(1.0);
+        let measured = measured.min(sure.max(self.byte_time));
         let share = self.share(bytes, memory);
         if !is_clear {
             self.quickening *= (-2.0 * share).exp();

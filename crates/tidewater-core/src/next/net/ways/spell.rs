@@ -16,14 +16,15 @@ const BAND: f32 = 0.25;
 const LEVEL: (f32, Seconds) = (5.0, 1.0);
 /// A full queue costs at least this share of first tries. It is ruled out once so many fewer have failed.
 const SPILL: (f32, f32) = (0.2, 2.0);
-/// Until then a level delay of up to so many times the route is taken for one, and for so long.
-const FULL_FOR: (f32, Seconds) = (50.0, 60.0);
+/// Until then a level delay is taken for one, for so long.
+const FULL_FOR: Seconds = 60.0;
+/// No radio has a shorter round trip.
+const CABLE: Seconds = 0.0012;
 
-/// How likely it is that a steady `delay` with much loss is a full queue, on a `route` of this length. The
-/// longer it is beside that, the sooner windows and brakes would have drained it. So it is another link,
-/// as after a move from a cable to a radio.
-pub fn suspicion(route: Seconds, delay: Seconds) -> f32 {
-    (FULL_FOR.0 * route / delay.max(CALM)).min(1.0).powi(2)
+/// How likely it is that a steady delay with much loss is a full queue, on a `route` of this length.
+/// Whoever was on a cable has moved to a radio.
+pub fn suspicion(route: Seconds) -> f32 {
+    (route / CABLE).min(1.0).powi(2)
 }
 
 /// What one ack says of that.
@@ -67,7 +68,7 @@ impl Spell {
             return None;
         }
         // A route that only grows longer keeps its jitter, while that of a queue grows with it.
-        let (floor, suspicion) = (self.floor, suspicion(route, self.floor));
+        let (floor, suspicion) = (self.floor, suspicion(route));
         let band = (jitter + floor * BAND).min((route / 2.0 + CALM) / suspicion);
         let is_above = delay > floor + band;
         // The node's own queue must begin no spell.
@@ -83,7 +84,7 @@ impl Spell {
         (!is_above).then_some(())?;
         (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
         let may_be_full = self.misses > self.acks * spill - SPILL.1;
-        let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR.1 * suspicion * f32::from(may_be_full));
+        let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
         let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;

@@ -46,7 +46,7 @@ impl Trips {
     /// The least, leaving out a rise that may have been a full queue.
     pub fn shortest(&self) -> Seconds {
         let former = self.former.map(|it| it.0);
-        former.filter(|&it| suspicion(it, self.least - it) > 0.5).unwrap_or(self.least)
+        former.filter(|&it| suspicion(it) > 0.5).unwrap_or(self.least)
     }
 
     /// The least, if a delay that all of the latest acks have met is the route's own.
