@@ -46,6 +46,11 @@ pub struct Detours {
 }
 
 impl Detours {
+    /// Who has said that it hears this member.
+    pub fn helper_of(&self, person: PersonId) -> Option<PersonId> {
+        self.helpers.get(&person).copied()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.due_at
     }

@@ -65,7 +65,10 @@ pub fn ask_around(
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     // Many who start together would each dial everyone, across the same thin link.
-    let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
+    // And a joiner's key must not wait behind their answers.
+    let is_entering = common.keys.head.tag().is_none()
+        && hellos.listening().is_some_and(|it| it.waited() < tuning::LISTEN_LIMITS.0);
+    let is_calm = !is_entering && cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
     let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
     let is_busy = |&&it: &&PersonId| {
         is_dear(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
@@ -146,11 +149,14 @@ fn seek_through_members(cx: &mut Context, common: &Common, unreached: &[PersonId
     }
     // A relay that has led to many will probably lead to the rest.
     let others = common.mesh.ring.others().iter().filter(|_| !unreached.is_empty());
-    let proven = Vec::from_iter(others.filter_map(|&it| link::relay_to(cx, it)));
+    let proven = Vec::from_iter(
+        others.filter_map(|&it| link::relay_to(cx, it).filter(|&it| common.seats(it))),
+    );
     for (at, &person) in unreached.iter().enumerate() {
-        if proven.len() > tuning::COMPANY && cx.rng.random_ratio(3, 4) {
-            cx.transport
-                .seek_through(person, Vec::from_iter(proven.iter().copied().choose(&mut cx.rng)));
+        let helper = common.mesh.detours.helper_of(person);
+        let likely = helper.or_else(|| proven.iter().copied().choose(&mut cx.rng));
+        if likely.is_some() && unreached.len() > tuning::COMPANY && cx.rng.random_ratio(3, 4) {
+            cx.transport.seek_through(person, Vec::from_iter(likely));
             continue;
         }
         let count = (tries / unreached.len()).max(common.mesh.is_large().into());
@@ -169,7 +175,8 @@ fn seek_through_members(cx: &mut Context, common: &Common, unreached: &[PersonId
             Vec::from_iter(head.into_iter().chain(others).take(count))
         };
         if !guides.is_empty() {
-            cx.transport.seek_through(person, guides);
+            let likely = likely.filter(|it| !guides.contains(it));
+            cx.transport.seek_through(person, likely.into_iter().chain(guides).collect());
         }
     }
 }

@@ -31,7 +31,7 @@ pub fn is_relayed(cx: &Context, peer: PersonId) -> bool {
     cx.transport.net.is_relayed(peer)
 }
 
-/// The neighbour with whom such a way begins.
+/// The last relay of such a way, who hears that peer.
 pub fn relay_to(cx: &Context, peer: PersonId) -> Option<PersonId> {
     cx.transport.net.relay_to(peer)
 }

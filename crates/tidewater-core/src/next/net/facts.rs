@@ -50,9 +50,9 @@ impl<T: Clone> Net<T> {
         self.table.get(person).is_some_and(|peer| peer.route.is_relayed())
     }
 
-    /// The neighbour with whom such a way begins.
+    /// The last relay of such a way, who hears that peer.
     pub fn relay_to(&self, person: PersonId) -> Option<PersonId> {
-        Some(self.table.find(self.table.get(person)?.route.first_hop()?)?.id)
+        Some(self.table.find(*self.table.get(person)?.route.hops()?.iter().nth_back(1)?)?.id)
     }
 
     /// When anything last came that is proven to be from it.
