@@ -65,10 +65,7 @@ pub fn ask_around(
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     // Many who start together would each dial everyone, across the same thin link.
-    // And a joiner's key must not wait behind their answers.
-    let is_entering = common.keys.head.tag().is_none()
-        && hellos.listening().is_some_and(|it| it.waited() < tuning::LISTEN_LIMITS.0);
-    let is_calm = !is_entering && cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
+    let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
     let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
     let is_busy = |&&it: &&PersonId| {
         is_dear(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
@@ -78,7 +75,11 @@ pub fn ask_around(
     let dear =
         Vec::from_iter(asked.extract_if(.., |it| is_dear(*it) && net.reach(*it) < Reach::Down));
     let pause = net.trips(1).clamp(tuning::ECHO_WAITS.0, tuning::RESTLESS_ROUND);
-    let wait = if dear.len() > room { pause } else { tuning::RESTLESS_ROUND };
+    // Too many at once would queue at this node's own radio, and each repeat its answer for want of an ack.
+    let cheap = Vec::from_iter(asked.extract_if(.., |it| net.reach(*it) < Reach::Down));
+    asked.extend(cheap.iter().take(tuning::ASKED_AT_ONCE));
+    let has_more = dear.len() > room || cheap.len() > tuning::ASKED_AT_ONCE;
+    let wait = if has_more { pause } else { tuning::RESTLESS_ROUND };
     asked.extend(dear.into_iter().sample(&mut cx.rng, room));
     for &peer in &asked {
         if cx.transport.view().reach(peer) < Reach::Down {

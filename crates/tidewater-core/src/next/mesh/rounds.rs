@@ -222,13 +222,19 @@ pub fn follow_ring(cx: &mut Context, common: &mut Common) {
         let count = if ring.is_lonely { tuning::COMPANY } else { 1 };
         Vec::from_iter(ring.partners.iter().take(count).chain(&ring.bridges).copied())
     };
-    let (before, was_lonely, was_whole) = (firsts(ring), ring.is_lonely, ring.missing.is_empty());
+    let (before, was_lonely, missed) = (firsts(ring), ring.is_lonely, ring.missing.clone());
     link::set_places(cx, places);
     ring.walk(cx, places);
     // Where only the members or the map have changed, the next round will do.
-    let wait = super::settling_time(cx) * u32::from(was_whole && ring.missing.is_empty());
+    let wait = super::settling_time(cx) * u32::from(missed.is_empty() && ring.missing.is_empty());
     let is_new = |it: &PersonId| !before.contains(it) || was_lonely != ring.is_lonely;
-    firsts(ring).into_iter().filter(is_new).for_each(|it| gossip.tell(it, cx.now + wait));
+    for person in firsts(ring).into_iter().filter(is_new) {
+        // One who is back may have lost its disk, and with it all that it was told. An echo does not show that.
+        if missed.contains(&person) {
+            gossip.forget(person);
+        }
+        gossip.tell(person, cx.now + wait);
+    }
     // Those whom it no longer follows have to be told so.
     let followed = Vec::from_iter(gossip.followed());
     followed.into_iter().for_each(|it| gossip.plan(it, cx.now + wait, Reason::Rumour));
