@@ -169,7 +169,8 @@ impl Rounds {
         self.is_cold |=
             std::mem::take(&mut common.mesh.shunned.has_changed) && link::has_own_air(cx);
         let has_room = common.mesh.is_placed(cx.view()) && link::is_calm(cx, cx.me);
-        if has_room && std::mem::take(&mut self.is_cold) {
+        // A node in doubt is greeting everyone anyway.
+        if has_room && !common.is_in_doubt() && std::mem::take(&mut self.is_cold) {
             warm_up(cx, common);
         }
         let again_in = errands::ask_around(cx, common, hellos, needs_answers);
