@@ -403,8 +403,7 @@ pub fn on_restarted(cx: &Context, common: &mut Common, peer: PersonId) {
     common.mesh.detours.on_restarted(peer);
     common.mesh.gossip.forget(peer);
     // If it has called, it is about to ask, and in a large group all would then speak twice.
-    let wait =
-        cx.view().trips(3 * u32::from(common.mesh.is_large())).min(tuning::RESTLESS_ROUND / 2);
+    let wait = cx.view().trips(u32::from(common.mesh.is_large()));
     // Across a link that is left for longer, if someone beside it can tell it of the group.
     let mesh = &common.mesh;
     let is_dear = !mesh.is_mine(cx.me, peer) && mesh.places.around(peer).len() > 1;
