@@ -33,3 +33,9 @@ The second and third are the cases that first showed it. The first leaves a node
 ## Attempts to break it
 
 A second reader found four ways round: [hellos](bug-hellos-kept-their-lists.md), [short stretches](bug-short-stretches-made-long-requests.md), [signatures](bug-signatures-were-not-rationed.md) and [an old invitation](bug-strangers-keep-out-an-old-invitation.md). All are mended.
+
+## A feigned split kept ledgers long
+
+On the next network layer, the ninth ledger of `strangers::folded_ledgers…` found no room. The first guess was that folding waited for a metered chore. A trace showed that to be wrong: each ledger was folded within 30 ms, but from 13.5 MB only to 7.6. A third of each group is a key that never answers, which counts as a split, so 200 updates at least were kept and not 24.
+
+An untouched group now keeps a split's longer tail only while its room is less than half full. The price: a stranger who fills 32 MB has the other unaccepted groups of that room fold at the usual pace in a true split. Accepted groups have no room, and are not affected. To change what counts as a split was not tried, since that changes what ordinary groups send, and a stranger could still feign one.

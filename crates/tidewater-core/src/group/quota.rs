@@ -155,6 +155,11 @@ impl Quota {
         !self.is_crowded_out(cx, 0, tuning::ROOM_FOR_REMOVALS)
     }
 
+    /// Whether its ledger may keep more than it needs just now: not once its room is half full.
+    pub fn has_room_to_spare(&self, cx: &Context) -> bool {
+        self.load_of_room(cx).is_none_or(|load| load.ledgers < tuning::MOST_UNTOUCHED_WEIGHT / 2)
+    }
+
     /// What the group is short of.
     pub fn shortage(&self, cx: &Context, book: &Book) -> Option<Shortage> {
         let is_full = book.weight() >= tuning::FULL_LEDGER
