@@ -170,3 +170,17 @@ fn a_site_whose_first_reader_dies_in_mid_fetch_still_gets_each_piece_about_once(
         frames.iter().all(|it| it.try_iter().filter(|it| is_frame(it, "file piece")).count() < 75)
     );
 }
+
+#[test]
+fn jitter_is_not_taken_for_a_queue() {
+    let took = [(15, 25, 0.0), (15, 25, 0.1), (2, 20, 0.0), (80, 80, 0.05)].map(
+        |(delay, jitter, loss)| {
+            let link = format!("delay_ms = {delay}\njitter_ms = {jitter}\nloss = {loss:?}");
+            let mesh = Script::start_with(seed(), 4, toml::from_str(&link).unwrap());
+            let (mut mesh, group) = accepted_on(mesh, 4);
+            send(&mut mesh, 3, group, 1_500_000).open(&mut mesh, 0)
+        },
+    );
+    println!("1.5 MB took {took:.1?}");
+    assert!(took.iter().all(|&it| it < secs(60)), "{took:?}");
+}

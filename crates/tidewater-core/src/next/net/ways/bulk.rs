@@ -28,6 +28,8 @@ const GAPS: (f32, f32) = (3.0, 16.0);
 const QUEUES: (Seconds, Seconds) = (0.003, 0.014);
 /// On a long way it is this share of the round trip.
 const LONG_QUEUE: f32 = 0.15;
+/// Jitter counts up to the least round trip, or up to this, which a radio adds however short its way is.
+const RADIO_JITTER: Seconds = 0.05;
 /// A quick stream's datagrams must be late for this long, since among so many some always are.
 const FREAK: Seconds = 0.008;
 /// The least by which a stream then slows.
@@ -107,7 +109,14 @@ impl Bulk {
             stream.byte_time = stream.byte_time.min(GAPS.0 * trip / THIN_BYTES);
         }
         stream.baselines.retain(|_, it| age(now, it.since) < 2.0 * MEMORY);
-        let excess = stream.baselines.entry((peer, bytes / 64)).or_default().excess(now, trip);
+        let own = stream.baselines.entry((peer, bytes / 64)).or_default();
+        let (least, mut jitter) = (own.note(now, trip), own.jitter());
+        // Jitter is the way's, so a size that is seldom sent goes by what the others have shown.
+        if 2 * own.latest.len() < SAMPLES {
+            jitter = stream.baselines.values().map(Baseline::jitter).fold(jitter, f32::max);
+        }
+        let queue = (least / 2.0).clamp(QUEUES.0, QUEUES.1).max(least * LONG_QUEUE);
+        let excess = trip - least - queue.max(jitter.min(least.max(RADIO_JITTER)));
         stream.follow(now, bytes as f32 * stream.byte_time, trip, excess);
     }
 }
@@ -137,8 +146,8 @@ impl Stream {
 }
 
 impl Baseline {
-    /// Takes in a round trip, and says by how much it is late.
-    fn excess(&mut self, now: Instant, trip: Seconds) -> Seconds {
+    /// Takes in a round trip, and gives the least.
+    fn note(&mut self, now: Instant, trip: Seconds) -> Seconds {
         if self.latest.is_empty() {
             (self.least, self.since) = ([trip; 2], now);
         } else if age(now, self.since) > MEMORY {
@@ -152,9 +161,11 @@ impl Baseline {
         sorted.sort_unstable_by(f32::total_cmp);
         let (count, spread) = (sorted.len() as f32, sorted[(sorted.len() + 1) / 4] - sorted[0]);
         self.jitter += (spread - self.jitter) * 2.0 / (count + 1.0);
-        let (least, trust) =
-            (self.least[0].min(self.least[1]), (2.0 * count / SAMPLES as f32).min(1.0));
-        let queue = (least / 2.0).clamp(QUEUES.0, QUEUES.1).max(least * LONG_QUEUE);
-        trip - least - queue.max((4.0 * self.jitter * trust).min(least))
+        self.least[0].min(self.least[1])
+    }
+
+    /// How much longer than the least a round trip takes by chance. A few samples count for little.
+    fn jitter(&self) -> Seconds {
+        4.0 * self.jitter * (2.0 * self.latest.len() as f32 / SAMPLES as f32).min(1.0)
     }
 }
