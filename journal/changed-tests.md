@@ -851,3 +851,7 @@ Nobody else has read this yet.
 | The model of summaries | A node drops an update at most once, as the product does |
 | The exhaustive model | Its removals are for cause, and nobody crosses over. **Looser:** two may stay apart if the member's user is told. With an outsider, someone may also stay out under the join that they lost, and a known issue checks that size without this excuse |
 | Known issues in `waiting`, `answers`, `camps` (five), `admins`, `out` (two), `outbox`, `early_updates`, `requests`, `second_disks` (two) and `limits` | Plain |
+
+## The composer's input for files
+
+`three strangers name themselves…` looked for the page's only file input, and the composer now has one too. It looks in the dialog. Nothing that it asserts has changed.

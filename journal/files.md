@@ -80,6 +80,19 @@ Eight on loopback, in the tests' build, on three cores of a busy machine. Three 
 | `tidewater fetch` at a node that lacks it | | | 378 to 539 |
 | read from the API | 1 to 2 | 2 to 3 | 37 to 58 |
 
+## Jitter
+
+The check from outside found that with this pace files stalled between real nodes 15 ms apart, with up to 25 ms of jitter: 0 to 200 KB in 45 s. The pace had been tuned with 1 ms.
+Jitter counted only up to the least round trip, and each size of datagram learned it for itself, so the rare sizes kept calling trips late. Simulated, for 1.5 MB, on five or six seeds:
+
+| | 15 + 25 ms, and 2 + 20 | 80 + 80 ms | text beside ten photos |
+|---|---|---|---|
+| Up to 50 ms count, and every size goes by the most that any has shown (one seed) | 5 to 23 s | 30 s | 1.6 times: too slow |
+| **The same, but only for sizes with few samples** | 6 to 20 s | 38 s to over 120 | 1.1 to 1.25 |
+| Also, a late trip does not end the first quickening while samples are few | 4 to 15 s | 18 s to over 120 | up to 1.8 |
+
+So long ways are still slow. One late trip sets the growth back to nothing, and it probably should not.
+
 ## Not done
 
 The drill's scenarios and swarm send no files, and no group of over 48 has had one. The fuzzer's node holds none.

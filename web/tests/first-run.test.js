@@ -49,7 +49,7 @@ test("three strangers name themselves, swap cards and chat", async (t) => {
   const picture = await boat.download("Show my card", "Save code");
   await boat.confirm("Close");
   await base.press("Members and settings", "Add people");
-  await base.page.locator("input[type=file]").setInputFiles(picture);
+  await base.dialog.locator("input[type=file]").setInputFiles(picture);
   await base.confirm("Add 1 person");
   await boat.accept("North sector");
   await medic.sees("Base added Boat 1.");

@@ -77,6 +77,8 @@ impl From<Error> for Problem {
             Error::NotAnAdmin => (StatusCode::FORBIDDEN, "not_an_admin"),
             Error::NotYoursToChoose => (StatusCode::FORBIDDEN, "not_yours_to_choose"),
             Error::NothingToClaim => (StatusCode::CONFLICT, "nothing_to_claim"),
+            Error::NotUnsent => (StatusCode::CONFLICT, "not_unsent"),
+            Error::OriginalUnsent => (StatusCode::CONFLICT, "original_unsent"),
             Error::Superseded => (StatusCode::CONFLICT, "superseded"),
             Error::BadRevision => (StatusCode::BAD_REQUEST, "bad_revision"),
             Error::NotAsked => (StatusCode::NOT_FOUND, "not_asked"),

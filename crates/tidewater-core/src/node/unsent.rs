@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{
-    api::{Error, Extension, Message},
+    api::{DeliveryState, Error, Extension, Message},
     codec,
     ids::{GroupId, MessageId},
     messages::{log, roll_call, unsent},
@@ -30,6 +30,10 @@ impl Node {
         else {
             return self.successor(group, id).ok_or(Error::UnknownMessage);
         };
+        let is_unsent = |it| unsent::find(records, group, unsent::tag(it)).is_some();
+        if draft.revision().is_some_and(|it| it.replaced().any(is_unsent)) {
+            return Err(Error::OriginalUnsent);
+        }
         // It may answer or withdraw a draft that has a new ID by now.
         let follow = |id: &mut MessageId| *id = self.successor(group, *id).unwrap_or(*id);
         draft.content.reply_to.iter_mut().for_each(follow);
@@ -43,10 +47,14 @@ impl Node {
         Ok(sent)
     }
 
-    /// Discards one of those. It does nothing to any other message.
+    /// Discards one of those. Doing so again changes nothing.
     pub fn discard(&mut self, now: Now, group: GroupId, id: MessageId) -> Result<(), Error> {
         self.cx.set_time(now);
-        self.delivery(group, id)?;
+        if self.delivery(group, id)?.state != DeliveryState::Unsent
+            || self.successor(group, id).is_some()
+        {
+            return Err(Error::NotUnsent);
+        }
         unsent::discard(&mut self.cx.records, group, unsent::tag(id));
         Ok(())
     }

@@ -192,3 +192,19 @@ fn a_correction_that_names_too_many_versions_is_refused() {
     });
     assert_eq!(sent, Error::BadRevision);
 }
+
+#[test]
+#[should_panic(expected = "still unable")]
+fn known_issue_an_acknowledgement_from_an_old_disk_overrides_an_unable_that_it_has_forgotten() {
+    let (mut mesh, group) = settled(3, 3);
+    let order = send(&mut mesh, 0, group, "evacuate", &[]);
+    mesh.inflict(1, NodeFault::Backup);
+    decline(&mut mesh, 1, group, order);
+    assert_eq!(counts(&mut mesh, group, order), [0, 1, 1]);
+    mesh.partition([0..1, 1..2, 2..3]);
+    mesh.restart(1, NodeFault::Restore);
+    acknowledge(&mut mesh, 1, group, order);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(counts(&mut mesh, group, order), [1, 0, 1], "still unable");
+}

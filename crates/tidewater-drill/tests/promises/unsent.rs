@@ -184,3 +184,27 @@ fn a_withdrawal_that_is_sent_anew_withdraws_what_its_draft_was_sent_anew_as() {
     let withdrawn = mesh.events(1, group).iter().find_map(|it| Some(it.message()?.revision()?.of));
     assert_eq!(withdrawn, Some(sent));
 }
+
+#[test]
+fn a_withdrawal_is_not_sent_before_its_original_and_what_has_been_sent_is_not_called_discarded() {
+    let (mut mesh, group) = settled(3, 3);
+    let saved = save(&mut mesh, 0, group, "zero");
+    let of = back_up_a_draft(&mut mesh, group);
+    let revise = [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: true })];
+    let off =
+        mesh.command(0, |node, now| node.send_with(now, group, Content::default(), &revise, None));
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| offered(mesh, group).len() == 2);
+    let refusal = crate::refusal(&mut mesh, 0, |node, now| node.send_anew(now, group, off));
+    assert_eq!(refusal, Error::OriginalUnsent);
+    send_anew(&mut mesh, group);
+    for id in [saved, of] {
+        assert_eq!(
+            crate::refusal(&mut mesh, 0, |node, now| node.discard(now, group, id)),
+            Error::NotUnsent
+        );
+    }
+}

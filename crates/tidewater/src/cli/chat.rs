@@ -97,7 +97,8 @@ fn describe_delivery(state: DeliveryState, reached: &[String]) -> String {
 
 pub fn unsent(args: UnsentArgs, client: &Client, out: Output) -> Result<()> {
     let UnsentArgs { group, send, discard } = args;
-    let path = format!("/v1/groups/{}/unsent", lookup::group(client, &group)?);
+    let group = lookup::group(client, &group)?;
+    let path = format!("/v1/groups/{group}/unsent");
     if let Some(id) = send {
         return out
             .show(client.post(&format!("{path}/{id}"), ())?, |Accepted { id }| id.to_string());
@@ -106,13 +107,18 @@ pub fn unsent(args: UnsentArgs, client: &Client, out: Output) -> Result<()> {
         return out
             .show(client.delete(&format!("{path}/{id}"))?, |Done {}| "Discarded.".to_owned());
     }
-    out.show(client.get(&path)?, |drafts: &Vec<Message>| {
-        let lines = drafts.iter().map(|it| format!("{} {}\n", it.id, super::read::describe(it)));
+    let (drafts, mut lines): (Vec<Message>, _) = (client.get(&path)?, String::new());
+    for it in &drafts {
+        let change =
+            super::corrections::describe(client, group, it)?.map_or(String::new(), |it| it + " ");
+        lines += &format!("{} {change}{}\n", it.id, super::read::describe(it));
+    }
+    out.show(drafts, |drafts| {
         let last = match drafts.is_empty() {
             true => "Nothing is unsent.",
             false => "Give an ID to --send or to --discard.",
         };
-        String::from_iter(lines) + last
+        lines + last
     })
 }
 
