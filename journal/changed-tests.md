@@ -855,3 +855,7 @@ Nobody else has read this yet.
 ## The composer's input for files
 
 `three strangers name themselves…` looked for the page's only file input, and the composer now has one too. It looks in the dialog. Nothing that it asserts has changed.
+
+## The tour of the screens that part people
+
+It needs a schism and a removal that falls. Only removals for cause make those now, so its three are for cause. It visits the same screens.

@@ -172,10 +172,10 @@ for (const [viewport, code] of ROUNDS) {
     await medic.press(s.cancel);
     await back();
 
-    // In the group of two, each removes the other. In the larger one, the user's removal falls.
-    await me.api("DELETE", `/groups/${ferry}/members/${base.id}`);
+    // In the group of two, each removes the other for cause. In the larger one, the user's removal falls.
+    await me.api("DELETE", `/groups/${ferry}/members/${base.id}?for_cause=true`);
     for (const group of [ferry, north])
-      await base.api("DELETE", `/groups/${group}/members/${me.id}`);
+      await base.api("DELETE", `/groups/${group}/members/${me.id}?for_cause=true`);
     const northAt = (node) => node.api("GET", `/groups/${north}`);
     await until("Radio has the removal", async () => (await northAt(radio)).former.length > 0);
     await mesh.heal();
