@@ -859,3 +859,29 @@ Nobody else has read this yet.
 ## The tour of the screens that part people
 
 It needs a schism and a removal that falls. Only removals for cause make those now, so its three are for cause. It visits the same screens.
+
+## The changes from 53c7e4c7 to 3b55cea6, read by another
+
+Someone who wrote none of them read the diffs of the older Rust tests, and ran none. The outside check, the fuzzer and the verdict's own code were not read.
+
+| what | found |
+|---|---|
+| The watch's two tests | As strict as the first layer's, word for word, and stricter for one peer |
+| Known issues that only lost their marks: two each in `jams`, `seam`, `early_updates` and `requests`, and one each in `ten_seconds`, `doubts`, `outbox`, `old_disks`, `limits`, `calm` and the link's tests | As strict. Seeds, workloads and limits are the same |
+| Those of a tap that a removal for cause had not seen, a declined group's events and a hidden row | Stricter |
+| Four in `camps`, and `out`'s of a removal that is told again | They demand as much, but **of plain removals, which no longer make a schism or fall.** Removals for cause still do, and these stories have no twin with those, though their lines have left the known issues |
+| Those in `second_disks` (two), `admins`, `early_updates` (over an hour), `requests` (guests of guests) and `out` (a settled removal) | **A new demand, and not the old one met:** a user taps first. The second in `second_disks` may take two answers, though its name says one tap, and passes whether or not the first is asked |
+| `camps::two_sides_that_have_removed_each_other…` | A new demand. It asked for one group, and now asks that all four are out |
+| Those of a wiped device that has moved or is revoked | Narrower: only with papers |
+| Three stories in the verdict's `order`, of a side whose address is unknown | **Looser, and not listed above.** They ask only about `untrue_word`, whatever else breaks |
+| `jams`, seed 2 of `short-air.toml` | As strict. But the jam is still open on seed 6, and **no test shows it any more** |
+| `thefts` | Not edited |
+| The three attacks through a later joiner | As strict for cause. **Without cause they are looser, by design:** the twins keep the secret, but the thief puts members out, even all of them |
+| The other stories that now remove for cause | The same assertions. Most have no twin without cause |
+| `answers`, the ring in `out`, and the busy side in `camps` | `answers` is stricter. The ring's outcome is reversed: both are out. The busy side asks two ledgers where it asked an epoch, and its late renames are the remover's own |
+| The seven that left `camps` | Nothing now tries a removal that is asked for during a schism, or someone who is out on both sides of one when a side dies |
+| Two in `witnesses` | **Looser:** nothing is written while the witness is away. On four real nodes that node now stays out, its send is refused and the thief reads nothing, in both stories. The tests should demand that refusal |
+| `crowds::a_removed_author…` | Stricter about who reads, looser about who enters. Node 1 holds the key too, as it did before |
+| `extensions::…first_release…` | As strict for an upgrade in place |
+| `twins` | As strict. The image gains a pass-over before the idle bytes are counted, with the same limit |
+| The exhaustive model | Looser, as its entry says. **No exhaustive model has a plain removal now:** `amended` draws those at random |
