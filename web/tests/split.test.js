@@ -193,7 +193,7 @@ test("where a split has removed every inviter, one answer releases what was writ
   const [radio, drone] = [await open(nodes[2]), await open(nodes[3])];
   for (const guest of [radio, drone]) await guest.accept("North sector");
   await mesh.heal();
-  await radio.sees("Do you know Drone 1?");
+  await radio.sees("Do you know Drone 1");
   await radio.say("Who is left?");
   await radio.sees("needs your answer");
   await radio.press("Let in");
