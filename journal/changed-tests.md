@@ -885,3 +885,7 @@ Someone who wrote none of them read the diffs of the older Rust tests, and ran n
 | `extensions::…first_release…` | As strict for an upgrade in place |
 | `twins` | As strict. The image gains a pass-over before the idle bytes are counted, with the same limit |
 | The exhaustive model | Looser, as its entry says. **No exhaustive model has a plain removal now:** `amended` draws those at random |
+
+## One answer after a split
+
+`where a split has removed every inviter…` was new, and had never passed. It expected a reader to see the text of someone whom it still doubts, which the rules forbid. Now the message must arrive marked, and be read after that reader's own answer.

@@ -1,7 +1,7 @@
 # The network layer
 
-Two layers stand side by side behind [the seam](../docs/seam.md). The present one is the default. The next one is in
-[`next`](../crates/tidewater-core/src/next), behind the core's feature `next-mesh`.
+Two layers stand side by side behind [the seam](../docs/seam.md). The one that this file calls the next, in [`next`](../crates/tidewater-core/src/next), [is now the default](#the-change-of-default).
+The one that it calls the present or default layer is behind the core's feature `old-mesh`.
 
 ## The problem
 
@@ -65,4 +65,26 @@ Every promise held in each run that ended. The baseline's first run did not end 
 | 913003 | 35454d65 | 99 | 287 | 1,588 | 232 | 2.03 | 26.2 | 9.9 | 3 |
 | | 31916b33 | 182 | 433 | 6,071 | 428 | 1.78 | 28.8 | 15.0 | 11 |
 
-[The runs of 57828c9a beside the release](../docs/performance.md#steady-chat) have the same p99 as 31916b33, so that one fix is all of the gain. They take about 2 MB more memory than either. That came with the log, the workbooks and the other new code, and is not traced.
+The runs of 57828c9a on seeds 914001 to 914003 (317, 375 and 365 ms, against the release's 1,511, 1,569 and 1,520) have the same p99 as 31916b33, so that one fix is all of the gain. They take about 2 MB more memory than either. That came with the log, the workbooks and the other new code, and is not traced.
+
+## The change of default
+
+The next layer became the default **before it had won.** It misses two of the conditions above.
+
+- On 1,000 real processes it is slower in two runs of three, and one of those broke `convergence`. The simulator has it faster, at 169 ms against 197. The old layer had taken 317 to 375 ms on another day, so this host was slower, and its cores were full.
+- Five tests of the old link, brought over from `net/tests`, fail on it, and are known issues there.
+
+| seed | network layer | p50, ms | p99 | max | `saved_ms` p99 | air × floor | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 925001 | old | 205 | 520 | 7,960 | 534 | 1.79 | 31.2 | 16.3 | 29 |
+| | new | 184 | **498** | 6,162 | 524 | 1.95 | 33.8 | 15.5 | 4 |
+| 925002 | old | 166 | 451 | 2,455 | 467 | 1.79 | 31.4 | 15.0 | 2 |
+| | new | 235 | **1,120** | 11,359 | 847 | 2.02 | 34.5 | 15.7 | 2 |
+| 925003 | old | 206 | 483 | 9,711 | 501 | 1.77 | 31.6 | 15.9 | 3 |
+| | new | 216 | **555** | 11,666 | 548 | 1.92 | 34.2 | 16.5 | 2 |
+
+It was made the default all the same, because the old layer no longer passed either. With the new rules of membership, at 8f3f819f, 14 of 1,784 tests failed on it. Three of those were seeded jams that had taken another
+course (`harsh` on seeds 3 and 4, and `short-air` on its first), as [they do at any change](#why-a-feature). Others were of bugs that only the next layer mends, one of them a leak. To keep it would have meant calling those known issues.
+It is kept for comparison until both conditions are met.
+
+The list of 33 red tests had been incomplete. The first whole run added 19, of which 12 were `harsh`. Those took longest, and their cause was not in the link, where it was sought: surveys on lossy air cut a flat mesh into dozens of places.

@@ -197,6 +197,9 @@ test("where a split has removed every inviter, one answer releases what was writ
   await radio.say("Who is left?");
   await radio.sees("needs your answer");
   await radio.press("Let in");
+  // It arrives, and is set apart until its reader has answered too: nobody's answer counts for another.
+  await drone.messages.locator(".message.doubtful").waitFor();
+  await drone.press("Let in");
   await drone.reads("Who is left?");
 });
 
