@@ -151,6 +151,8 @@ It took 12 to 20 s, where the old layer took 8.2 on the one seed that was compar
 
 The last cause was found last, so the rows above it may gain little now. They were not taken out again one by one. What its rule costs lossy sites with no labels was not measured.
 
+With all of that and the mesh's changes, the 40 fields from 1000 went from 1.73 to 1.61 s, which is within the noise. They took 5% more air, and three missed the ten seconds (1006, 1012, 1027) where one had. None left a reading unshown.
+
 ## To do, in order
 
 1. Live messages of many senders across one thin link: the known issues in `net/tests/jams.rs`, and `far-clinic.toml`, with a p99 of 8 s.
