@@ -63,3 +63,28 @@ A node took 6.8 ms of processor a second in the median, and a profile has no hot
 **The real tail is not the simulated one.** About five nodes were slow both as readers and as authors, all through the run, as if they were two hops further away.
 The likely cause is that set-up's survey took a starved processor for distance, and gave them places of their own. That was not confirmed. It is the first thing to do:
 on a long way, a band should need a gap that is a share of the round trip, or a second survey, and the push should not chain places that no queue has parted.
+
+## Starved processes, and false places
+
+On 1,000 real processes with saturated cores the p99 was 498, 1,120 and 555 ms, against the older layer's 520, 451 and 483. To test the guess above, a cut with 200 nodes, a group of 180, 40 teams and 20 s
+ran on two cores, with `TIDEWATER_LOG=info,tidewater_core=debug`, which logs each claim. Simulated, on seed 1, it has a p50 of 70 ms and a p99 of 153.
+
+A surveyor already takes off the time that an echo lay in its own socket. The mend that was tried has the echo say, in two more bytes, how long the knock lay in the other's.
+Other work shared the cores, and not evenly, so **the times can't be compared**. Each is one run, and none broke a promise.
+
+| | seed | groups divided, of those surveyed | claims | the group of 180 | p50 | p99 |
+|---|--:|--:|--:|---|--:|--:|
+| As it is | 1 | not logged | | | 3,230 | 13,073 |
+| With the mend | 1 | 12 of 23 | 55 | one parted, and back in 4 s | 908 | 5,589 |
+| As it is | 2 | 9 of 22 | 62 | one place | 601 | 2,826 |
+| With the mend | 2 | 7 of 22 | 43 | one place | 549 | 4,626 |
+
+**Confirmed: starved processes divide a flat mesh.** It is mostly small teams.
+
+**Not confirmed: that this makes the tail.** On seed 2, unmended, the two largest groups were never divided, and that of 180 still had a p50 of 620 and a p99 of 2,826.
+On seed 1 all its readers were slow, and not a few. These runs starved far worse than the 1,000 or the 110, so false places may still matter there. Their claims were not logged.
+
+**The mend was not kept.** Groups were divided about as often. The stamp covers only the wait before a datagram is read, and a process may as well lose its processor between reading its clock and sending. That is a guess.
+The mend would also change simulated runs with pauses, in which knocks wait too.
+
+Next: run the 1,000 with claims logged, and once with surveys switched off. That bounds what any mend of the survey can gain.
