@@ -889,3 +889,4 @@ Someone who wrote none of them read the diffs of the older Rust tests, and ran n
 ## One answer after a split
 
 `where a split has removed every inviter…` was new, and had never passed. It expected a reader to see the text of someone whom it still doubts, which the rules forbid. Now the message must arrive marked, and be read after that reader's own answer.
+That found a bug: the mark stayed for good, since only a sender in question was looked at again, and not one who was doubted.
