@@ -890,3 +890,8 @@ Someone who wrote none of them read the diffs of the older Rust tests, and ran n
 
 `where a split has removed every inviter…` was new, and had never passed. It expected a reader to see the text of someone whom it still doubts, which the rules forbid. Now the message must arrive marked, and be read after that reader's own answer.
 That found a bug: the mark stayed for good, since only a sender in question was looked at again, and not one who was doubted.
+
+## The old link's tests of jams
+
+They are compiled only with the feature `old-mesh`, so they no longer run. Those of `jams.rs` were brought over to the new link: `is_congested` stands for `Jam`, bytes for datagrams, and a pipe's limit is 110%.
+**Five that passed on the old link fail on the new, and are known issues.** Nine of the twelve in `subnets.rs` were not brought over. No second reader has seen this, nor the three changes to browser tests above.
