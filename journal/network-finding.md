@@ -92,6 +92,13 @@ A spare knock is padded by a byte, or its receiver would miss the next. Dropping
 A witness at 60% loss passed for a stranger after two echoes that were each followed by silence, which could take 2 s. That now also takes 6 s, and each such echo doubles the tries before it is down.
 So it is waited for longer than a silent one. It can still be given up after those 6 s, which is [the limit of an image](../docs/known-issues.md).
 
+## Heard, and answered elsewhere
+
+On real networks, two who moved behind different NATs never met again in 2 runs of 84. One shook hands with the relay from its outer address before it had noticed its move, and then signed its inner address.
+The relay sent everything there, but still took the outer one for proven, so it asked for no handshake. With no frame of its own to send, it never missed an ack.
+
+A route now forgets where datagrams came from when its address is replaced. Then none of 240 runs failed: one took 13.3 s, and the rest 2.3 at most. Dialling at every move was not tried, since a whole group would do so at once.
+
 ## What is left
 
 1. The start of a split is dear where much is lost. In `harsh.toml` each node sent 720 soundings for musters in the first 15 s, five times the sweep's. A muster should end when another's list arrives.

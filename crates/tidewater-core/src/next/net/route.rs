@@ -177,7 +177,11 @@ impl Route {
         let is_news = addresses.iter().any(is_new);
         if is_news {
             (self.is_hinted, self.revivals) = (self.is_relayed(), 0);
-            self.address = addresses.first().copied();
+            let likeliest = addresses.first().copied();
+            // Behind NAT it may still be where it was. What comes from there must draw a handshake,
+            // or it would be heard for ever, and answered somewhere else.
+            self.source.take_if(|_| self.address != likeliest);
+            self.address = likeliest;
         }
         self.candidates = addresses.to_vec();
         is_news
@@ -217,5 +221,22 @@ impl Route {
         detour.retry_wait = (detour.retry_wait * 2).min(tuning::DIRECT_RETRY.1);
         detour.retry_at = now + detour.retry_wait;
         self.direct().into_iter().chain(self.other_addresses()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_who_names_its_address_behind_nat_must_prove_the_outer_one_again() {
+        let [old, outer, inner] = [1, 2, 3].map(|host| SocketAddr::from(([10, 0, 0, host], 1)));
+        let (person, way, mut route) = (PersonId::default(), Way::Direct(outer), Route::default());
+        route.learn(&[old]);
+        route.on_handshake(&way, true);
+        route.learn(&[inner, outer]);
+        assert!(!route.may_have_come(person, &way));
+        assert_eq!(route.on_handshake(&way, true), Some(outer));
+        assert_eq!(route.way(), Some(way));
     }
 }
