@@ -48,7 +48,21 @@ Tips at first hid twins: a member who has one of them has that name. Four attack
 | `made_up_senders…` | A batch's proofs were not counted. 128 made 2.7 MB, which is no frame, so members differed for good | They end the batch |
 | `large-14` | A node in doubt did not seek those for whom a hello was still queued. Later, an infinite timeout in the link | It seeks them, through relays that have worked |
 | `a_wiped_node_finds_a_lossy_way…` | The one hello to a wiped node was lost. Its predecessor took an echo for its return, and had nothing new to tell | A partner who is back is greeted anyway |
-| `a_wiped_member_fetches…` | It needs about 45 of its 50 kB. Sessions that it warmed up drew hellos, and its own burst of questions made answers be repeated | **Not mended: it fails on about half of all seeds,** with up to 58 kB. No warming in doubt and 16 questions at a time took it there from five in six. What is left is hellos that its new leaf draws. Three questions at a time until it had its key, eight at a time, and a later greeting of who has restarted were no better |
+| `a_wiped_member_fetches…` | It needs about 45 of its 50 kB. Sessions that it warmed up drew hellos, and its own burst of questions made answers be repeated | No warming in doubt and 16 questions at a time took it from failing on five seeds in six to half, and [more](#what-a-wiped-member-is-sent) to a tenth. Three questions at a time until it had its key, eight at a time, and a later greeting of who has restarted were no better |
+
+### What a wiped member is sent
+
+Among 70 members it needs the ledger (9.4 kB), the leaves (10.5), 69 answers (14), their handshakes (4.7) and the packets' own bytes. On seeds 1 to 10 it got 45.3 to 54.3 kB, and five were over 50.
+The push of its new leaf overtook its questions, so that members greeted it besides answering. And it told its heap of each step of its own catching up. Each row adds to the last, and all are only for a large group and a lost disk.
+
+| change | seeds over 50 kB | |
+|---|---|---|
+| Its leaf and its rumours wait until all have answered, or have had their 4 s | 11 of 20 | Members then ask for that leaf |
+| Its hellos don't count that leaf meanwhile, and a second request for all leaves waits 1.5 s | 6 of 30 | Four still got the leaves twice |
+| In doubt it keeps eight leads each for leaves and places | 4 of those 30, and 8 of 80 | With a lead for every answer, the one that was overdue was pushed out, and its 10 kB thrown away |
+
+The median is now 47.5 kB, and the test's own seed gets 46.4. **That is little margin:** seven of the 80 are over by up to 0.8 kB, and seed 80 still gets the leaves twice, which was not traced.
+Two guesses at the second fetch were wrong: that the first holder passed for mute, and that it was asked twice.
 
 ### A removal after a storm of renames
 

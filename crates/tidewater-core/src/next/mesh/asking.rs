@@ -5,7 +5,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::{
     asker::{Lead, Peers},
     gossip::Reason,
-    greetings, link, tips,
+    greetings, leaves, link, tips,
 };
 use crate::{
     context::Context,
@@ -41,7 +41,11 @@ pub fn poll(cx: &mut Context, common: &mut Common, fetch: &mut Fetch) -> Vec<Per
             }
             Readiness::Never => continue,
         }
-        if let Some(turn_at) = turn_after_head(cx, common, &mut lead) {
+        let mut turn_at = turn_after_head(cx, common, &mut lead);
+        if turn_at.is_none() && lead.want.topic() == Topic::Leaves {
+            turn_at = leaves::put_off_refetch(cx, common);
+        }
+        if let Some(turn_at) = turn_at {
             common.mesh.asker.defer(lead, turn_at);
             continue;
         }

@@ -113,7 +113,11 @@ fn say(
     asked: Option<&Hello>,
 ) {
     let hello = hellos.draft(cx, common, peer, tone, asked);
-    let (hello, summary) = (complete(common, peer, hello), summary(common, peer));
+    let (mut hello, summary) = (complete(common, peer, hello), summary(common, peer));
+    // Its new leaf is yet to be pushed, and is not counted, or each who is greeted would ask for it.
+    if hellos.is_canvassing(common) {
+        hello.refreshes = hello.refreshes.saturating_sub(leaves::FIRST_REVISION);
+    }
     // A listener seals nothing until it has its answers, which former members may owe too.
     let is_awaited =
         tone == Tone::Ask && hellos.awaits(peer) || hello.echo.is_some() && common.knows(peer);
@@ -193,6 +197,13 @@ fn has_news(common: &Common, peer: PersonId, hello: &Hello) -> bool {
 /// Notes whether a member has other leaves or places.
 fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello, is_repeat: bool) {
     let differs = has_other_leaves(common, hello);
+    // A node in doubt hears from everyone. So many leads would push out the one whose answer is late,
+    // and that would then be thrown away. The rest are compared again once it has come.
+    let is_crowded = |topic| {
+        let others = common.mesh.wants().filter(|(it, want)| *it != peer && want.topic() == topic);
+        common.is_in_doubt() && common.mesh.is_large() && others.count() >= tuning::FEW
+    };
+    let [has_leaf_leads, has_map_leads] = [Topic::Leaves, Topic::Places].map(is_crowded);
     let Common { keys, mesh, sync, .. } = common;
     // Someone in no epoch is still fetching leaves, and its own comes with its request for a key.
     let has_leaves = hello.head.is_some() || keys.head.tag().is_none();
@@ -242,7 +253,7 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
         };
         // They mostly hold the same, and a commit waits until each has been asked.
         let others = mesh.wants().filter(|(it, want)| *it != peer && want.topic() == Topic::Leaves);
-        if others.count() < tuning::SUCCESSORS || !keys.is_about_to_commit() {
+        if !has_leaf_leads && (others.count() < tuning::SUCCESSORS || !keys.is_about_to_commit()) {
             mesh.asker.note(peer, true, Want::Leaves(hello.leaves), cx.now + wait);
         }
     } else {
@@ -252,7 +263,7 @@ fn compare_keys(cx: &Context, common: &mut Common, peer: PersonId, hello: &Hello
     // Maps of different members differ anyway.
     let is_comparable = hello.ledger == keys.book.digest() || places.serials == 0;
     let may_be_newer = hello.places != places && hello.places.serials >= places.serials;
-    if let Some(head) = hello.head.filter(|_| is_comparable && may_be_newer) {
+    if let Some(head) = hello.head.filter(|_| is_comparable && may_be_newer && !has_map_leads) {
         // One who has a map is pushed each change to it, and a map of many places has many on their way.
         let wait = super::settling_time(cx)
             + tuning::BUSY_ROUND * (mesh.places.count() / tuning::MOST_TRIPS) as u32;

@@ -18,6 +18,9 @@ use crate::{
     tuning,
 };
 
+/// What a revision adds to [`Count::refreshes`] at most: one, and one for a leaf that was a first.
+pub const FIRST_REVISION: u32 = 2;
+
 /// One group's count of its leaves.
 #[derive(Default)]
 pub struct Leaves {
@@ -25,6 +28,8 @@ pub struct Leaves {
     count: Cell<Option<((LeavesDigest, usize), Count)>>,
     /// When first leaves may next be fetched.
     turn_at: Option<Instant>,
+    /// Until when most of them may be on their way, to a node that has lost its disk.
+    awaited_until: Instant,
 }
 
 /// What is known of the leaves of those who stand.
@@ -58,6 +63,18 @@ impl Leaves {
 /// time, and each trickle costs every trunk a request.
 pub fn is_eager(common: &Common) -> bool {
     !common.mesh.is_large() || !common.mesh.is_in_use && common.mesh.places.count() <= tuning::FEW
+}
+
+/// Until when a request for leaves is put off, unless it is to be made now. A node that has lost its disk
+/// lacks them all, and its last request may only be late behind its burst of greetings.
+pub fn put_off_refetch(cx: &Context, Common { keys, mesh, .. }: &mut Common) -> Option<Instant> {
+    let lacks_most = || 2 * mesh.leaves.count(keys).missing > mesh.ring.others().len();
+    (cx.lives.has_lost_one() && mesh.is_large() && lacks_most()).then_some(())?;
+    if cx.now < mesh.leaves.awaited_until {
+        return Some(mesh.leaves.awaited_until);
+    }
+    mesh.leaves.awaited_until = cx.now + tuning::REPEAT_WAIT;
+    None
 }
 
 /// Whether to fetch first leaves from this peer now, though nobody waits for them.

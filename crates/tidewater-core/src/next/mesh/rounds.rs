@@ -72,7 +72,9 @@ impl Rounds {
         self.follow_keys(cx, common);
         self.nudge(cx, common);
         self.ask_unheeded(cx, common, hellos);
-        spread_rumour(cx, common);
+        if !hellos.is_canvassing(common) {
+            spread_rumour(cx, common);
+        }
         if common.mesh.gossip.is_round_due(cx.now) {
             self.round(cx, common, hellos, needs_answers);
         }
