@@ -26,3 +26,14 @@ Under load a group that has yet to be accepted is served last.
 
 A second reader looked at the class for requests about keys, by reading only. A stranger's answers can go in it, but are held to the same rule. A node's own requests are not, and [could be made long](bug-short-stretches-made-long-requests.md).
 The same four keys, when run, [held up the backlog of other groups](bug-stranger-put-its-keys-first.md).
+
+## Again in the new network layer
+
+Answers gave way only once the estimated wait was long, and by then they were in line before urgent messages. The test failed on each of seeds 1 to 12, where the longest estimate was 2.8 to 144 s against a limit of 2 s.
+
+| Tried | Seeds passed | |
+|---|---|---|
+| A request's frames give way whenever 30 KB, or 100 KB, is queued | 12 of 12 each | Not taken: it would touch every request on a busy node |
+| Beyond 100 KB, a request's answer of more than a datagram is backlog if the asker has yet to collect as much | 36 of 36 | Taken |
+
+Not tried: a stranger with many more keys. Each key can still have one answer before urgent messages.

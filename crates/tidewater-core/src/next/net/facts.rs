@@ -169,6 +169,11 @@ impl<T: Clone> Net<T> {
         self.table.totals.held
     }
 
+    /// Those of them that are for this person.
+    pub fn bytes_for(&self, person: PersonId) -> usize {
+        self.table.get(person).map_or(0, |peer| peer.outbox.iter().map(|it| it.bytes.len()).sum())
+    }
+
     /// Those of them that are [`Class::Backlog`], and are not for a suspect.
     pub fn backlog_bytes(&self) -> usize {
         self.table.totals.backlog

@@ -10,6 +10,7 @@ use keys_first::KeysFirst;
 
 pub use crate::seam::{Token, Unsent};
 use crate::{
+    MAX_DATAGRAM_BYTES,
     addresses::{Book, Entry, Outreach, Relay, Source, Standing},
     codec,
     identity::{Profile, Whereabouts},
@@ -98,6 +99,18 @@ impl Transport {
             queued += usize::from(fits) * frame.bytes.len();
             fits
         });
+        // The wait below is only an estimate. It is short while askers ack briskly or are silent, and
+        // they can make it long once their answers are in line. So those are bounded in bytes too.
+        if self.net.queued_bytes() > tuning::UNSEATED_QUEUE_BYTES {
+            for (to, frame) in frames.iter_mut() {
+                if self.net.bytes_for(*to) >= frame.bytes.len()
+                    && frame.bytes.len() > MAX_DATAGRAM_BYTES
+                    && matches!(codec::decode(&frame.bytes), Some(Frame::Talk(_, Talk::Answer(..))))
+                {
+                    frame.class = frame.class.max(Class::Backlog);
+                }
+            }
+        }
         if !frames.is_empty() && self.net.wait_in(Class::Live) > tuning::LONGEST_SEND_WAIT / 2 {
             // But a joiner's group may be a request too, and agreement waits for its requests and hellos.
             // Few requests are open at a time, and a hello replaces the last.
