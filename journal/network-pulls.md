@@ -66,13 +66,19 @@ Two guesses at the second fetch were wrong: that the first holder passed for mut
 
 ### A removal after a storm of renames
 
-`a_removal_by_someone_who_took_part…` **has no margin:** it passed on 5 or 6 of 8 seeds with each of the first three of these, before the ledger's rules changed. Its group is a request at all but one node, and the work of those is rationed.
+`a_removal_by_someone_who_took_part…` **had no margin:** it passed on 5 or 6 of 8 seeds with each of the first three of these, before the ledger's rules changed. Its group is a request at all but one node, and the work of those is rationed.
 Each change of the ledger is charged the whole ledger's weight, so from 2,000 updates on the user's own renames spend the ration, and the node drops what it has acknowledged.
 
 - A ledger is not asked for while its answer would not be looked at. Kept.
 - Others are asked meanwhile. Kept.
 - Whoever spoke while the node was deaf is asked again. Without that a member stayed in a losing epoch, and nobody was going to tell it before a check-in. Kept.
 - Not charging the user's own commands: 0 of 8. The ration then went on more, smaller merges. Dropped.
+- Forgiving a spent ration at each of the user's updates: none of 4 runs ended within 90 s of real time. Dropped.
+- Refusing the user's updates only while the ration is spent: 4 of 7. All agreed, but in three someone was shown as flooding. Dropped.
+- **Refusing renames as `busy` from when the ration is spent until that work is paid off,** which is 8 s or more: 8 of 8. Kept.
+
+The last makes the storm smaller, and no cheaper. A node whose ration is spent still drops frames, and only renames are held back, since settings and joins can be urgent.
+A stranger who keeps the room spent can now stop renames in other requests, until the user accepts those.
 
 ## Fields that broke `saved` with nothing unshown
 

@@ -38,6 +38,8 @@ pub struct Room {
     pub load: Load,
     /// When the work on its ledgers will have been paid off.
     paid_at: Instant,
+    /// The same, as of when that work last spent the whole ration.
+    recovered_at: Instant,
     /// What its groups have written since the disk became short.
     written_bytes: u64,
 }
@@ -46,8 +48,17 @@ impl Room {
     /// Whether its groups hear nothing, until they hold less, time has passed or the user touches them.
     pub fn is_spent(&self, now: Instant) -> bool {
         self.load.held >= tuning::MOST_UNTOUCHED_HELD
-            || self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once)
+            || self.is_overworked(now)
             || self.written_bytes >= tuning::UNTOUCHED_WRITES_WHEN_SHORT
+    }
+
+    fn is_overworked(&self, now: Instant) -> bool {
+        self.paid_at - now >= time_for(tuning::UNTOUCHED_WORK.at_once)
+    }
+
+    /// Whether it has spent all of its work, and has yet to pay that off.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.recovered_at
     }
 
     /// Whether half of its work is spent.
@@ -86,6 +97,9 @@ impl Room {
     /// One of its groups has worked for so many steps, and written so much to a disk that is short.
     pub fn charge(&mut self, now: Instant, steps: u64, written_bytes: u64) {
         self.paid_at = self.paid_at.max(now) + time_for(steps);
+        if self.is_overworked(now) {
+            self.recovered_at = self.paid_at;
+        }
         self.written_bytes += written_bytes;
     }
 }
