@@ -237,6 +237,10 @@ fn known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger() {
     let link = LinkKeys { delay_ms: Some(10.0), ..LinkKeys::default() };
     let (mut mesh, group) = settled_on(Script::start_with(1, 7, link), 7);
     mesh.inflict(AWAY, NodeFault::Kill);
+    // In a request, renames at this pace are refused.
+    for by in (0..7).filter(|&it| it != AWAY) {
+        mesh.command(by, |node, now| node.accept(now, group));
+    }
     for step in 0..600 {
         for by in (0..7).filter(|&it| it != AWAY) {
             mesh.command(by, |node, now| Ok(node.rename(now, group, &format!("{step}")).is_ok()));
