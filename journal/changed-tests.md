@@ -895,3 +895,8 @@ That found a bug: the mark stayed for good, since only a sender in question was 
 
 They are compiled only with the feature `old-mesh`, so they no longer run. Those of `jams.rs` were brought over to the new link: `is_congested` stands for `Jam`, bytes for datagrams, and a pipe's limit is 110%.
 **Five that passed on the old link fail on the new, and are known issues.** Nine of the twelve in `subnets.rs` were not brought over. No second reader has seen this, nor the three changes to browser tests above.
+
+## A storm in an accepted group
+
+`catch_up::known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger` stopped showing its bug once [a request refused renames](network-pulls.md#a-removal-after-a-storm-of-renames) at that pace.
+Its writers now accept the group first, and it shows the bug again. Its seed, renames and limits are the same.
