@@ -91,3 +91,17 @@ The second was not traced: there a third of the group is behind a cut. Neither w
 2. A newcomer to a group of up to 37 must hear every member before it writes. On lossy links that took 17 s, and at a group's founding all pairs shake hands. In larger groups four are enough. To change that is a matter of safety.
 3. After a heal each member asks for about three epochs, one by one, and half of all lists of shelves lead to no request.
 4. Nothing was cut. Lazy first leaves and `Pulse::lateness` are still unmeasured.
+
+## Short queues after a heal
+
+`short-air` leaves readings unshown half a minute after the heal on 4 of seeds 1 to 19: 3, 6, 12 and 17. None of these was kept, since none gained more than chance would. They are on the branch `air-tried`.
+
+| tried | backlog's p99 | unshown |
+|---|---|---|
+| A head that is put off keeps its short turn abroad | Better on 5 of 10 | Seed 3 the same, and 6 from 269 to 3 |
+| No surveys or fetches of the map in a congested heal | Better on 4 of 8 | Seed 3 passes but agrees 4.6 s later, and 6 has 399 |
+| Waiting 1.5 s before asking another member for the same keys | Better on 2 of 8 | Seed 3 has 125, and 6 has 762 |
+| That, and no asking for parked pushes' epochs while catching up | Better on 11 of 19, and the same mean on the nine fresh ones | Only seed 6, with 1,364 |
+
+On seed 3 one cell stays on old epochs for up to 25 s, and backlog waits behind keys. One member asked five peers for the ledger, and four first answered 15 s later, together.
+So look next at the repair of lost `Fetch` frames behind a short queue. That is a guess.
