@@ -117,7 +117,13 @@ impl Bulk {
         }
         let queue = (least / 2.0).clamp(QUEUES.0, QUEUES.1).max(least * LONG_QUEUE);
         let excess = trip - least - queue.max(jitter.min(least.max(RADIO_JITTER)));
+        let growth = stream.growth;
         stream.follow(now, bytes as f32 * stream.byte_time, trip, excess);
+        // Until the jitter is known, a late datagram may be chance, so it does not end the first quickening.
+        // Abroad it must, or streams that begin together overrun a thin link.
+        if place == Place::Home && stream.baselines.values().all(|it| it.latest.len() < SAMPLES) {
+            stream.growth = growth;
+        }
     }
 }
 
