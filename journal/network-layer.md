@@ -88,3 +88,10 @@ course (`harsh` on seeds 3 and 4, and `short-air` on its first), as [they do at 
 It is kept for comparison until both conditions are met.
 
 The list of 33 red tests had been incomplete. The first whole run added 19, of which 12 were `harsh`. Those took longest, and their cause was not in the link, where it was sought: surveys on lossy air cut a flat mesh into dozens of places.
+
+On fresh fields, with the range of three batches' median p99s:
+
+| fields of 80 to 300 nodes | old layer, 53c7e4c7 | new layer, 3b55cea6 |
+|---|---|---|
+| 42 from 8210000 | 26; 6; 2.3 to 16.6 s | 34; 0; 1.6 to 3.8 s |
+| 42 with `labelled = true`, from 8220000 | 25; 8; 4.4 to 23.4 s | 39; 0; 1.2 to 4.0 s |

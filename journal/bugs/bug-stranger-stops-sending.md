@@ -37,3 +37,5 @@ Answers gave way only once the estimated wait was long, and by then they were in
 | Beyond 100 KB, a request's answer of more than a datagram is backlog if the asker has yet to collect as much | 36 of 36 | Taken |
 
 Not tried: a stranger with many more keys. Each key can still have one answer before urgent messages.
+
+With a bound of one uncollected answer, an honest ledger crawled, and a joiner was marked. Two, three and four each pass both tests on their own seeds. It is three.

@@ -101,9 +101,10 @@ impl Transport {
         });
         // The wait below is only an estimate. It is short while askers ack briskly or are silent, and
         // they can make it long once their answers are in line. So those are bounded in bytes too.
+        // An honest asker on a thin link may still lack an earlier answer when it asks again.
         if self.net.queued_bytes() > tuning::UNSEATED_QUEUE_BYTES {
             for (to, frame) in frames.iter_mut() {
-                if self.net.bytes_for(*to) >= frame.bytes.len()
+                if self.net.bytes_for(*to) >= 3 * frame.bytes.len()
                     && frame.bytes.len() > MAX_DATAGRAM_BYTES
                     && matches!(codec::decode(&frame.bytes), Some(Frame::Talk(_, Talk::Answer(..))))
                 {
