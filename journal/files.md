@@ -91,9 +91,11 @@ Jitter counted only up to the least round trip, and each size of datagram learne
 | **The same, but only for sizes with few samples** | 6 to 20 s | 38 s to over 120 | 1.1 to 1.25 |
 | Also, a late trip does not end the first quickening while samples are few | 4 to 15 s | 18 s to over 120 | up to 1.8 |
 
-The last was then kept for streams at home alone. With browsers starving the nodes' cores, a photo had been unsaved after 13 s in 5 of 24 runs, and once in the tests after 45 s. With it that was 1 of 28.
+The last was then kept for streams at home alone. With browsers starving the nodes' cores, a photo had been unsaved after 13 s in 5 of 24 runs, and once in the tests after 45 s. With it that was 1 of 28,
+and the test failed again. So at home the pace is now at least 320 kbit/s. What that costs text on one slow cell is not measured.
+No pace at all, at home and astray, raised the p99 of text to 2.3 times.
 
-So long ways, and starved hosts, are still slow. One late trip sets the growth back to nothing, and it probably should not.
+Long ways are still slow. One late trip sets the growth back to nothing, and it probably should not.
 
 ## Not done
 

@@ -19,6 +19,8 @@ const SAMPLES: usize = 32;
 /// What a datagram carries while a byte takes longer than this, as it does below 800 kbit/s.
 const THIN_BYTES: f32 = 650.0;
 const THIN: Seconds = 10e-6;
+/// For a byte, which is 320 kbit/s. At home a late ack is mostly a busy processor. Slower air is left to the brake.
+const SLOWEST_AT_HOME: Seconds = 25e-6;
 /// Between two datagrams: until one is acknowledged, and at most.
 const FIRST_GAP: Seconds = 0.2;
 const LONGEST_GAP: Seconds = 2.0;
@@ -123,6 +125,9 @@ impl Bulk {
         // Abroad it must, or streams that begin together overrun a thin link.
         if place == Place::Home && stream.baselines.values().all(|it| it.latest.len() < SAMPLES) {
             stream.growth = growth;
+        }
+        if place == Place::Home {
+            stream.byte_time = stream.byte_time.min(SLOWEST_AT_HOME);
         }
     }
 }
