@@ -149,7 +149,7 @@ In a Monte Carlo model only, 32 rows were worse than 16, and a third hop for lon
 
 `saved_ms` p99 in main-failures was 777 ms. **Wrong guess: dead relays.** Of 3,126 ordinary messages two took over
 250 ms, both for want of a second live member. But each restarted node is at once given a message in each group. Those are 7% of all
-messages, and must wait for [listening](../crates/tidewater-core/src/group/listening.rs). Main-failures cut to 60 s, seed 1:
+messages, and must wait for [listening](../crates/tidewater-core/src/group/recovery/listening.rs). Main-failures cut to 60 s, seed 1:
 
 | | `saved_ms` p99 | `rejoin_ms` p99 | `backlog_ms` p99 |
 |---|---|---|---|

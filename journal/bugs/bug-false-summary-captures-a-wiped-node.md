@@ -12,7 +12,7 @@ An empty ledger takes any summary, and a node with a seat never left it.
 
 ## Fix
 
-The node notes its *giver* (`group/giver.rs`). It goes over to the ledger of anyone who stands in its own, if the giver has no seat there. That holds for a day, and until it has heard every member, since a wiped device's clock may jump.
+The node notes its *giver* (`group/recovery/giver.rs`). It goes over to the ledger of anyone who stands in its own, if the giver has no seat there. That holds for a day, and until it has heard every member, since a wiped device's clock may jump.
 
 A thief can try the same on a node that has the true ledger. So the node still waits for the members whom it leaves behind, and asks its user if one of them denies the new giver a seat.
 

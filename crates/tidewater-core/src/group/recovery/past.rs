@@ -1,8 +1,8 @@
 //! Serving [the ledger's past](crate::ledger::backfill), and taking it in.
 
-use super::{common::Common, fetch::Yield};
 use crate::{
     context::Context,
+    group::{common::Common, fetch::Yield},
     ids::PersonId,
     ledger::{
         Offer,

@@ -18,11 +18,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{reminders, reports::Reports};
+use super::reminders;
 use crate::{
     api::MAX_MEMBERS,
     context::Context,
     epochs::Keys,
+    group::reports::Reports,
     ids::{GroupId, PersonId},
     ledger::{Ledger, LedgerDigest, book::Book, update::Update},
     records::{Key, Records, Table},

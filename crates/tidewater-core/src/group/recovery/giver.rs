@@ -3,9 +3,10 @@
 //! A node with no ledger can check no summary, and whoever knows a group's ID can make one up. If it
 //! lists real members they will show theirs, in which the liar has no seat.
 
-use super::{common::Common, doubt::Doubt};
+use super::doubt::Doubt;
 use crate::{
     context::Context,
+    group::common::Common,
     ids::PersonId,
     ledger::{Ledger, update::SignedUpdate},
     records::{Key, Table},

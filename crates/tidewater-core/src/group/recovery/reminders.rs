@@ -1,9 +1,9 @@
 //! What members tell each other so that one who has lost its memory can find that out, and make up for it.
 
-use super::common::Common;
 use crate::{
     context::Context,
     epochs::header::Header,
+    group::common::Common,
     identity::CardTag,
     ids::{GroupId, Number, PersonId, UpdateId},
     ledger::{book::Book, update::Update},

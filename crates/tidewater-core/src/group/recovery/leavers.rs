@@ -9,10 +9,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{common::Common, listening::Listening};
+use super::listening::Listening;
 use crate::{
     context::Context,
     epochs::Keys,
+    group::common::Common,
     ids::{PersonId, UpdateId},
     ledger::{Ledger, LedgerDigest, book::Book, seats::Seat},
     seam::GroupView,

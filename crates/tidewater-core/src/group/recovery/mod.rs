@@ -1,0 +1,19 @@
+//! Coming back: what a node has to find out after a start, before it may seal.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | [`listening`] | Any disk may be old, so the members in reach are heard first. |
+//! | [`doubt`] | A disk that is known to be old has to hear them all. |
+//! | [`hearing`] | What their answers show to those two. |
+//! | [`reminders`] | What members hand back, so that a node can find out what it has lost. |
+//! | [`leavers`] | Former members may be the only holders of its last messages. |
+//! | [`giver`] | An empty disk has its ledger on one peer's word. |
+//! | [`past`] | It then fetches what came before that. |
+
+pub(crate) mod doubt;
+pub(super) mod giver;
+pub(super) mod hearing;
+mod leavers;
+pub(super) mod listening;
+pub(super) mod past;
+pub(super) mod reminders;
