@@ -33,6 +33,8 @@ const STEPS: &[Step] = &[
     |records| records.append_to_all(Table::Report, &[2]),
     // To 11: an inbox no longer keeps the clocks by which a backup's drafts were placed.
     |records| records.rewrite_all(Table::Inbox, undate_inbox),
+    // To 12: new rows and variants.
+    |_| {},
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

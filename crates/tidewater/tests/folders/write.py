@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Has a release's own program write the data folders of a team and of an organisation.
 
-    write.py PROGRAM OUT team|organisation|guests [--freeze]
+    write.py PROGRAM OUT team|organisation|guests|shift [--freeze]
 
 Each folder gets a `shown.json`: what its node last answered, and what the tests need to know of it. With
 `--freeze`, the files that mean nothing after a stop are left out. See README.md.
 """
 
+import base64
 import http.client
 import json
 import random
@@ -195,9 +196,9 @@ def team():
     ana.note()
 
 
-def organisation():
-    base, boat, medic, radio = everyone = [Node(name) for name in ["Base", "Boat", "Medic", "Radio"]]
-    office = OUT / "office"
+def equip(everyone: list[Node]) -> str:
+    """Starts them from a kit, in which the first is an officer. Gives their group."""
+    base, office = everyone[0], OUT / "office"
     office.mkdir()
     (office / "words").write_text("dry socks")
     rows = "".join(f"{it.ip}:{PORT},{it.name},{it.name} crew,{'yes' * (it is base)},River\n" for it in everyone)
@@ -212,6 +213,12 @@ def organisation():
     shutil.rmtree(office)
     for node in everyone:
         node.join(river)
+    return river
+
+
+def organisation():
+    base, boat, medic, radio = everyone = [Node(name) for name in ["Base", "Boat", "Medic", "Radio"]]
+    river = equip(everyone)
     radio.say(river, [base, boat, medic], "Radio check")
     order = base.say(river, [boat, medic], "Return to base", acknowledge="everyone")
     medic.acknowledge(river, base, order)
@@ -273,9 +280,53 @@ def guests() -> None:
     base.note(f"/v1/log/marks/{marked}", f"/v1/groups/{river}/renamed")
 
 
+def shift() -> None:
+    """What format 10 could not store: files, versions of messages, answers, unsent drafts and keepsakes."""
+    base, boat, medic = everyone = [Node(name) for name in ["Base", "Boat", "Medic"]]
+    river = equip(everyone)
+    path = f"/v1/groups/{river}"
+
+    def attach(node: Node, text: str) -> str:
+        upload = {"name": "gauge.txt", "bytes": base64.b64encode(text.encode() * 100).decode()}
+        return node.once(f"{path}/files", upload | {"message": {"text": text, "retry_key": text}})
+
+    file = attach(boat, "A file that all hold")
+    order = base.say(river, [boat, medic], "Go to the north ramp", acknowledge="everyone")
+    draft = base.get(f"{path}/messages/{order}/correction")["correction"]
+    order = base.say(river, [boat, medic], "No, the south", acknowledge="everyone", extensions=draft["extensions"])
+    medic.once(f"{path}/messages/{order}/unable", {"text": "No fuel", "retry_key": "unable"})
+    slip = boat.say(river, [base, medic], "A slip")
+    boat.say(river, [base, medic], "Ignore", extensions=[{"revise": {"of": slip, "is_withdrawn": True}}])
+    for node in everyone:
+        until("the file is whole", lambda it=node: it.get(f"{path}/messages/{file}/file")["state"] == "whole")
+        until("the answer has come", lambda it=node: "No fuel" in json.dumps(it.events()))
+        node.read_all(river)
+        until("it has papers", lambda it=node: len((it.data / "identity").read_text().splitlines()) > 1)
+    for node in everyone:
+        node.stop()
+    medic.start()
+    medic.call("POST", f"{path}/messages", {"text": "A draft in a backup"})
+    medic.stop()
+    shutil.copytree(medic.data, OUT / "backup")
+    shutil.rmtree(medic.data)
+    (OUT / "backup").rename(medic.data)
+    for node in everyone:
+        node.start()
+    until("the draft is unsent", lambda: medic.get(f"{path}/unsent"))
+    # Nothing tells a client that a trustee has its keepsake.
+    time.sleep(40)
+    agree(river, *everyone)
+    for node in everyone:
+        node.note(f"{path}/messages/{file}/file", f"{path}/unsent")
+    for node in everyone:
+        node.stop()
+    base.start()
+    base.note(f"{path}/messages/{attach(base, 'A file that waits')}/file")
+
+
 OUT.mkdir(parents=True)
 try:
-    {"team": team, "organisation": organisation, "guests": guests}[sys.argv[3]]()
+    {"team": team, "organisation": organisation, "guests": guests, "shift": shift}[sys.argv[3]]()
 finally:
     for process in filter(None, (it.process for it in NODES)):
         process.kill()

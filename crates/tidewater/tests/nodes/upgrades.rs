@@ -33,6 +33,7 @@ const TEAM: [&str; 3] = ["0.1.0/team/ana", "0.1.0/team/ben", "0.1.0/team/cruz"];
 const ORGANISATION: [&str; 3] =
     ["0.1.0/organisation/base", "0.1.0/organisation/boat", "0.1.0/organisation/medic"];
 const GUESTS: [&str; 3] = ["format-10/base", "format-10/medic", "format-10/guest"];
+const SHIFT: [&str; 3] = ["format-11/base", "format-11/boat", "format-11/medic"];
 /// What the team's devices had yet to get out.
 const WAITING: [&str; 3] = ["Waiting for anyone", "Sent, and not yet saved", "Waiting in doubt"];
 
@@ -174,7 +175,8 @@ fn start_together(folders: &[TempDir]) -> Vec<Node> {
 
 #[test]
 fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read() {
-    for name in TEAM.iter().chain(&ORGANISATION).chain(&GUESTS).chain(&["0.1.0/team/dee"]) {
+    for name in [TEAM, ORGANISATION, GUESTS, SHIFT].as_flattened().iter().chain(&["0.1.0/team/dee"])
+    {
         let folder = as_written(name);
         let (mut node, then) = (Node::start_in(folder.path(), &PRIVATE), shown(folder.path()));
         assert_shows(&node, &then);
@@ -225,6 +227,30 @@ fn a_guest_who_waits_in_folders_of_format_10_is_let_in_and_the_guest_of_the_dist
     eventually("the guest is in", || groups(&nodes[2])[0]["standing"] == "member");
     assert_they_chat_on(&nodes);
     assert_eq!(groups(&nodes[0])[0]["members"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn folders_of_format_11_keep_their_files_their_keepsakes_and_an_unsent_draft() {
+    let has_keepsake =
+        |name| rows_after(copy_of(&kept(name)).path(), |_| {}).iter().any(|it| it.0[0] == 71);
+    assert!(SHIFT.into_iter().any(has_keepsake));
+    let folders = SHIFT.map(as_written);
+    let nodes = start_together(&folders);
+    let river = format!("/v1/groups/{}", groups(&nodes[0])[0]["id"].as_str().unwrap());
+    for text in ["A file that all hold", "A file that waits"] {
+        await_texts(&nodes[2], &[text]);
+        let event =
+            events(&nodes[2]).into_iter().find(|it| it["what"]["shown"]["content"]["text"] == text);
+        let (id, out) =
+            (event.unwrap()["what"]["shown"]["id"].clone(), folders[2].path().join(text));
+        nodes[2].cli(&["fetch", "River", id.as_str().unwrap(), "--out", out.to_str().unwrap()]);
+        assert_eq!(fs::read_to_string(out).unwrap(), text.repeat(100));
+    }
+    let draft = get(&nodes[2], &format!("{river}/unsent"))[0]["id"].clone();
+    let path = format!("{river}/unsent/{}", draft.as_str().unwrap());
+    nodes[2].api.post::<Value>(&path, json!({})).unwrap();
+    await_texts(&nodes[1], &["A draft in a backup"]);
+    assert_they_chat_on(&nodes);
 }
 
 #[test]
