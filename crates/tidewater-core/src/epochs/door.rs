@@ -1,16 +1,10 @@
 //! The door: the one way by which a read key leaves a node.
 //!
-//! It is sealed with HPKE (RFC 9180, base mode, X25519, HKDF-SHA256 and ChaCha20-Poly1305). Any
-//! holder may do that, and the receiver need not trust them, since the header commits to the key.
+//! Any holder may seal it, and the receiver need not trust them, since the header commits to the key.
 
-use hpke::{
-    Deserializable, Kem as _, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305,
-    kdf::HkdfSha256,
-};
+use hpke::Kem as _;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteArray;
-use zeroize::Zeroizing;
 
 use super::{
     handovers,
@@ -21,7 +15,7 @@ use super::{
 use crate::{
     codec,
     ids::{EpochHash, PersonId},
-    work,
+    wrapped::WrappedKey,
 };
 
 /// Whether an epoch's key may be sealed to a leaf: only if the epoch lists its owner, and it is
@@ -38,10 +32,7 @@ pub fn admits(epoch: &Epoch, leaf: &Leaf, forebears: &[PersonId]) -> bool {
 
 /// A read key that only the holder of one leaf's secret can open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SealedKey {
-    encapsulated: [u8; 32],
-    ciphertext: ByteArray<48>,
-}
+pub struct SealedKey(WrappedKey);
 
 impl SealedKey {
     /// Seals a key, unless the door is shut or the leaf is a point of low order.
@@ -50,37 +41,17 @@ impl SealedKey {
         key: &ReadKey,
         leaf: &Leaf,
         forebears: &[PersonId],
-        mut rng: impl CryptoRng,
+        rng: impl CryptoRng,
     ) -> Option<SealedKey> {
         admits(epoch, leaf, forebears).then_some(())?;
-        work::count(|work| work.key_agreements += 2);
-        let (encapsulated, ciphertext) =
-            hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
-                &OpModeS::Base,
-                &Deserializable::from_bytes(&leaf.key).ok()?,
-                &info(epoch.id.hash, leaf),
-                &*key.0,
-                &[],
-                &mut rng,
-            )
-            .ok()?;
-        let ciphertext = ByteArray::new(ciphertext.try_into().ok()?);
+        let wrapped = WrappedKey::new(&leaf.key, &info(epoch.id.hash, leaf), &key.0, rng)?;
         handovers::note(leaf.person, key);
-        Some(SealedKey { encapsulated: encapsulated.to_bytes().into(), ciphertext })
+        Some(SealedKey(wrapped))
     }
 
     /// What was sealed, if it was for this epoch and leaf. The header has yet to confirm it.
     pub fn open(&self, epoch: EpochHash, leaf: &Leaf, secret: &LeafSecret) -> Option<ReadKey> {
-        work::count(|work| work.key_agreements += 2);
-        let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
-            &OpModeR::Base,
-            &Kem::derive_keypair(&*secret.0).0,
-            &Deserializable::from_bytes(&self.encapsulated).ok()?,
-            &info(epoch, leaf),
-            &*self.ciphertext,
-            &[],
-        );
-        Some(ReadKey::from(*Zeroizing::new(plaintext.ok()?).first_chunk()?))
+        self.0.open(&Kem::derive_keypair(&*secret.0).0, &info(epoch, leaf)).map(ReadKey)
     }
 }
 
