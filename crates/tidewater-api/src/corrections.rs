@@ -48,6 +48,10 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         let advice = "an answer to an order is changed by answering that order again";
         return Err(Problem::new(StatusCode::CONFLICT, "is_an_answer", advice));
     }
+    if named.pin().is_some() || named.handover().is_some() || named.is_silent() {
+        let advice = "a brief is changed by pinning another, and a handover can't be taken back";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
     let version = named.version(group);
     let fate = api.node.read(move |node, _| Ok(node.fate(version))).await?;
     let mut current =

@@ -16,8 +16,7 @@ use utoipa_axum::routes;
 
 use super::{
     Api, Json, MAX_BODY_BYTES, Path, Problem, Reply, Routes,
-    messages::{Accepted, Draft},
-    people,
+    messages::{self, Accepted, Draft},
     strict::Object,
 };
 
@@ -87,13 +86,10 @@ async fn send_file(api: Api, Path(group): Path<GroupId>, body: Body) -> Reply<Ac
     let seal =
         move || Ok::<_, Problem>(sealer.seal(&name, &decode(&preview)?, &decode(&bytes)?)?);
     let file = api.aside(seal).await??;
-    let id = api.node.command(move |node, now| {
-        if people::is_deserted(node, now, group)? {
-            return Ok(None);
-        }
-        node.send_file(now, file, content, &extensions, retry_key.as_deref()).map(Some)
-    });
-    Ok(Json(Accepted { id: id.await?.ok_or_else(people::deserted)? }))
+    messages::accept(api, group, move |node, now| {
+        node.send_file(now, file, content, &extensions, retry_key.as_deref())
+    })
+    .await
 }
 
 fn decode(text: &str) -> Result<Vec<u8>, Problem> {
@@ -133,11 +129,16 @@ async fn file_bytes(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
 ) -> Result<impl IntoResponse, Problem> {
+    Ok((INERT, read(&api, group, id).await?))
+}
+
+/// All of a message's file, if it is whole.
+pub(crate) async fn read(api: &Api, group: GroupId, id: MessageId) -> Result<Vec<u8>, Problem> {
     let mut bytes = Vec::new();
     loop {
         let offset = bytes.len() as u32;
         match api.node.inquire(move |node, now| node.read_file(now, group, id, offset)).await? {
-            more if more.is_empty() => return Ok((INERT, bytes)),
+            more if more.is_empty() => return Ok(bytes),
             more => bytes.extend_from_slice(&more),
         }
     }

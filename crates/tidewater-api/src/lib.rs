@@ -7,8 +7,10 @@ pub mod app;
 pub mod corrections;
 mod events;
 pub mod files;
+pub mod forwards;
 pub mod groups;
 pub mod handle;
+pub mod handover;
 pub mod host;
 pub mod log;
 pub mod logbook;
@@ -78,6 +80,8 @@ pub fn routes() -> Routes {
         .merge(messages::routes())
         .merge(files::routes())
         .merge(corrections::routes())
+        .merge(handover::routes())
+        .merge(forwards::routes())
         .merge(events::routes())
         .merge(search::routes())
         .merge(log::routes())

@@ -67,9 +67,8 @@ impl Draft {
             extensions,
             retry_key,
         } = self;
-        if extensions.iter().any(|it| it.part().kind == Extension::FILE) {
-            let advice =
-                "a file can't be named by an extension; post its bytes to the group's /files";
+        if extensions.iter().any(Extension::is_of_node) {
+            let advice = "only a node makes that kind of extension; post a file's bytes to the group's /files, and a handover to its /handovers";
             let status = axum::http::StatusCode::BAD_REQUEST;
             return Err(super::Problem::new(status, "bad_extension", advice));
         }
@@ -108,7 +107,7 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
     .await
 }
 
-async fn accept(
+pub(crate) async fn accept(
     api: Api,
     group: GroupId,
     send: impl FnOnce(&mut Node, Now) -> Result<MessageId, Error> + Send + 'static,

@@ -103,6 +103,11 @@ impl From<Error> for Problem {
             Error::UnknownFile => (StatusCode::NOT_FOUND, "unknown_file"),
             Error::FileNotHere => (StatusCode::CONFLICT, "file_not_here"),
             Error::FileUnreadable => (StatusCode::CONFLICT, "file_unreadable"),
+            Error::BadPin => (StatusCode::BAD_REQUEST, "bad_pin"),
+            Error::BadHandover => (StatusCode::CONFLICT, "bad_handover"),
+            Error::HandoverTooLong => (StatusCode::PAYLOAD_TOO_LARGE, "handover_too_long"),
+            Error::NotHandedOver => (StatusCode::NOT_FOUND, "not_handed_over"),
+            Error::NotCaughtUp => (StatusCode::CONFLICT, "not_caught_up"),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         };

@@ -1,6 +1,7 @@
 // One entry of the timeline: a message, or a notice about the group.
 
 import { openUnable } from "../dialogs/corrections.js";
+import { HandoverNote } from "../dialogs/handover.js";
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
 import { MessageFile } from "../files/view.js";
@@ -137,6 +138,7 @@ function Message({ group, entry, message, continues, onShow }) {
                   message=${message}
                   isWithdrawn=${entry.fate?.state === "withdrawn"}
                 />
+                <${HandoverNote} group=${group} entry=${entry} />
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
                 ${message.extensions?.some((it) => it.unknown) && html`<p class="quote">${t.unknownPart}</p>`}

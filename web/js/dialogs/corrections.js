@@ -7,13 +7,22 @@ import { closeDialog, go, groupById, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
+import { TextField, useRetryKey } from "../widgets/text-field.js";
 import { asksMe, gistOf, messageOf, placeName } from "../words/entries.js";
 import { readMentions } from "../words/mentions.js";
 import { mayWrite, othersIn } from "../words/network.js";
 import { isMe, listOf, tagOf } from "../words/people.js";
 import { parsePosition } from "../words/position.js";
 import { isolated, wellFormed } from "../words/text.js";
-import { answerOf, fateOf, isVoid, lead, revisionOf } from "../words/versions.js";
+import {
+  answerOf,
+  fateOf,
+  handoverOf,
+  isVoid,
+  lead,
+  pinOf,
+  revisionOf,
+} from "../words/versions.js";
 
 /** @typedef {import("../words/versions.js").Message} Message */
 /**
@@ -29,9 +38,6 @@ import { answerOf, fateOf, isVoid, lead, revisionOf } from "../words/versions.js
 /** @param {Entry} entry */
 const pathOf = (entry) => `/groups/${entry.group}/messages/${messageOf(entry).id}`;
 
-/** A second tap after a lost answer must not send it twice. */
-const useRetryKey = () => useState(() => crypto.getRandomValues(new Uint32Array(4)).join("-"))[0];
-
 /**
  * A message's versions, and the ways to change or decline it.
  * @param {{ entry: Entry }} props
@@ -40,7 +46,8 @@ export function Changes({ entry }) {
   const [group, message] = [groupById(entry.group), messageOf(entry)];
   const isSettled = revisionOf(message)?.is_withdrawn && entry.fate?.state !== "rivalled";
   const holds = mayWrite(group) && !isVoid(entry.fate);
-  const isMine = isMe(message.sender) && !answerOf(message) && entry.delivery?.state !== "unsent";
+  const isFixed = answerOf(message) || pinOf(message) || handoverOf(message);
+  const isMine = isMe(message.sender) && !isFixed && entry.delivery?.state !== "unsent";
   const mayChange = holds && isMine && !isSettled;
   const mayDecline = holds && asksMe(group, message) && !entry.unable;
   const later = entry.fate?.current[0];
@@ -64,15 +71,6 @@ export function Changes({ entry }) {
 
 /** @param {Entry} entry */
 export const openUnable = (entry) => openDialog(() => html`<${Unable} entry=${entry} />`);
-
-/** @param {{ label: string, text: string, setText: (text: string) => void }} props */
-function TextField({ label, text, setText }) {
-  /** @param {{ target: HTMLTextAreaElement }} event */
-  const onInput = ({ target }) => setText(target.value);
-  return html`<label class="field">
-    ${label}<textarea rows="3" dir="auto" value=${text} onInput=${onInput} autofocus />
-  </label>`;
-}
 
 /** @param {{ entry: Entry }} props */
 function Unable({ entry }) {

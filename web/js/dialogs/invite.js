@@ -14,6 +14,7 @@ import { PeopleList } from "../widgets/people-list.js";
 import { Scanner, readCode } from "../widgets/scanner.js";
 import { labelOf } from "../words/people.js";
 import { isolated } from "../words/text.js";
+import { useSharing } from "./handover.js";
 import { DiscoverySwitch } from "./my-card.js";
 
 const CARDS = /tidewater:[\w-]+/g;
@@ -30,6 +31,7 @@ function Invite({ group }) {
   useEffect(() => void (state.link === "up" && setError(null)), [state.link]);
   const nearby = useAnswer("/nearby", state.revision) ?? [];
   const members = new Set(group.members.map(({ id }) => id));
+  const sharing = useSharing(group, [...chosen.keys()]);
 
   async function take(sources) {
     setError(null);
@@ -69,6 +71,7 @@ function Invite({ group }) {
     const cardOf = async ({ id, card }) => card ?? (await api.get(`/people/${id}`)).card;
     const cards = await Promise.all([...chosen.values()].map(cardOf));
     await api.post(`/groups/${group.id}/members`, { cards });
+    await sharing.share();
   }
 
   // The page's own tags cover only those who are in a group.
@@ -98,7 +101,7 @@ function Invite({ group }) {
     <${CommandDialog}
       title=${t.addPeople}
       verb=${verb}
-      disabled=${chosen.size === 0}
+      disabled=${chosen.size === 0 || !sharing.isReady}
       command=${add}
     >
       <label class="field">
@@ -118,6 +121,7 @@ function Invite({ group }) {
       <input ref=${picker} type="file" accept="image/*" multiple hidden onChange=${takePictures} />
       <${Problem} error=${error} />
       <${PeopleList} sections=${sections} />
+      ${chosen.size > 0 && sharing.choice}
       <div><${DiscoverySwitch} /></div>
       <p class="hint">${t.addNote}</p>
     <//>

@@ -19,6 +19,8 @@ import { NOTATIONS } from "../words/position.js";
 import { sentAt } from "../words/text.js";
 import { lead } from "../words/versions.js";
 import { Changes } from "./corrections.js";
+import { ForwardButton } from "./forward.js";
+import { HandoverNote } from "./handover.js";
 import { MessageMark } from "./log.js";
 import { openMyPosition } from "./position.js";
 import { RollCall } from "./roll-call.js";
@@ -27,7 +29,7 @@ export const openMessage = (entry) =>
   openDialog(() => groupById(entry.group) && html`<${MessageDialog} entry=${entry} />`);
 
 /** Closes the dialog once its message has expired. */
-function useExpiry(entry) {
+export function useExpiry(entry) {
   const { id } = messageOf(entry);
   useEffect(() => {
     const self = state.dialog;
@@ -73,6 +75,7 @@ function MessageDialog({ entry }) {
       >
         <${UserText} text=${lead(message) + (content.text || gist(content))} />
       </p>
+      <${HandoverNote} group=${group} entry=${entry} />
       <${Changes} entry=${entry} />
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
@@ -83,6 +86,7 @@ function MessageDialog({ entry }) {
       <div class="buttons even">
         ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}
         ${entry.quoted && html`<button onClick=${closeAnd(() => go({ group: group.id, message: entry.quoted.id }))}>${t.showAnswered}</button>`}
+        <${ForwardButton} entry=${entry} />
         ${canWrite && html`<button disabled=${busy} onClick=${runAndClose(() => writeTo(sender))}>${t.writePrivately}</button>`}
         ${mayWrite(group) && html`<button class=${waits || mine ? "" : "primary"} autofocus=${!mine && !waits} onClick=${closeAnd(reply)}><${Icon} name="reply" />${t.reply}</button>`}
         ${waits && html`<button class="primary wide" disabled=${busy} onClick=${runAndClose(() => settle(entry))}>${owesAnswer(group, entry) ? t.acknowledge : t.seen}</button>`}

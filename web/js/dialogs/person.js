@@ -24,6 +24,7 @@ import {
 import { isolated } from "../words/text.js";
 import { AdminButton } from "./admins.js";
 import { openBlock } from "./blocked.js";
+import { openSharing } from "./handover.js";
 import { openMyCard } from "./my-card.js";
 import { openRevoke } from "./organisation.js";
 
@@ -84,6 +85,7 @@ function Person({ group, id }) {
           : html`<button onClick=${() => openInviteAgain(group, id)}>${t.inviteAgain}</button>`)
       }
       ${mayChange && isIn(group, id) && html`<${AdminButton} group=${group} id=${id} />`}
+      ${isIn(group, id) && !group.is_request && !partnerIn(group) && html`<button onClick=${() => openSharing(group, id)}>${t.handover.share}</button>`}
       ${group.declined_replacements.filter(({ old }) => old === id).map(offerAgain)}
       <button onClick=${() => openBlock(id, name)}>${t.blockInvitations}</button>
       <${Problem} error=${error} />

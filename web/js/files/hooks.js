@@ -10,7 +10,7 @@ import { pictureIn, soundIn } from "./kinds.js";
 const LOOKS_MS = { first: 40, fetching: 500, idle: 3000 };
 
 /** @typedef {import("./kinds.js").Bytes} Bytes */
-/** @typedef {{ state: "whole" | "absent" | "fetching" | "sought" | "no_room", held: number }} Progress */
+/** @typedef {{ state: "whole" | "absent" | "fetching" | "sought" | "no_room", held: number, size: number }} Progress */
 /** @typedef {{ url: string, isSound: boolean, ratio: number }} Media `url` is empty if it is neither picture nor sound. */
 
 /**

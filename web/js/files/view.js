@@ -60,8 +60,8 @@ function FileView({ group, message, file, inFull }) {
   `;
 }
 
-/** @type {(file: Named, progress?: import("./hooks.js").Progress) => string} */
-function noteOn({ size }, progress) {
+/** @type {(file: { size: number }, progress?: import("./hooks.js").Progress) => string} */
+export function noteOn({ size }, progress) {
   if (progress?.state === "fetching") return t.files.soFar(sizeOf(progress.held), sizeOf(size));
   if (progress?.state === "sought") return t.files.sought;
   return progress?.state === "no_room" ? t.files.noRoom : sizeOf(size);

@@ -5,8 +5,12 @@ import { locale, t } from "../strings/index.js";
 
 /** @typedef {{ name: string, size: number, preview: string }} Named What a message says of its file. */
 
-/** @type {(message: { extensions?: { file?: Named }[] }) => Named | undefined} */
-export const fileOf = ({ extensions }) => extensions?.find((it) => it.file)?.file;
+/**
+ * What its sender has attached. A handover's own file is not for showing.
+ * @type {(message: { extensions?: { file?: Named, handover?: object }[] }) => Named | undefined}
+ */
+export const fileOf = ({ extensions = [] }) =>
+  extensions.some((it) => it.handover) ? undefined : extensions.find((it) => it.file)?.file;
 
 /**
  * How it is laid out. Whether it is then shown or played is for its bytes to say.

@@ -112,6 +112,50 @@ export default {
   // Orders, and where a message has got to.
   order: "Order",
   acknowledge: "Acknowledge",
+  brief: {
+    title: "Brief",
+    pinned: "Pinned as the brief",
+    takenDown: "Brief taken down",
+    none: "Nothing is pinned. A brief stays above the conversation, and is given to whoever joins.",
+    rivals: (count) => `Brief, in ${count} versions`,
+    rivalsNote: "These were pinned without knowing of each other. A new brief replaces them all.",
+    pinnedBy: (name, time) => `By ${name}, ${time}`,
+    passedOnBy: (name, time) => `Passed on by ${name}, ${time}`,
+    write: "Write a brief",
+    change: "Change",
+    takeDown: "Take down",
+    label: "What everyone needs to know",
+    pin: "Pin",
+    joinersRead: "Whoever joins later reads it too.",
+  },
+  handover: {
+    title: "Earlier messages",
+    share: "Share earlier messages",
+    shareWith: (name) => `Share with ${name}`,
+    nothing: "None",
+    verb: "Share",
+    plan: (count) =>
+      count > 0
+        ? `Messages to share: ${count}. The group is told.`
+        : "They lack no message of those hours.",
+    misdated: (count) => `Left out, since the clocks disagree on their time: ${count}.`,
+    told: (count, since, names) =>
+      `Shared ${count === 1 ? "1 message" : `${count} messages`} since ${since} with ${names}.`,
+    read: "Read them",
+    incomplete: (name) => `Shared by ${name}, and may be incomplete. The latest is first.`,
+    checking: "Checking who wrote them…",
+    refused: (count) => `Left out as false: ${count}.`,
+    earlier: "Show earlier ones",
+    outdated: "Corrected or withdrawn since",
+    noMember: "No member now",
+  },
+  forward: {
+    verb: "Forward",
+    title: "Forward to",
+    mark: "Forwarded",
+    note: "The copy goes in your name, and does not say who wrote it or where.",
+    outlasts: "It is not erased when this message is.",
+  },
   changes: {
     correction: "Correction",
     withdrawal: "Withdrawal",
@@ -641,7 +685,8 @@ export default {
   fromCards: "From cards",
   nearby: "Nearby",
   fromYourGroups: "From your groups",
-  addNote: "They can be out of reach now. They will read only what is sent after they are added.",
+  addNote:
+    "They can be out of reach now. They will read only what is sent after they are added, the brief, and what you share.",
 
   // My card, and this device's settings.
   cardAsCode: "Your contact card as a QR code",
@@ -788,6 +833,15 @@ export default {
   },
 
   errors: {
+    bad_pin: "A brief has at most about 4,000 letters. Shorten it.",
+    bad_handover:
+      "Nothing was shared. Earlier messages go to at most 100 members at once, and to nobody who waits to be let in or was ever removed as untrusted.",
+    handover_too_long: "Those hours have too many messages. Choose fewer.",
+    nothing_to_share: "They lack no message of those hours.",
+    not_caught_up:
+      "Nothing was shared, since your messages still wait. Once they go, open that person among the members, and share from there.",
+    not_forwarded: "That message can't be forwarded. It may have been corrected or withdrawn.",
+    file_not_here: "Its file is not on this device yet. Fetch it first.",
     no_answer: "Tidewater is not answering on this device. Start it, and try again.",
     out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",

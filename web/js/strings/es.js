@@ -113,6 +113,51 @@ export default {
   // Orders, and where a message has got to.
   order: "Orden",
   acknowledge: "Enterado",
+  brief: {
+    title: "Resumen",
+    pinned: "Fijado como resumen",
+    takenDown: "Resumen retirado",
+    none: "No hay nada fijado. Un resumen queda sobre la conversación, y lo recibe quien se une.",
+    rivals: (count) => `Resumen, en ${count} versiones`,
+    rivalsNote: "Se fijaron sin saber unos de otros. Un resumen nuevo los sustituye a todos.",
+    pinnedBy: (name, time) => `Lo fijó: ${name}, ${time}`,
+    passedOnBy: (name, time) => `Lo transmitió: ${name}, ${time}`,
+    write: "Escribir un resumen",
+    change: "Cambiar",
+    takeDown: "Retirar",
+    label: "Lo que todos deben saber",
+    pin: "Fijar",
+    joinersRead: "Quien se una más tarde también lo leerá.",
+  },
+  handover: {
+    title: "Mensajes anteriores",
+    share: "Compartir mensajes anteriores",
+    shareWith: (name) => `Compartir con ${name}`,
+    nothing: "Ninguno",
+    verb: "Compartir",
+    plan: (count) =>
+      count > 0
+        ? `Mensajes por compartir: ${count}. Se avisa al grupo.`
+        : "No les falta ningún mensaje de esas horas.",
+    misdated: (count) => `Se omiten, porque los relojes no coinciden en su hora: ${count}.`,
+    told: (count, since, names) =>
+      `Compartió ${count === 1 ? "1 mensaje" : `${count} mensajes`} (desde ${since}) con ${names}.`,
+    read: "Leerlos",
+    incomplete: (name) =>
+      `Los compartió ${name}, y pueden estar incompletos. El último va primero.`,
+    checking: "Comprobando quién los escribió…",
+    refused: (count) => `Se omiten por falsos: ${count}.`,
+    earlier: "Mostrar los anteriores",
+    outdated: "Corregido o retirado después",
+    noMember: "Ya no es miembro",
+  },
+  forward: {
+    verb: "Reenviar",
+    title: "Reenviar a",
+    mark: "Reenviado",
+    note: "La copia va a tu nombre, y no dice quién la escribió ni dónde.",
+    outlasts: "No se borra cuando se borra este mensaje.",
+  },
   changes: {
     correction: "Corrección",
     withdrawal: "Retirada",
@@ -651,7 +696,8 @@ export default {
   fromCards: "De tarjetas",
   nearby: "Cerca",
   fromYourGroups: "De tus grupos",
-  addNote: "Pueden estar fuera de alcance ahora. Solo leerán lo que se envíe después de añadirlos.",
+  addNote:
+    "Pueden estar fuera de alcance ahora. Solo leerán lo que se envíe después de añadirlos, el resumen y lo que compartas.",
 
   // My card, and this device's settings.
   cardAsCode: "Tu tarjeta de contacto como código QR",
@@ -802,6 +848,15 @@ export default {
   },
 
   errors: {
+    bad_pin: "Un resumen tiene como mucho unas 4000 letras. Acórtalo.",
+    bad_handover:
+      "No se compartió nada. Los mensajes anteriores van a 100 miembros a la vez como mucho, y a nadie que espere entrar o haya sido expulsado por desconfianza.",
+    handover_too_long: "Esas horas tienen demasiados mensajes. Elige menos.",
+    nothing_to_share: "No les falta ningún mensaje de esas horas.",
+    not_caught_up:
+      "No se compartió nada, porque tus mensajes aún esperan. Cuando salgan, abre a esa persona entre los miembros y comparte desde ahí.",
+    not_forwarded: "Ese mensaje no se puede reenviar. Puede que se haya corregido o retirado.",
+    file_not_here: "Su archivo aún no está en este equipo. Tráelo primero.",
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
     out_of_reach:
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",

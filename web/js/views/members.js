@@ -1,6 +1,7 @@
 // The panel about a group: its members, and all that can be done to it.
 
 import { adminsAction } from "../dialogs/admins.js";
+import { openBrief } from "../dialogs/brief.js";
 import { openDelete, openExport, openKeep, openLeave } from "../dialogs/group.js";
 import { openInvite } from "../dialogs/invite.js";
 import { openRename } from "../dialogs/names.js";
@@ -52,6 +53,7 @@ export function MembersPanel({ group }) {
     <${Panel} title=${t.group}>
       <ul class="actions">
         ${isOpen && mayManage(group) && action("add", t.addPeople, openInvite)}
+        ${seated && action("brief", t.brief.title, openBrief)}
         ${isOpen && action("pencil", t.rename, openRename)}
         ${seated && mayManage(group) && action("clock", t.keepTitle, openKeep)}
         ${admins && action("people", ...admins)} ${action("download", t.exportTitle, openExport)}

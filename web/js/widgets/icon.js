@@ -28,6 +28,7 @@ const STROKES = {
   mic: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5.5 11a6.5 6.5 0 0 0 13 0M12 17.5V21",
   order: "M6 21V4M6 4h13l-3 4.5 3 4.5H6",
   pause: "M9 6v12M15 6v12",
+  brief: "M9 3h6M10 3v6l-4 5h12l-4-5V3M12 14v7",
   pencil: "M4 20l1-5L16 4l4 4L9 19zM13 7l4 4",
   people: `${ring(9, 8, 3.5)}M2.5 20c0-7 13-7 13 0M16 4.5a3.5 3.5 0 0 1 0 7M18 15c2 .7 3.5 2.3 3.5 5`,
   picture: `M3 5h18v14H3zM3 17l6-5 4 3 3-2 5 4${ring(16, 9, 1)}`,

@@ -7,8 +7,9 @@ import { t } from "../strings/index.js";
  * @typedef {object} Message
  * @property {string} id
  * @property {{ text: string, position: unknown, acknowledge: string | null }} content
- * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean } }[]} [extensions]
+ * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, forwarded?: object, handover?: Handover }[]} [extensions]
  */
+/** @typedef {{ to: string[], since_unix_s: number, messages: number }} Handover */
 /** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled", current: string[] }} Fate */
 
 /** @param {Message} message */
@@ -17,16 +18,25 @@ export const revisionOf = ({ extensions }) => extensions?.find((it) => it.revise
 /** @param {Message} message */
 export const answerOf = ({ extensions }) => extensions?.find((it) => it.answer)?.answer;
 
+/** @param {Message} message */
+export const pinOf = ({ extensions }) => extensions?.find((it) => it.pin)?.pin;
+
+/** @param {Message} message */
+export const handoverOf = ({ extensions }) => extensions?.find((it) => it.handover)?.handover;
+
 /** @param {Fate | null} fate */
 export const isVoid = (fate) => fate?.state === "corrected" || fate?.state === "withdrawn";
 
 /**
- * The word for a message that corrects, withdraws or answers another.
+ * The word for a message that corrects, withdraws, answers, pins or copies something.
  * @param {Message} message
  */
 export function changeOf(message) {
   const [revision, answer] = [revisionOf(message), answerOf(message)];
   if (answer) return answer.can ? t.changes.able : t.changes.unable;
+  if (handoverOf(message)) return t.handover.title;
+  if (pinOf(message)) return message.content.text ? t.brief.pinned : t.brief.takenDown;
+  if (!revision && message.extensions?.some((it) => it.forwarded)) return t.forward.mark;
   if (!revision?.is_withdrawn) return revision && t.changes.correction;
   return message.content.acknowledge ? t.changes.cancellation : t.changes.withdrawal;
 }

@@ -73,6 +73,17 @@ pub async fn entry(api: &Api, id: MessageId) -> Result<Option<Event>, Problem> {
     Ok(search.next().await?.and_then(|events| events.into_iter().next()))
 }
 
+/// A group's message, as its last event has it.
+pub async fn message(api: &Api, group: GroupId, id: MessageId) -> Result<Message, Problem> {
+    let sieve = Sieve { groups: Some([group].into()), pick: Pick::Entries([id].into()) };
+    let (mut search, mut last) = (Search::new(&api.node, sieve, 0), None);
+    while let Some(events) = search.next().await? {
+        last = events.iter().rev().find_map(|it| it.what.latest_message().cloned()).or(last);
+    }
+    let advice = "this group has no message with that ID; it may have expired";
+    last.ok_or_else(|| Problem::new(axum::http::StatusCode::NOT_FOUND, "unknown_message", advice))
+}
+
 /// A message may have several events. It arrived with the first, and is as the last has it.
 struct Entry {
     event: Event,

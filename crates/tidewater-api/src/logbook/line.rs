@@ -115,7 +115,7 @@ impl Style<'_> {
         let Some(message) = event.what.message() else {
             return Some(Line { text: self.notice(event)?, ..line });
         };
-        let Message { sender, content, .. } = message;
+        let Message { sender, content, .. } = Some(message).filter(|it| !it.is_silent())?;
         let acknowledged = |&Acknowledger { person, at_unix_s }| Acknowledged {
             person,
             name: self.name(person, Some(message.sent_at_unix_s)),
@@ -154,6 +154,11 @@ impl Style<'_> {
         let plain = [
             (can == Some(false), words.unable),
             (can == Some(true), words.able),
+            (
+                message.pin().is_some(),
+                if content.text.is_empty() { words.unpinned } else { words.pinned },
+            ),
+            (message.is_forwarded(), words.forwarded),
             (content.urgent, words.urgent),
             (content.acknowledge.is_some() && !is_done && !is_void, words.to_be_acknowledged),
             (is_for_everyone, words.order_for_everyone),
@@ -170,7 +175,11 @@ impl Style<'_> {
         let sent = message.sent_at_unix_s;
         let far = event.at_unix_s.filter(|&it| is_remarkable(it, message) && !has_returned);
         let filled = [
-            Extension::file(&message.extensions).map(|it| fill(words.file, &[&isolated(&it.name)])),
+            message.attachment().map(|it| fill(words.file, &[&isolated(&it.name)])),
+            message.handover().map(|it| {
+                let since = (self.time)(it.since_unix_s).unwrap_or(words.unknown.to_owned());
+                fill(words.handover, &[&since, &self.names(&it.to, message, ", ")])
+            }),
             about(words.mentions, if is_for_everyone { &content.mentions } else { &[] }),
             about(words.were_unable, &answers.unable),
             about(words.awaited, answers.awaited.as_deref().unwrap_or_default()),

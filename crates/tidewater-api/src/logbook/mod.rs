@@ -13,7 +13,7 @@ pub mod time;
 mod words;
 
 pub use form::{Form, Heading, Log, Table};
-pub use gather::{answers, entry, log};
+pub use gather::{answers, entry, log, message};
 pub use line::{Acknowledged, Answers, Line, Style, is_remarkable};
 pub use people::{People, name_then};
 pub use words::Language;

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use data_encoding::BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Error, File, MAX_REPLACED, OrderAnswer, Revision};
+use super::{
+    Error, File, Forwarded, Handover, MAX_REPLACED, OrderAnswer, Outdated, Pin, PinCopy, Revision,
+};
 use crate::codec;
 
 /// The longest that a message's extensions may be together, as they are encoded.
@@ -31,6 +33,16 @@ pub enum Extension {
     Revise(Revision),
     /// The message answers an order.
     Answer(OrderAnswer),
+    /// Its text is the group's brief.
+    Pin(Pin),
+    /// A node passes the brief on to joiners. Show nothing for it.
+    PinCopy(PinCopy),
+    /// Its file has earlier messages, for some joiners.
+    Handover(Handover),
+    /// A node tells joiners which of those no longer hold. Show nothing for it.
+    Outdated(Outdated),
+    /// It is a copy of another message.
+    Forwarded(Forwarded),
 }
 
 /// An extension as it is sealed.
@@ -69,6 +81,13 @@ impl Extension {
                 .filter(|it: &Revision| it.replaces.len() <= MAX_REPLACED)
                 .map(Extension::Revise),
             3 => codec::decode(&part.bytes).map(Extension::Answer),
+            4 => codec::decode(&part.bytes).map(Extension::Pin),
+            5 => codec::decode(&part.bytes)
+                .filter(|it: &PinCopy| Pin::check(&it.text, &it.replaces).is_ok())
+                .map(Extension::PinCopy),
+            6 => Handover::from_bytes(&part.bytes).map(Extension::Handover),
+            7 => codec::decode(&part.bytes).map(Extension::Outdated),
+            8 => codec::decode(&part.bytes).map(Extension::Forwarded),
             _ => None,
         }
     }
@@ -80,6 +99,25 @@ impl Extension {
             Extension::Unknown(part) => part.clone(),
             Extension::Revise(it) => Part { kind: 2, bytes: codec::encode(it) },
             Extension::Answer(it) => Part { kind: 3, bytes: codec::encode(it) },
+            Extension::Pin(it) => Part { kind: 4, bytes: codec::encode(it) },
+            Extension::PinCopy(it) => Part { kind: 5, bytes: codec::encode(it) },
+            Extension::Handover(it) => Part { kind: 6, bytes: it.to_bytes() },
+            Extension::Outdated(it) => Part { kind: 7, bytes: codec::encode(it) },
+            Extension::Forwarded(it) => Part { kind: 8, bytes: codec::encode(it) },
+        }
+    }
+
+    /// Whether only a node can make one of its kind, and no client.
+    pub fn is_of_node(&self) -> bool {
+        matches!(self.part().kind, Extension::FILE | 5..=7)
+    }
+
+    /// For how long the messages that it repeats are kept, unless for good. It is kept no longer.
+    pub(crate) fn keep_s(&self) -> Option<u32> {
+        match self {
+            Extension::PinCopy(PinCopy { keep_s, .. })
+            | Extension::Handover(Handover { keep_s, .. }) => *keep_s,
+            _ => None,
         }
     }
 }

@@ -1,4 +1,5 @@
 //! Which messages name each file. The rows have no key and no name: those are only in the messages.
+//! A message that a handover quotes is not in the archive, so its part of that has a row here.
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,12 @@ impl Entry {
             entry.messages.push((new.message, new.origin));
             records.put(&message_key(group, new.message), &label.id());
             records.put(&group_key(label.id()), &group);
+            if let Origin::Quoted(_) = new.origin {
+                records.put(
+                    &quoted_key(group, new.message),
+                    &Extension::File(new.file.clone()).part(),
+                );
+            }
             entry.save(records);
         }
         entry
@@ -89,6 +96,9 @@ impl Entry {
         let extensions = |origin| match origin {
             Origin::Draft(cursor) => {
                 Some(log::Reader::new(records).event(cursor)?.what.message()?.extensions.clone())
+            }
+            Origin::Quoted(_) => {
+                Some(Extension::read_all(&[records.get(&quoted_key(group, message))?]))
             }
             Origin::Shelf(place) => {
                 let key = keyring::load_key(records, group, place.0)?;
@@ -130,6 +140,11 @@ pub fn forget_group(records: &mut Records, group: GroupId) -> Vec<FileId> {
 
 fn message_key(group: GroupId, message: MessageId) -> Key {
     Key::of(Table::FileOf, group).and(message.0)
+}
+
+/// It is erased with the message's own row.
+fn quoted_key(group: GroupId, message: MessageId) -> Key {
+    message_key(group, message).and("quoted")
 }
 
 fn group_key(id: FileId) -> Key {

@@ -15,9 +15,10 @@ use serde_bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::{
-    api::{Error, File, FileKey},
+    api::{Error, File, FileKey, Handover},
     codec,
     ids::{FileHash, FileId, GroupId, PersonId},
+    messages::quotes::Quotes,
 };
 
 /// The plain bytes of one block.
@@ -109,6 +110,18 @@ pub struct SealedFile {
 }
 
 impl Sealer {
+    /// Seals earlier messages for these people. None is to be from before that time.
+    pub fn seal_handover(
+        self,
+        quotes: &Quotes,
+        to: Vec<PersonId>,
+        since_unix_s: u64,
+    ) -> Result<(Handover, SealedFile), Error> {
+        let (handover, bytes) =
+            quotes.seal((self.group, self.sender), &self.secret, (to, since_unix_s))?;
+        Ok((handover, self.seal("handover", &[], &bytes)?))
+    }
+
     /// The key follows from the bytes, so a retry with others reuses no nonce.
     pub fn seal(self, name: &str, preview: &[u8], bytes: &[u8]) -> Result<SealedFile, Error> {
         File::check(name, preview, bytes.len())?;

@@ -157,10 +157,11 @@ pub(super) fn judge(
     message.after_removal =
         book.is_after_removal(records, (sender, generation, pointer.number), word);
     (!message.after_removal).then_some(())?;
-    appeals::forget(records, book.group(), (message.epoch?.into(), pointer.sender, pointer.number));
+    let place = (message.epoch?.into(), pointer.sender, pointer.number);
+    appeals::forget(records, book.group(), place);
     let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
     let told = Told::Cleared;
-    super::heed(records, book.group(), &message);
+    super::heed(records, book.group(), &message, place);
     records
         .emit_as(book.group(), told.of(message), |_| Logged::Message(Pointer { told, ..pointer }));
     Some(())

@@ -55,6 +55,8 @@ const CHATTER: [(&str, &str); 16] = [
     ("Water 1", "Chlorine is good in all three tanks."),
 ];
 
+const BRIEF: &str = "Staging is at the school. Radio on channel 4. Check in on the hour.";
+
 /// Who sends which file before that, with its preview. The voice is synthetic, and the picture is `sketch.svg`.
 const FILES: [(&str, &str, &[u8], &[u8]); 3] = [
     ("Shelter 9", "supplies.csv", b"item,needed\nblankets,200\ninfant formula,40\n", &[]),
@@ -85,6 +87,9 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
     let group = tokio::time::timeout(Duration::from_secs(120), formed)
         .await
         .context("the groups did not form")??;
+    let brief = json!({ "text": BRIEF, "extensions": [{ "pin": {} }] });
+    command(stage, "Base", Method::POST, &format!("/v1/groups/{group}/messages"), brief).await?;
+    tokio::time::sleep(TIME_TO_HEAR).await;
     for (who, name, bytes, preview) in FILES {
         let file = json!({ "name": name, "bytes": BASE64.encode(bytes), "preview": BASE64.encode(preview) });
         command(stage, who, Method::POST, &format!("/v1/groups/{group}/files"), file).await?;

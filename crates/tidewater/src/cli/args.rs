@@ -138,6 +138,16 @@ pub enum Remote {
     /// Withdraw a message of yours, or cancel an order. The original stays in the log
     #[command(visible_alias = "cancel")]
     Withdraw(super::corrections::About),
+    /// Send a copy of a message to another group
+    Forward(super::handover::ForwardArgs),
+    /// Show a group's pinned brief, or pin another
+    #[command(visible_alias = "pin")]
+    Brief(super::handover::BriefArgs),
+    /// Share a group's last hours with members who have joined since. The group is told
+    #[command(alias = "handover")]
+    HandOver(super::handover::HandOverArgs),
+    /// Read the earlier messages that a member has shared with you
+    Shared(super::handover::SharedArgs),
     /// Print the ID of the group in which to write to one person, and make it if need be
     Direct { person: String },
     /// Print messages, oldest first

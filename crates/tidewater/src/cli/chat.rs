@@ -54,7 +54,11 @@ pub fn post(
     if let Some(warning) = revocation_warning(client)? {
         writeln!(io::stderr(), "WARNING  {warning}").ok();
     }
-    let accepted = client.post(&format!("{group}{route}"), body)?;
+    tell_accepted(group, client.post(&format!("{group}{route}"), body)?, client, out)
+}
+
+/// Prints a new message's ID, and why it waits if it does.
+pub fn tell_accepted(group: &str, accepted: Accepted, client: &Client, out: Output) -> Result<()> {
     // It has been taken, so a failure here must not have it sent again.
     let waiting = client.get::<Group>(group).ok().filter(|it| it.waiting.is_some());
     let labelled = waiting.and_then(|it| Some(lookup::lookalikes(client).ok()?.label(it)));

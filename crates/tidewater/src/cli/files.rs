@@ -26,6 +26,9 @@ use crate::{
 /// The first and the longest pause between two looks at a fetch.
 const LOOKS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(500));
 
+/// For how many seconds a fetch that gains nothing is waited for.
+pub const USUAL_WAIT_S: u64 = 60;
+
 #[derive(clap::Args)]
 pub struct FetchArgs {
     pub group: String,
@@ -34,7 +37,7 @@ pub struct FetchArgs {
     #[arg(long, value_name = "PATH")]
     pub out: Option<PathBuf>,
     /// How long to wait while no more of it comes. The node goes on fetching after that
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(long, value_name = "SECONDS", default_value_t = USUAL_WAIT_S)]
     pub wait: u64,
 }
 
@@ -90,7 +93,7 @@ fn destination(out: &Path, name: &str) -> PathBuf {
     if out.is_dir() { out.join(name) } else { out.to_owned() }
 }
 
-fn download(route: &str, patience: Duration, client: &Client) -> Result<Vec<u8>> {
+pub fn download(route: &str, patience: Duration, client: &Client) -> Result<Vec<u8>> {
     let mut progress: FileProgress = client.get(route)?;
     if progress.state != FileState::Whole {
         progress = client.post(route, ())?;

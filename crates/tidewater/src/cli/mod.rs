@@ -9,6 +9,7 @@ mod doctor;
 mod files;
 mod groups;
 mod handout;
+mod handover;
 mod identity;
 mod log;
 mod lookup;

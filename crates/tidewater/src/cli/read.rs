@@ -60,6 +60,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     each_event(args, (client, &clock), out, |event| {
         unsealed.note(&event.what);
         let (sender, line) = match &event.what {
+            what if what.latest_message().is_some_and(Message::is_silent) => return Ok(()),
             Happening::Delivery(it) => {
                 unsealed.recall(client, it, event.cursor)?;
                 let is_out = || is_out_of(client, &event);
@@ -102,13 +103,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             _ => return Ok(()),
         };
-        let mut people = names.of(client, &event, sender)?;
-        let change =
-            message_of(&event).map(|it| super::corrections::describe(client, event.group, it));
-        let line = change.transpose()?.flatten().map_or(line.clone(), |it| format!("{it} {line}"));
-        for &person in event.what.message().map_or(&[][..], |it| &it.content.mentions) {
-            people += &format!(" @{}", names.of(client, &event, person)?);
-        }
+        let (people, line) = complete((client, &clock), &mut names, &event, sender, line)?;
         // A group that has been declined or deleted stays in the log until it is erased.
         let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
         out.show(&event, |_| {
@@ -117,17 +112,45 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     })
 }
 
+/// Who speaks to whom in a line, and the line with what its message does to others.
+fn complete(
+    (client, clock): (&Client, &Clock),
+    names: &mut Names,
+    event: &Event,
+    sender: PersonId,
+    line: String,
+) -> Result<(String, String)> {
+    let mut people = names.of(client, event, sender)?;
+    let change =
+        event.what.latest_message().map(|it| super::corrections::describe(client, event.group, it));
+    let mut line = change.transpose()?.flatten().map_or(line.clone(), |it| format!("{it} {line}"));
+    for &person in event.what.message().map_or(&[][..], |it| &it.content.mentions) {
+        people += &format!(" @{}", names.of(client, event, person)?);
+    }
+    if let Some(it) = event.what.latest_message().and_then(Message::handover) {
+        let to: Result<Vec<_>> = it.to.iter().map(|&it| names.of(client, event, it)).collect();
+        let (count, since) = (it.messages, time(clock, Some(it.since_unix_s)));
+        line += &format!(
+            "(SHARES {count} MESSAGES SINCE {since} WITH {}; SEE `shared`)",
+            to?.join(", ")
+        );
+    }
+    Ok((people, line))
+}
+
 /// What a line begins with: its time, and a message's ID.
 fn stamp(clock: &Clock, event: &Event) -> String {
-    let time = |unix_s: Option<u64>| {
-        let local = unix_s.and_then(|it| clock.local(it, clock.unix_s()));
-        local.unwrap_or_else(|| "unknown time".to_owned())
-    };
-    let Some(message) = message_of(event) else { return time(event.at_unix_s) };
+    let time = |unix_s| time(clock, unix_s);
+    let Some(message) = event.what.latest_message() else { return time(event.at_unix_s) };
     let arrived =
         event.at_unix_s.filter(|&at| event.what.message().is_some_and(|it| is_remarkable(at, it)));
     let arrived = arrived.map(|at| format!(" (arrived {})", time(Some(at)))).unwrap_or_default();
     format!("{} {}{arrived}", time(Some(message.sent_at_unix_s)), message.id)
+}
+
+pub(super) fn time(clock: &Clock, unix_s: Option<u64>) -> String {
+    let local = unix_s.and_then(|it| clock.local(it, clock.unix_s()));
+    local.unwrap_or_else(|| "unknown time".to_owned())
 }
 
 fn is_out_of(client: &Client, Event { group, .. }: &Event) -> bool {
@@ -187,11 +210,6 @@ impl Unsealed {
             }
         }
     }
-}
-
-/// The message whose line this is, for the first time or again.
-fn message_of(event: &Event) -> Option<&Message> {
-    if let Happening::Cleared(it) = &event.what { Some(it) } else { event.what.message() }
 }
 
 fn me(client: &Client) -> Result<PersonId> {
@@ -262,13 +280,16 @@ pub(super) fn describe(message: &Message) -> String {
     let left_out = message.left_out;
     parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));
+    let pinned = if text.is_empty() { "(TAKES THE BRIEF DOWN)" } else { "(THE BRIEF)" };
+    parts.extend(message.pin().map(|_| pinned.to_owned()));
+    parts.extend(message.is_forwarded().then(|| "(forwarded)".to_owned()));
     let id = message.id;
     parts.extend(message.content.acknowledge.map(|_| format!("(TO BE ACKNOWLEDGED: {id})")));
     parts.extend(reply_to.map(|id| format!("(reply to {})", short(id))));
     parts.extend(position.map(|at| {
         format!("(at {:.5},{:.5})", f64::from(at.lat_e7) / 1e7, f64::from(at.lon_e7) / 1e7)
     }));
-    parts.extend(Extension::file(&message.extensions).map(super::files::describe));
+    parts.extend(message.attachment().map(super::files::describe));
     let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
     parts.extend(has_unknown.then(|| "(WITH SOMETHING THAT THIS VERSION CAN'T SHOW)".to_owned()));
     // Indented, so that a line of the text can't pass for someone else's message.
@@ -277,7 +298,7 @@ pub(super) fn describe(message: &Message) -> String {
 }
 
 /// A name, in quotes if it has the mark that would `end` it, and so could pass for another's.
-fn set_off(name: &str, end: char) -> String {
+pub(super) fn set_off(name: &str, end: char) -> String {
     if skeleton(name).any(|it| it == end) {
         isolated(&format!("{:?}", unfenced(name)))
     } else {
@@ -311,7 +332,7 @@ impl Names {
         if self.groups.contains_key(&group) && !self.renamed.contains_key(&group) {
             self.renamed.insert(group, client.get(&format!("/v1/groups/{group}/renamed"))?);
         }
-        let unix_s = message_of(event).map(|it| it.steady_unix_s).or(event.at_unix_s);
+        let unix_s = event.what.latest_message().map(|it| it.steady_unix_s).or(event.at_unix_s);
         let then =
             self.renamed.get(&group).zip(unix_s).and_then(|(all, at)| name_then(all, person, at));
         Ok(then.map_or_else(

@@ -16,7 +16,7 @@ use super::{
 };
 
 pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
-    for event in events {
+    for event in events.iter().filter(|it| !it.what.message().is_some_and(Message::is_silent)) {
         let (conv, cursor) = (db.conv(event.group)?, event.cursor);
         match &event.what {
             Happening::Shown(shown) | Happening::Ahead(shown) | Happening::Late(shown) => {

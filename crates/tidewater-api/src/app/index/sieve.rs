@@ -5,10 +5,7 @@
 
 use std::collections::HashMap;
 
-use tidewater_core::{
-    PersonId,
-    api::{Extension, Message},
-};
+use tidewater_core::{PersonId, api::Message};
 
 use super::folding::fold;
 
@@ -35,8 +32,8 @@ impl Trigrams {
 }
 
 /// The words that a message is found by, folded: its text, and its file's name.
-pub(super) fn searched(Message { content, extensions, .. }: &Message) -> String {
-    match Extension::file(extensions) {
+pub(super) fn searched(message @ Message { content, .. }: &Message) -> String {
+    match message.attachment() {
         Some(file) => fold(&format!("{}\n{}", content.text, file.name)),
         None => fold(&content.text),
     }

@@ -67,7 +67,10 @@ pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
         |place| mail.is_marked(&cx.records, keys, entry.label.sender, place) == Some(false);
     common.quota.footing() == Footing::Touched
         && common.clears(cx.me)
-        && places(entry).any(is_unmarked)
+        && entry
+            .messages
+            .iter()
+            .any(|it| matches!(it.1, Origin::Shelf(place) if is_unmarked(place)))
 }
 
 /// Whom to ask, in order, in a search after so many `failures`. `tip` has seemed to hold it.
@@ -122,10 +125,10 @@ pub fn sources(
     sources
 }
 
-/// Where its messages are in the archive.
+/// Where its messages are in the archive, or the handovers that quote them.
 pub fn places(entry: &Entry) -> impl Iterator<Item = Place> {
     entry.messages.iter().filter_map(|&(_, origin)| match origin {
-        Origin::Shelf(place) => Some(place),
+        Origin::Shelf(place) | Origin::Quoted(place) => Some(place),
         Origin::Draft(_) => None,
     })
 }

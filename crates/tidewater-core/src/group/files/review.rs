@@ -136,7 +136,9 @@ impl Review {
         }
         let is_gone = |records: &Records, origin| match origin {
             Origin::Draft(cursor) => records.logged(cursor).is_none(),
-            Origin::Shelf((epoch, ..)) => common.mail.archive.is_expired(records, epoch),
+            Origin::Shelf((epoch, ..)) | Origin::Quoted((epoch, ..)) => {
+                common.mail.archive.is_expired(records, epoch)
+            }
         };
         for mut entry in self.duties.step(cx, common, tuning::FILES_PER_VISIT) {
             if entry.prune(&mut cx.records, is_gone) {

@@ -1,0 +1,71 @@
+//! The route for sending a copy of a message to another group.
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewater_core::{
+    GroupId, MessageId,
+    api::{Content, Extension, Forwarded, is_blank},
+};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use crate::{
+    Api, Json, Path, Problem, Reply, Routes, files, logbook,
+    messages::{self, Accepted},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().with(|| routes!(forward))
+}
+
+/// Where a copy goes.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Forward {
+    /// That group.
+    pub to: GroupId,
+    /// Makes this safe to retry: the same key gives the same ID, and sends nothing more.
+    #[serde(default)]
+    pub retry_key: Option<String>,
+}
+
+/// Sends a message's text, position and file as this node's own, marked as forwarded. The copy names
+/// nobody, and neither rings nor asks. A file has to be whole.
+#[utoipa::path(post, path = "/v1/groups/{group}/messages/{id}/forward", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Accepted)))]
+async fn forward(
+    api: Api,
+    Path((group, id)): Path<(GroupId, MessageId)>,
+    Json(Forward { to, retry_key }): Json<Forward>,
+) -> Reply<Accepted> {
+    let message = logbook::message(&api, group, id).await?;
+    let (version, file) = (message.version(group), message.attachment().cloned());
+    let fate = api.node.read(move |node, _| Ok(node.fate(version))).await?;
+    let Content { text, position, .. } = message.content;
+    let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
+    if fate.is_some_and(|it| it.is_void()) {
+        return refuse("that message has been corrected or withdrawn; forward its latest version");
+    } else if message.after_removal {
+        return refuse(
+            "that message may have been sent after its sender's removal; write your own",
+        );
+    } else if is_blank(&text) && position.is_none() && file.is_none() {
+        return refuse("that message has no text, position or file; choose another");
+    }
+    let content = Content { text, position, ..Content::default() };
+    let mut sealed = None;
+    if let Some(file) = file {
+        let (bytes, key) = (files::read(&api, group, id).await?, retry_key.clone());
+        let sealer = api.node.inquire(move |node, _| node.sealer(to, key.as_deref())).await?;
+        sealed = Some(api.aside(move || sealer.seal(&file.name, &file.preview, &bytes)).await??);
+    }
+    messages::accept(api, to, move |node, now| {
+        let (mark, key) = (&[Extension::Forwarded(Forwarded {})], retry_key.as_deref());
+        match sealed {
+            Some(file) => node.send_file(now, file, content, mark, key),
+            None => node.send_with(now, to, content, mark, key),
+        }
+    })
+    .await
+}

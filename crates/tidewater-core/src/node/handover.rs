@@ -1,0 +1,60 @@
+//! The commands on briefs and handovers.
+
+use super::Node;
+use crate::{
+    api::{Brief, Content, Error, Event, Extension, FateState, Handover, Message, Quoted},
+    files::SealedFile,
+    ids::{GroupId, MessageId, PersonId},
+    messages::{
+        log, pins,
+        quotes::{self, Quotable},
+    },
+    time::Now,
+};
+
+impl Node {
+    /// A group's brief. A message with [`Extension::Pin`] changes it.
+    pub fn brief(&self, group: GroupId) -> Result<Brief, Error> {
+        self.listed(group)?;
+        Ok(pins::brief(&self.cx.records, group))
+    }
+
+    /// The messages of these events that may be shared with these people: those that have been sealed, are
+    /// not marked, have not been corrected or withdrawn, and were not sent to all of them anyway.
+    pub fn quote(&self, events: Vec<Event>, to: &[PersonId]) -> Vec<Quotable> {
+        let mut log = log::Reader::new(&self.cx.records);
+        let quotable = |Event { cursor, group, what, at_unix_s }| {
+            let message = what.latest_message()?.clone();
+            let holds =
+                self.fate(message.version(group)).is_none_or(|it| it.state == FateState::Rivalled);
+            (holds && !message.after_removal && quotes::may_be_quoted(&message)).then_some(())?;
+            let (epoch, quote) = log.quote(cursor)?;
+            (to.is_empty() || !to.iter().all(|&it| epoch.roster.lists(it))).then_some(())?;
+            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote })
+        };
+        events.into_iter().filter_map(quotable).collect()
+    }
+
+    /// Sends what [`Sealer::seal_handover`](crate::files::Sealer::seal_handover) has made.
+    pub fn send_handover(
+        &mut self,
+        now: Now,
+        (handover, file): (Handover, SealedFile),
+        retry_key: Option<&str>,
+    ) -> Result<MessageId, Error> {
+        self.command(now, file.label.group, |group, cx| group.prepare_handover(cx, &handover.to))?;
+        self.send_file(now, file, Content::default(), &[Extension::Handover(handover)], retry_key)
+    }
+
+    /// Says what is known of some checked messages of a handover, and lets their files be fetched.
+    pub fn take_quotes(
+        &mut self,
+        now: Now,
+        (group, handover): (GroupId, MessageId),
+        messages: Vec<Message>,
+    ) -> Result<Vec<Quoted>, Error> {
+        self.command(now, group, |group, cx| {
+            Ok(messages.into_iter().map(|it| group.take_quote(cx, handover, it)).collect())
+        })
+    }
+}

@@ -1,0 +1,93 @@
+// @ts-check
+// A group's brief: the bar above its conversation, and reading, changing and taking it down.
+
+import { api } from "../node/api.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { closeDialog, latest, openDialog, state } from "../state.js";
+import { t } from "../strings/index.js";
+import { html, useState } from "../ui.js";
+import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
+import { Icon } from "../widgets/icon.js";
+import { TextField, useRetryKey } from "../widgets/text-field.js";
+import { UserText } from "../widgets/user-text.js";
+import { mayWrite } from "../words/network.js";
+import { whom } from "../words/people.js";
+import { sentAt, wellFormed } from "../words/text.js";
+
+/** @typedef {{ id: string }} Group */
+/** @typedef {{ id: string, text: string, by: string, sent_at_unix_s: number, is_copy: boolean }} Pinned */
+/** @typedef {{ pins: Pinned[], replaces: string[] }} Brief */
+
+/** @type {(group: Group) => Brief | undefined} */
+const useBrief = ({ id }) => useAnswer(`/groups/${id}/brief`, state.revision);
+
+/** @type {(brief?: Brief) => string[]} */
+const textsOf = (brief) => brief?.pins.map((it) => it.text).filter(Boolean) ?? [];
+
+/** @type {(group: Group, brief: Brief, text: string, retry_key: string) => Promise<unknown>} */
+const pin = ({ id }, { replaces }, text, retry_key) =>
+  api.post(`/groups/${id}/messages`, { text, extensions: [{ pin: { replaces } }], retry_key });
+
+/** @param {{ group: Group }} props */
+export function BriefBar({ group }) {
+  const texts = textsOf(useBrief(group));
+  if (texts.length === 0) return null;
+  return html`<div class="my-order beside done">
+    <button class="row" onClick=${() => openBrief(group)}>
+      <${Icon} name="brief" />
+      <span class="lines">
+        <b>${texts.length > 1 ? t.brief.rivals(texts.length) : t.brief.title}</b>
+        <span dir="auto">${texts.at(-1)}</span>
+      </span>
+    </button>
+  </div>`;
+}
+
+/** @param {Group} group */
+export const openBrief = (group) => openDialog(() => html`<${Reading} group=${latest(group)} />`);
+
+/** @param {{ group: Group }} props */
+function Reading({ group }) {
+  const [brief, retryKey, { run, busy, error }] = [useBrief(group), useRetryKey(), useCommand()];
+  if (!brief) return null;
+  const has = textsOf(brief).length > 0;
+  // It replaces only what the user has seen. A pin that comes while they write stays beside theirs.
+  const edit = () => openDialog(() => html`<${Editing} ...${{ group, brief }} />`);
+  const takeDown = async () => (await run(() => pin(group, brief, "", retryKey))) && closeDialog();
+  /** @param {Pinned} pinned */
+  const version = ({ text, by, sent_at_unix_s, is_copy }) => html`
+    <p class="quoted-in-full" dir="auto" tabindex="0">
+      <${UserText} text=${text || t.brief.takenDown} />
+    </p>
+    <p class="hint">
+      ${t.brief[is_copy ? "passedOnBy" : "pinnedBy"](whom(group, by), sentAt(sent_at_unix_s))}
+    </p>
+  `;
+  return html`<${Dialog} title=${t.brief.title}>
+    ${brief.pins.length > 1 && html`<p class="problem">${t.brief.rivalsNote}</p>`}
+    ${brief.pins.length === 0 && html`<p>${t.brief.none}</p>`} ${brief.pins.map(version)}
+    <${Problem} error=${error} />
+    ${
+      mayWrite(group) &&
+      html`<div class="buttons even">
+        ${has && html`<button disabled=${busy} onClick=${takeDown}>${t.brief.takeDown}</button>`}
+        <button class="primary" onClick=${edit}>${has ? t.brief.change : t.brief.write}</button>
+      </div>`
+    }
+  <//>`;
+}
+
+/** @param {{ group: Group, brief: Brief }} props */
+function Editing({ group, brief }) {
+  const [[text, setText], retryKey] = [useState(textsOf(brief).join("\n\n")), useRetryKey()];
+  const command = () => pin(group, brief, wellFormed(text.trim()), retryKey);
+  return html`<${CommandDialog}
+    title=${t.brief.title}
+    verb=${t.brief.pin}
+    command=${command}
+    disabled=${!text.trim()}
+  >
+    <${TextField} label=${t.brief.label} rows="8" ...${{ text, setText }} />
+    <p class="hint">${t.brief.joinersRead}</p>
+  <//>`;
+}

@@ -1,0 +1,59 @@
+// @ts-check
+// Sending a copy of a message to another conversation.
+
+import { fileOf } from "../files/words.js";
+import { api } from "../node/api.js";
+import { acceptedGroups, groupById, openDialog } from "../state.js";
+import { t } from "../strings/index.js";
+import { html, useState } from "../ui.js";
+import { CommandDialog } from "../widgets/dialog.js";
+import { useRetryKey } from "../widgets/text-field.js";
+import { gistOf, messageOf } from "../words/entries.js";
+import { mayWrite } from "../words/network.js";
+import { titleOf } from "../words/people.js";
+import { isVoid } from "../words/versions.js";
+
+/** @typedef {import("./corrections.js").Entry} Entry */
+
+/** @type {(entry: Entry) => { id: string }[]} */
+const targetsOf = (entry) =>
+  acceptedGroups().filter(
+    (/** @type {{ id: string }} */ it) => it.id !== entry.group && mayWrite(it),
+  );
+
+/** @param {{ entry: Entry }} props */
+export function ForwardButton({ entry }) {
+  const message = messageOf(entry);
+  const saysSomething = message.content.text || message.content.position || fileOf(message);
+  if (!saysSomething || message.after_removal || isVoid(entry.fate)) return null;
+  const open = () =>
+    openDialog(
+      () =>
+        groupById(entry.group) &&
+        html`<${Forward} entry=${entry} source=${groupById(entry.group)} />`,
+    );
+  return targetsOf(entry).length > 0 && html`<button onClick=${open}>${t.forward.verb}</button>`;
+}
+
+/** @param {{ entry: Entry, source: { keep_s: number | null } }} props */
+function Forward({ entry, source }) {
+  const [[to, setTo], retry_key, message] = [useState(null), useRetryKey(), messageOf(entry)];
+  const command = () =>
+    api.post(`/groups/${entry.group}/messages/${message.id}/forward`, { to, retry_key });
+  /** @param {{ id: string }} group */
+  const row = (group) =>
+    html`<label class="row">
+      <span class="lines"><b>${titleOf(group)}</b></span>
+      <input type="radio" name="to" checked=${to === group.id} onChange=${() => setTo(group.id)} />
+    </label>`;
+  return html`<${CommandDialog}
+    title=${t.forward.title}
+    verb=${t.forward.verb}
+    command=${command}
+    disabled=${!to}
+  >
+    <p class="quoted-in-full" dir="auto">${gistOf(message)}</p>
+    <div role="radiogroup" aria-label=${t.forward.title}>${targetsOf(entry).map(row)}</div>
+    <p class="hint">${t.forward.note} ${source.keep_s && t.forward.outlasts}</p>
+  <//>`;
+}
