@@ -905,3 +905,7 @@ Its writers now accept the group first, and it shows the bug again. Its seed, re
 
 It passed on the old layer, and leaves 80 readings unshown on the new. **It became a known issue, and the system was not mended, which is against the rule on fault tests.** Its seed and limit are the same,
 and a plain test holds it to ten seconds more. Seed 2, and `harsh` on 8 and 31, are plain again. [What was tried](network-pulls.md#short-queues-after-a-heal).
+
+## The check of a screen with a dialog
+
+`inspect` ran axe over the whole page, and failed when one more row put a button of the inert page under a dialog's edge. It now checks the dialog alone while one is open. The page is checked in the visits without one.

@@ -100,3 +100,15 @@ Long ways are still slow. One late trip sets the growth back to nothing, and it 
 ## Not done
 
 The drill's scenarios and swarm send no files, and no group of over 48 has had one. The fuzzer's node holds none.
+
+## A lost keeper, where disks are full
+
+An unrelated change gave `files::keeping::a_file_is_read_after_its_holders_are_wiped…` another course, and two minutes after a loss a file still had only two copies. No file was lost.
+
+| | seeds that fail |
+|---|--:|
+| As it was | 2 of 24 |
+| An audit that finds too few with room tries again, since a refusal makes room | 6 of 80 |
+| And a keeper whose own disk is nearly full audits after anyone's loss, since the others may then have any rank | 3 of 120 |
+
+The first gained nothing that these counts can show. In the last three the wiped node has been asked, and is still seeking the file.

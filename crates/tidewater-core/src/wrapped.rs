@@ -7,22 +7,15 @@ use hpke::{
     kem::X25519HkdfSha256 as Kem,
 };
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
 use serde_bytes::ByteArray;
 use zeroize::Zeroizing;
 
+pub use crate::api::WrappedKey;
 use crate::{
     identity::{self, Identity},
     ids::PersonId,
     work,
 };
-
-/// See the module.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WrappedKey {
-    encapsulated: [u8; 32],
-    ciphertext: ByteArray<48>,
-}
 
 impl WrappedKey {
     /// Seals a key for the use that `info` names, unless `to` is a point of low order.

@@ -11,7 +11,8 @@ export async function inspect({ page }, name) {
     if (SCREENSHOTS)
       await page.screenshot({ path: `${SCREENSHOTS}/${width}-${colorScheme}-${name}.png` });
     const runOnly = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
-    const { violations } = await page.evaluate((options) => axe.run(options), {
+    // What a dialog covers is inert, and is checked when it is not.
+    const { violations } = await page.evaluate((options) => axe.run(document.querySelector("dialog[open]") ?? document, options), {
       runOnly,
       preload: false,
     });

@@ -6,7 +6,6 @@ use super::{Error, Extension, File, MAX_REPLACED, Message};
 use crate::{
     codec,
     ids::{MessageId, PersonId},
-    wrapped::WrappedKey,
 };
 
 /// The longest brief, in bytes of UTF-8.
@@ -82,6 +81,13 @@ pub struct Handover {
     /// The key, for each of them in turn. It is sealed with the rest, and left out of JSON.
     #[serde(skip)]
     pub keys: Vec<WrappedKey>,
+}
+
+/// A key that is [sealed](crate::wrapped) for one reader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrappedKey {
+    pub(crate) encapsulated: [u8; 32],
+    pub(crate) ciphertext: serde_bytes::ByteArray<48>,
 }
 
 /// A node's word to those who were given a handover, of corrections that they can't read.

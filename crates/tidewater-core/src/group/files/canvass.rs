@@ -44,7 +44,7 @@ pub struct Canvasses {
 struct Canvass {
     questions: BTreeMap<PersonId, Question>,
     due_at: Instant,
-    /// Only one for saving rests, and begins again. The others end.
+    /// One for saving rests, and begins again. So does an audit that found too few with room.
     rest: Rest,
     is_resting: bool,
 }
@@ -80,7 +80,8 @@ impl Canvasses {
 
     /// Whether a review should wait before it begins more.
     pub fn is_busy(&self) -> bool {
-        self.all.range((Aim::Audit, FileId::default())..).count() >= tuning::AUDITS_AT_ONCE
+        self.all.range((Aim::Audit, FileId::default())..).filter(|it| !it.1.is_resting).count()
+            >= tuning::AUDITS_AT_ONCE
     }
 
     pub fn begin(&mut self, now: Instant, id: FileId, aim: Aim) {
@@ -196,16 +197,17 @@ impl Canvass {
             || aim != Aim::Audit && seats.contains(&Standing::Fetching);
         match aim {
             _ if is_open => return Some(()),
-            Aim::Save => {
-                self.rest.begin(cx.now);
-                (self.is_resting, self.due_at) = (true, self.rest.until);
-                return Some(());
-            }
             Aim::Audit => cx.vault.set_keeper(id, is_keeper),
             Aim::Evict | Aim::Leave if is_met => cx.vault.remove(id),
-            Aim::Evict | Aim::Leave => {}
+            Aim::Save | Aim::Evict | Aim::Leave => {}
         }
-        None
+        // Whoever refuses for want of room then makes some.
+        let may_gain = seats.len() + usize::from(is_keeper) < wanted
+            && self.questions.values().any(|it| matches!(it.word, Some((Holding::Refused, _))));
+        self.rest.begin(cx.now);
+        (self.is_resting, self.due_at) = (true, self.rest.until);
+        let is_sooner = self.due_at < cx.now + tuning::AUDIT_INTERVAL;
+        (aim == Aim::Save || aim == Aim::Audit && may_gain && is_sooner).then_some(())
     }
 
     /// Whom to ask, in order.

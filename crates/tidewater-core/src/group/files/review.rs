@@ -208,7 +208,10 @@ fn may_have_kept(
 ) -> bool {
     let (id, readers) = (entry.label.id(), ranks::readers(cx, common, entry));
     let own = readers.iter().take_while(|&&it| it != cx.me).count();
-    let bound = readers.get(2 * (own + tuning::KEEPERS)).map(|&it| ranks::lot(id, it));
+    // Where disks are full, a keeper may have any rank.
+    let bound =
+        readers.get(2 * (own + tuning::KEEPERS)).filter(|_| cx.vault.fits_easily(&entry.label));
+    let bound = bound.map(|&it| ranks::lot(id, it));
     (own < tuning::KEEPERS || cx.vault.is_keeper(id))
         && people.iter().any(|&it| bound.is_none_or(|bound| ranks::lot(id, it) < bound))
 }
