@@ -35,7 +35,10 @@ pub(crate) fn event(event: &Event) {
         }
         Happening::Epoch(epoch) => debug!(?group, id = ?epoch.id, via = ?epoch.via, "new epoch"),
         Happening::Seat(seat) => debug!(?group, person = ?seat.person, state = ?seat.state, "seat"),
-        Happening::Shown(message) => debug!(?group, id = ?message.id, "message shown"),
+        Happening::Shown(message) => {
+            debug!(?group, id = ?message.id, "message shown");
+            tracing::trace!(target: "hops", "shows {:?}", message.id);
+        }
         Happening::Ahead(message) => debug!(?group, id = ?message.id, "message offered ahead"),
         Happening::Late(message) => debug!(?group, id = ?message.id, "message came late"),
         Happening::Unreadable(sender) => debug!(?group, ?sender, "a message can't be opened"),

@@ -93,6 +93,8 @@ impl Node {
                     tap.as_ref().inspect(|tap| _ = tap.send(bytes.clone()));
                     if let Some(frame) = codec::decode(&bytes) {
                         tracing::trace!("takes {frame:?} of {peer:?}");
+                        let (tag, cargo) = (net::Tag(&bytes), || Cargo::of(&frame).0);
+                        tracing::trace!(target: "hops", "takes {peer:?} {tag} {}/{}", cargo().kind, cargo().topic);
                         keepsakes.on_frame(cx, groups, peer, &frame);
                         groups.on_frame(cx, consent, peer, frame);
                     }

@@ -51,6 +51,7 @@ use std::{
 
 use knocks::Knocks;
 use lines::Turn;
+pub use peer::Tag;
 use peer::{Kind, Parcel, Peer};
 use relay::Relay;
 pub use route::Hop;

@@ -24,6 +24,7 @@ impl<T: Clone> Peer<T> {
             self.drop_openings(shared);
         }
         let (way, (copy, bytes)) = (self.route.way()?, self.sessions.send_opening(self.id)?);
+        tracing::trace!(target: "hops", "dials {:?}", self.id);
         let parcel = Parcel { way, bytes, kind: Kind::Handshake };
         let leisure = class.map_or(2, |it| it.leisure() + usize::from(self.record.strikes > 0));
         self.launch(shared, copy.into(), &parcel, (class.is_some(), Some(leisure)));

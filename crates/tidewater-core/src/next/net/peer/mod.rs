@@ -57,6 +57,15 @@ pub enum Kind {
     Forwarded,
 }
 
+/// Names a frame's bytes alike in the logs of both ends. `bench/hops.py` joins those.
+pub struct Tag<'a>(pub &'a [u8]);
+
+impl std::fmt::Display for Tag<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:x}", u32::from_le_bytes(crate::codec::hash("tag", &self.0)))
+    }
+}
+
 /// A datagram that is ready to leave.
 #[derive(Clone)]
 pub struct Parcel {

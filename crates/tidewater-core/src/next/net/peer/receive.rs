@@ -41,6 +41,9 @@ impl<T: Clone> Peer<T> {
             }
         };
         let frames: Vec<_> = packet.parts.iter().filter_map(whole).collect();
+        if !frames.is_empty() {
+            tracing::trace!(target: "hops", "reads {}", shared.waited.as_micros());
+        }
         if !frames.is_empty() && !self.is_route_sure(now) {
             self.detour(now, way);
         }

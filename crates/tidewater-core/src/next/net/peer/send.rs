@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::{Fate, Flight, Kind, Parcel, Peer};
+use super::{Fate, Flight, Kind, Parcel, Peer, Tag};
 use crate::net::{
     Class, Reach,
     frames::{
@@ -98,12 +98,23 @@ impl<T: Clone> Peer<T> {
         pieces: &[Piece],
         is_probe: bool,
     ) -> Option<(u32, Vec<u8>)> {
+        for frame in pieces.iter().filter_map(|piece| self.outbox.lacking(piece)) {
+            tracing::trace!(target: "hops", "sends {:?} {} {}", self.id, Tag(&frame.bytes), self.outlook(shared));
+        }
         let ack = self.take_ack(shared, way);
         let mut parts = Vec::from_iter(is_probe.then_some(Part::Ping));
         parts.extend(pieces.iter().filter_map(|piece| self.outbox.part(piece)));
         parts.extend((parts.is_empty() && !pieces.is_empty()).then_some(Part::Ping));
         let hints = shared.ways.hints(shared.now);
         self.sessions.seal(&Packet { ack, parts, hints, forward: None })
+    }
+
+    /// What is believed of the way: its place, whether it is calm, its timeout in ms, and the µs for 100 bytes.
+    fn outlook(&self, Shared { now, ways, .. }: &Shared) -> String {
+        let place = self.place(ways);
+        let timeout = ways.timeout(*now, place, self.distance).as_millis();
+        let pace = ways.path(place).time_for(100).as_micros();
+        format!("{} {timeout} {pace} {place:?}", ways.is_calm(*now, place))
     }
 
     /// Notes a datagram that asks for an answer. With no `leisure`, nothing waits for that.
