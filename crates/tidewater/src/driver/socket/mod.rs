@@ -91,7 +91,13 @@ impl Socket {
         // One byte over, so that a datagram which is too long is not cut to a legal length.
         let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
         for _ in 0..BATCH {
-            match self.inner.try_io(Interest::READABLE, || system::receive(&socket, &mut buffer)) {
+            // The runtime may say that there is nothing without asking the system.
+            let mut asked_at = self.empty_at;
+            let receive = || {
+                asked_at = Instant::now();
+                system::receive(&socket, &mut buffer)
+            };
+            match self.inner.try_io(Interest::READABLE, receive) {
                 Ok((length, mut arrival)) => {
                     let now = Instant::now();
                     arrival.from = unmapped(arrival.from);
@@ -103,7 +109,7 @@ impl Socket {
                     take(arrival, &buffer[..length]);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    self.empty_at = Instant::now();
+                    self.empty_at = asked_at;
                     return has_complaints.is_ok();
                 }
                 Err(error) => tracing::debug!(%error, "could not receive a datagram"),
