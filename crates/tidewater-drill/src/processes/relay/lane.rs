@@ -14,6 +14,8 @@ pub(super) struct Lane {
 }
 
 impl Lane {
+    /// Flights that are due closer together share a wake, which makes some late by up to this.
+    const LEAST_WAIT: Micros = 200;
     /// How soon a waiting thread notices that the relay is closing.
     const LONGEST_WAIT: Micros = 100_000;
     /// About 300 MB of full datagrams, and seconds of the most that a thread can deliver.
@@ -39,7 +41,10 @@ impl Lane {
         let due = flights.pop_due(now);
         if due.is_none() {
             let wait = flights.next_at().map_or(Micros::MAX, |next| next - now);
-            self.sooner.wait_for(&mut flights, Duration::from_micros(wait.min(Lane::LONGEST_WAIT)));
+            self.sooner.wait_for(
+                &mut flights,
+                Duration::from_micros(wait.clamp(Lane::LEAST_WAIT, Lane::LONGEST_WAIT)),
+            );
         }
         due.map(|(_, flight)| flight)
     }

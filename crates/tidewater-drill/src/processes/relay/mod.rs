@@ -18,13 +18,15 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 pub use confession::Confession;
 use hdrhistogram::Histogram;
 use lane::Lane;
+use nix::sys::socket::MsgFlags;
 use parking_lot::{Mutex, RwLock};
-use socket::Everywhere;
+use socket::{Caught, Everywhere};
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
 use tidewater_verdict::history::{Offered, Vain};
 
@@ -40,6 +42,8 @@ use crate::{
 };
 
 const LARGEST_DATAGRAM: usize = 1 << 16;
+/// For how long datagrams are left to gather in a socket, where the links' delay has room for that.
+const LONGEST_NAP: Micros = 2_000;
 /// For where the system grants no real-time priority.
 const NICENESS: i32 = -15;
 
@@ -97,7 +101,7 @@ impl Relay {
         clock: Clock,
         trunk: Option<Trunk>,
     ) -> io::Result<(Arc<Relay>, Threads)> {
-        let width = (thread::available_parallelism()?.get() / 4).clamp(1, 8);
+        let width = (thread::available_parallelism()?.get() / 4).clamp(1, 4);
         let sockets = Everywhere::bind(setup.relay_port, width)?;
         let end = |node| {
             let radio = Radio::new(setup.layout.seed, node);
@@ -234,9 +238,20 @@ impl Relay {
         self.end(node).expect("only this machine's nodes have keepers")
     }
 
-    /// Takes one datagram from a node, and puts it on the links.
+    /// Puts on the links what nodes have sent. Then it lets more gather, since a wake for each datagram
+    /// costs more than all else. They are timed by the kernel's stamps, so none arrives the later for it.
     fn catch(&self, lane: usize, buffer: &mut [u8]) -> Option<()> {
-        let caught = self.sockets[lane].receive(buffer)?;
+        let mut next = self.sockets[lane].receive(buffer, MsgFlags::empty());
+        while let Some(caught) = next.filter(|_| !self.closing.load(Relaxed)) {
+            self.launch(&caught, buffer);
+            next = self.sockets[lane].receive(buffer, MsgFlags::MSG_DONTWAIT);
+        }
+        let nap = LONGEST_NAP.min(self.links.read().least_delay() / 8);
+        thread::sleep(Duration::from_micros(nap));
+        Some(())
+    }
+
+    fn launch(&self, caught: &Caught, buffer: &[u8]) -> Option<()> {
         let sent_at = self.clock.now().saturating_sub(caught.waited.as_micros() as Micros);
         let (to, bytes) = (self.addresses.find(caught.to)?, buffer[..caught.len].to_vec());
         let mut flights = Vec::new();

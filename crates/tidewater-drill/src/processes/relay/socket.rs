@@ -52,7 +52,9 @@ impl Everywhere {
             port = socket.local_addr()?.port();
             Ok(Everywhere(socket))
         };
-        (0..count).map(bind_one).collect()
+        let sockets = (0..count).map(bind_one).collect::<io::Result<Vec<_>>>()?;
+        share_out_by_sender(&sockets[0].0, count)?;
+        Ok(sockets)
     }
 
     pub fn port(&self) -> io::Result<u16> {
@@ -60,11 +62,10 @@ impl Everywhere {
     }
 
     /// None if nothing came for a while.
-    pub fn receive(&self, buffer: &mut [u8]) -> Option<Caught> {
+    pub fn receive(&self, buffer: &mut [u8], flags: MsgFlags) -> Option<Caught> {
         let mut control = nix::cmsg_space!(libc::in_pktinfo, TimeSpec);
         let (fd, mut slices) = (self.0.as_raw_fd(), [IoSliceMut::new(buffer)]);
-        let message =
-            socket::recvmsg::<SockaddrIn>(fd, &mut slices, Some(&mut control), MsgFlags::empty());
+        let message = socket::recvmsg::<SockaddrIn>(fd, &mut slices, Some(&mut control), flags);
         let message = message.ok()?;
         let (mut to, mut waited) = (None, Duration::ZERO);
         for control in message.cmsgs().ok()? {
@@ -94,6 +95,20 @@ impl Everywhere {
         socket::sendmsg(fd, &[IoSlice::new(bytes)], &control, MsgFlags::empty(), Some(&to))?;
         Ok(())
     }
+}
+
+/// Has the kernel choose among the sockets of a port by a datagram's source address alone. So what one node
+/// sends reaches its radio in order.
+fn share_out_by_sender(socket: &UdpSocket, count: usize) -> io::Result<()> {
+    const SOURCE_ADDRESS: i32 = libc::SKF_NET_OFF + 12;
+    let mut steps = [
+        (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, SOURCE_ADDRESS as u32),
+        (libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count as u32),
+        (libc::BPF_RET | libc::BPF_A, 0),
+    ]
+    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    Ok(socket::setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
 }
 
 /// Gives a socket that a relay thread reads its buffer and its timeout.
