@@ -15,6 +15,7 @@ use super::{
     peer::{Kind, Parcel, Peer},
     route::Way,
     session::noise::{self, Index},
+    table::Timing,
     tuning,
     ways::Slot,
 };
@@ -68,6 +69,11 @@ impl<T> Knocks<T> {
     /// Whose knock this is, if it is still open and went to this address.
     pub fn get(&self, index: Index, address: SocketAddr) -> Option<PersonId> {
         self.open.get(&index).filter(|it| it.address == address).map(|knock| knock.person)
+    }
+
+    /// A knock leaves the node.
+    pub fn on_sent(&mut self, now: Instant, index: Index) {
+        self.open.entry(index).and_modify(|knock| knock.slot.sent_at = now);
     }
 
     fn insert(&mut self, index: Index, knock: Knock<T>) {
@@ -153,7 +159,7 @@ impl<T: Clone> Net<T> {
             let slot =
                 shared.ways.launch(now, place, parcel.air_bytes() << u8::from(is_padded), false);
             shared.ways.rest(now, place, Class::Request, 0, 0);
-            shared.enqueue(parcel);
+            shared.enqueue_timed(parcel, Timing::Knock(index));
             peer.record.knocks = peer.record.knocks.saturating_add(is_main.into());
             (slot, shared.ways.due_at(now, slot, peer.distance, 2), is_main)
         })?;
@@ -194,12 +200,20 @@ impl<T: Clone> Net<T> {
         now: Instant,
         index: Index,
         site: Option<SiteLabel>,
+        held: Duration,
     ) -> Option<PersonId> {
         let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
         let trip = self.table.shared.trip_since(slot.sent_at);
+        let on_the_way = self.table.shared.on_the_way(trip, held);
+        let trip = trip.checked_sub(held).unwrap_or(trip);
         self.table.change(person, |peer, shared| {
             let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
-            shared.ways.on_trip(now, (home, &mut peer.distance), (slot, trip), was_away);
+            match on_the_way {
+                Some(it) => {
+                    shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
+                }
+                None => shared.ways.on_untimed(slot.place, &mut peer.distance),
+            }
             (peer.echoed_at, peer.record.knocks, peer.record.sounded_at) = (Some(now), 0, None);
             peer.trip = peer.trip.filter(|_| is_padded).or(Some(trip));
             if peer.record.strikes >= tuning::SUSPECT_STRIKES && !peer.route.is_usurped() {

@@ -57,7 +57,7 @@ use relay::Relay;
 pub use route::Hop;
 use route::{Forward, Way};
 use search::{Interest, Search};
-use table::Table;
+use table::{Table, Timing};
 use ways::Label;
 pub use ways::Place;
 
@@ -373,7 +373,14 @@ impl<T: Clone> Net<T> {
         loop {
             let parcel = if let Some(person) = self.acks.pop_front() {
                 self.acknowledge(person)
-            } else if let Some(parcel) = self.table.shared.ready.pop_front() {
+            } else if let Some((mut parcel, timing)) = self.table.shared.ready.pop_front() {
+                match timing {
+                    Timing::None => {}
+                    Timing::Reply { came_at } => {
+                        session::noise::add_held(&mut parcel.bytes, now - came_at)
+                    }
+                    Timing::Knock(index) => self.knocks.on_sent(now, index),
+                }
                 Some(parcel)
             } else {
                 self.table.opens_at.filter(|&at| at <= now)?;

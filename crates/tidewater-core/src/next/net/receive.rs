@@ -2,7 +2,7 @@
 //!
 //! No reply to a datagram that is not authenticated is longer than that datagram.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use super::{
     Event, Net,
@@ -14,6 +14,7 @@ use super::{
         handshakes::Proven,
         noise::{self, Datagram, Index},
     },
+    table::Timing,
     ways::Place,
 };
 use crate::{
@@ -42,13 +43,14 @@ impl<T: Clone> Net<T> {
     }
 
     fn on_datagram(&mut self, now: Instant, way: &Way, bytes: &[u8]) -> Option<()> {
-        let shared = &mut self.table.shared;
+        let (shared, (bytes, held)) = (&mut self.table.shared, noise::take_held(bytes));
         match Datagram::parse(bytes, shared.handshakes.greeting.person)? {
             Datagram::Opening { version: WIRE_VERSION, from, copy, noise } => {
                 let is_taken = |index| shared.owners.contains_key(&index);
                 let mut bytes = shared.handshakes.answer(now, way, (from, noise), is_taken)?;
                 bytes.push(copy);
-                shared.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Handshake });
+                let answer = Parcel { way: way.clone(), bytes, kind: Kind::Handshake };
+                shared.enqueue_timed(answer, Timing::Reply { came_at: shared.came_at() });
                 Some(())
             }
             Datagram::Opening { version, noise, .. } => {
@@ -58,9 +60,11 @@ impl<T: Clone> Net<T> {
                 None
             }
             Datagram::Answer { to, from, copy, noise } => {
-                self.on_answer(now, way, (to, from), (copy, noise))
+                self.on_answer(now, way, (to, from), (copy, noise, held))
             }
-            Datagram::Unknown { to } => self.on_unknown(now, way, to, bytes[4..].try_into().ok()),
+            Datagram::Unknown { to } => {
+                self.on_unknown(now, way, to, (bytes[4..].try_into().ok(), held))
+            }
             Datagram::Knock { to } => self.on_knock(now, way, to, bytes.len()),
             Datagram::Sealed { to, number, ciphertext } => {
                 self.on_sealed(now, way, (to, number), ciphertext)
@@ -73,7 +77,7 @@ impl<T: Clone> Net<T> {
         now: Instant,
         way: &Way,
         indexes: (Index, Index),
-        answer: (u8, &[u8]),
+        answer: (u8, &[u8], Duration),
     ) -> Option<()> {
         let person = self.owner(indexes.0).filter(|&person| way.may_end_at(person))?;
         let finish = |peer: &mut Peer<T>, it: &mut _| peer.finish_dial(it, way, indexes, answer);
@@ -109,12 +113,12 @@ impl<T: Clone> Net<T> {
         now: Instant,
         way: &Way,
         index: Index,
-        site: Option<[u8; 4]>,
+        (site, held): (Option<[u8; 4]>, Duration),
     ) -> Option<()> {
         if let Some(person) = way.address().and_then(|from| self.knocks.get(index, from)) {
             self.on_way(person, way);
             let site = site.map(|it| SiteLabel(noise::mask(it, person, index)));
-            return self.on_echo(now, index, site).map(drop);
+            return self.on_echo(now, index, site, held).map(drop);
         }
         self.hints.take(now).then_some(())?;
         let is_meant = |it: &&Peer<T>| {
@@ -162,7 +166,9 @@ impl<T: Clone> Net<T> {
                 let site = self.ways().places.surroundings.site;
                 bytes.extend(site.into_iter().flat_map(|it| noise::mask(it.0, me, index)));
             }
-            self.table.shared.enqueue(Parcel { way: way.clone(), bytes, kind: Kind::Probe });
+            let (shared, parcel) =
+                (&mut self.table.shared, Parcel { way: way.clone(), bytes, kind: Kind::Probe });
+            shared.enqueue_timed(parcel, Timing::Reply { came_at: shared.came_at() });
         }
     }
 

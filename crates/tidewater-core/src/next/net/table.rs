@@ -20,6 +20,18 @@ use super::{
 };
 use crate::{entropy::Entropy, identity::Identity, ids::PersonId, time::Instant};
 
+/// What has to be noted as a datagram leaves. The node may have waited for a processor since it was made.
+#[derive(Clone, Copy)]
+pub enum Timing {
+    None,
+    /// It says how long it has been held since its cause came.
+    Reply {
+        came_at: Instant,
+    },
+    /// The round trip of this knock begins.
+    Knock(Index),
+}
+
 /// What all peers share.
 pub struct Shared {
     /// The latest time that the layer has been told.
@@ -33,7 +45,7 @@ pub struct Shared {
     /// Whose each session or opening is.
     pub owners: BTreeMap<Index, PersonId>,
     /// Replies and probes, which have been paid for and take no room in a window.
-    pub ready: VecDeque<Parcel>,
+    pub ready: VecDeque<(Parcel, Timing)>,
     /// The first frame of the last datagram that had any, for [`super::Net::last_sent`].
     pub last_frame: Option<std::sync::Weak<[u8]>>,
 }
@@ -44,10 +56,28 @@ impl Shared {
         (self.now - sent_at).checked_sub(self.waited).unwrap_or(self.now - sent_at)
     }
 
-    /// If the driver does not poll, replies to anyone must not pile up.
+    /// When the datagram in hand reached the socket.
+    pub fn came_at(&self) -> Instant {
+        Instant(self.now.0.saturating_sub(self.waited.as_micros() as u64))
+    }
+
+    /// How much of a `trip` was spent on the way, if the other end says that it `held` its answer. None if either
+    /// end has slept, which says nothing of the way. Nor may a peer's word make that seem much shorter.
+    pub fn on_the_way(&self, trip: Duration, held: Duration) -> Option<Duration> {
+        let has_slept = held > trip / 2 + tuning::STALL
+            || held.as_millis() >= u8::MAX.into()
+            || self.waited > trip + tuning::STALL;
+        (!has_slept).then(|| trip - held.min(trip / 2))
+    }
+
     pub fn enqueue(&mut self, parcel: Parcel) {
+        self.enqueue_timed(parcel, Timing::None);
+    }
+
+    /// If the driver does not poll, replies to anyone must not pile up.
+    pub fn enqueue_timed(&mut self, parcel: Parcel, timing: Timing) {
         if self.ready.len() < tuning::MOST_READY {
-            self.ready.push_back(parcel);
+            self.ready.push_back((parcel, timing));
         }
     }
 }

@@ -45,14 +45,14 @@ impl<T: Clone> Peer<T> {
         shared: &mut Shared,
         way: &Way,
         indexes: (Index, Index),
-        (copy, noise): (u8, &[u8]),
+        (copy, noise, held): (u8, &[u8], Duration),
     ) -> Option<Proven> {
         let (mut greeting, session) = self.sessions.finish_dial(indexes, noise)?;
         greeting.person = self.id;
         let at = self.flights.iter().position(|it| it.is_opening && it.number == u32::from(copy));
         if let Some(flight) = at.map(|at| self.flights.remove(at)) {
             shared.ways.on_acked(flight.slot);
-            self.on_answer(shared, way, &flight, Some(Duration::ZERO));
+            self.on_answer(shared, way, &flight, Some(held));
         }
         Some(Proven { session, greeting, way: way.clone() })
     }

@@ -10,7 +10,6 @@ use crate::net::{
     table::Shared,
     tuning,
 };
-use crate::time::Instant;
 
 /// How far back an ack reaches, to make up for those that were lost: usually, and after a probe.
 const ACK_SPANS: (u32, u32) = (7, 42);
@@ -54,7 +53,7 @@ impl<T: Clone> Peer<T> {
             let oldest = number.saturating_sub(if is_probe { ACK_SPANS.1 } else { ACK_SPANS.0 });
             let is_last_word = is_probe && packet.ack.is_some();
             let numbers = (oldest, number);
-            let since = Instant(now.0.saturating_sub(shared.waited.as_micros() as u64));
+            let since = shared.came_at();
             let mut new = OwedAck { session, numbers, way, is_last_word, since };
             if self.owed_ack.as_ref().is_some_and(|old| number > old.numbers.0 + u64::BITS) {
                 // One ack can't tell of more.
@@ -123,14 +122,12 @@ impl<T: Clone> Peer<T> {
         }
         let is_on_route = is_same_way && flight.is_direct != self.route.is_relayed();
         let trip = shared.trip_since(flight.slot.sent_at);
-        // A peer who has slept says nothing of the way. Nor may its word make that seem much shorter.
-        let is_telling =
-            |it: &Duration| *it <= trip / 2 + tuning::STALL && it.as_millis() < u8::MAX.into();
-        if held.is_some_and(|it| !is_telling(&it)) || shared.waited > trip + tuning::STALL {
+        let on_the_way = held.and_then(|held| shared.on_the_way(trip, held));
+        if held.is_some() && on_the_way.is_none() {
             shared.ways.on_untimed(flight.slot.place, &mut self.distance);
-        } else if let Some(held) = held.filter(|_| is_on_route) {
+        } else if let Some(on_the_way) = on_the_way.filter(|_| is_on_route) {
             let home = if flight.is_direct { self.home(&shared.ways) } else { self.relayed() };
-            let (on_the_way, was_away) = (trip - held.min(trip / 2), self.was_away(&shared.ways));
+            let was_away = self.was_away(&shared.ways);
             shared.ways.on_trip(
                 now,
                 (home, &mut self.distance),

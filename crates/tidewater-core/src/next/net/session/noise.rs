@@ -7,8 +7,11 @@
 //! knock     04 to:3 mac:2 padding   "Have you this session?": only whoever is meant answers
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
+//!
+//! An answer or an unknown that has been *held* begins with 0A or 0B instead, and ends with two bytes that say
+//! for how long.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use curve25519_dalek::MontgomeryPoint;
 use rand::{CryptoRng, RngExt};
@@ -31,6 +34,9 @@ pub const KNOCK_TAG_BYTES: usize = 2;
 /// The first version whose openings say which copy they are.
 const NUMBERED_COPIES: u8 = 11;
 const TAG_BYTES: usize = 16;
+/// What marks a reply as held, and what that time counts in: a small part of the shortest round trip.
+const HELD: u8 = 8;
+const HELD_UNIT: Duration = Duration::from_micros(125);
 const HANDSHAKE_BYTES: usize = 200;
 
 /// A node's name for one of its sessions. It is random and says nothing about the node.
@@ -83,10 +89,10 @@ impl<'a> Datagram<'a> {
                 let (&copy, noise) = if has_copy { noise.split_last()? } else { (&0, noise) };
                 Some(Datagram::Opening { version, from: Index([a, b, c]), copy, noise })
             }
-            [2, a, b, c, d, e, f, ref noise @ .., copy] => {
+            [2 | 0x0a, a, b, c, d, e, f, ref noise @ .., copy] => {
                 Some(Datagram::Answer { to: Index([a, b, c]), from: Index([d, e, f]), copy, noise })
             }
-            [3, a, b, c, ..] => Some(Datagram::Unknown { to: Index([a, b, c]) }),
+            [3 | 0x0b, a, b, c, ..] => Some(Datagram::Unknown { to: Index([a, b, c]) }),
             [4, a, b, c, x, y, ..] if opening_mac(me, &bytes[..4]).starts_with(&[x, y]) => {
                 Some(Datagram::Knock { to: Index([a, b, c]) })
             }
@@ -96,6 +102,24 @@ impl<'a> Datagram<'a> {
             }
             _ => None,
         }
+    }
+}
+
+/// Has an answer or an echo say how long ago its cause came, unless that is next to nothing.
+pub fn add_held(reply: &mut Vec<u8>, held: Duration) {
+    if let units @ 1.. = held.div_duration_f32(HELD_UNIT) as u16 {
+        reply[0] |= HELD;
+        reply.extend(units.to_le_bytes());
+    }
+}
+
+/// A datagram without what [`add_held`] has put at its end, and that time.
+pub fn take_held(bytes: &[u8]) -> (&[u8], Duration) {
+    match bytes.split_last_chunk() {
+        Some((reply @ [0x0a | 0x0b, ..], &units)) => {
+            (reply, HELD_UNIT * u16::from_le_bytes(units).into())
+        }
+        _ => (bytes, Duration::ZERO),
     }
 }
 
