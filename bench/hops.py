@@ -257,6 +257,8 @@ def main() -> int:
         while drill.poll() is None:
             usages.append(read_usage(drill.pid))
             time.sleep(0.5)
+        if not (args.out / "report.json").exists():
+            raise SystemExit(f"the drill ended with {drill.returncode}, and gave no report")
         print_report(args.out / "report.json")
         if not args.quiet:
             with Pool(len(os.sched_getaffinity(0))) as pool:

@@ -49,3 +49,29 @@ fn a_few_whose_radios_save_power_hold_up_nobody_else() {
         assert!(jammed < 0.02 && slowest < ms(100), "{period:?}: {jammed}, {slowest:?}");
     }
 }
+
+#[test]
+fn whoever_waits_for_a_core_seems_no_further_away() {
+    let mut mesh = Mesh::acquainted(NODES);
+    (1..NODES).for_each(|node| mesh.naps[node] = (ms(70 * node as u64), true));
+    (1..NODES).for_each(|to| mesh.nets[0].knock(mesh.now, mesh.ids[to], false, 0));
+    // The one who knocks loses its core too, before they have left.
+    mesh.wake(0, mesh.now + ms(30));
+    mesh.run(s(2));
+    let is_near = |it: &Event<_>| matches!(it, Event::Echo(.., it) if it.trip.as_millis() == 20);
+    assert_eq!(mesh.count(is_near), NODES - 1);
+}
+
+#[test]
+fn handshakes_with_nodes_that_wait_for_a_core_show_no_queue() {
+    let mut mesh = Mesh::new(NODES);
+    mesh.send(0, 1, Class::Live, vec![0]);
+    mesh.run(s(20));
+    mesh.naps[2..].fill((ms(400), true));
+    (2..NODES).for_each(|to| mesh.send(0, to, Class::Live, vec![0]));
+    for _ in 0..300 {
+        mesh.run(ms(10));
+        assert!(!mesh.nets[0].is_congested(mesh.now));
+    }
+    assert!((2..NODES).all(|node| mesh.frames(node).len() == 1));
+}
