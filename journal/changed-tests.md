@@ -909,3 +909,10 @@ and a plain test holds it to ten seconds more. Seed 2, and `harsh` on 8 and 31, 
 ## The check of a screen with a dialog
 
 `inspect` ran axe over the whole page, and failed when one more row put a button of the inert page under a dialog's edge. It now checks the dialog alone while one is open. The page is checked in the visits without one.
+
+## Tests of lost devices, since [losses are dated](dated-losses.md)
+
+- `a_member_who_was_away_is_offered_someone_who_was_rightly_removed_and_seats_nobody_unasked` asserted that wrong offer. It now asserts that there is none, in the same story, as `a_member_who_was_away_is_not_offered_someone_whom_a_witness_knows_to_be_rightly_removed`.
+- Four tests that were expected to fail asked that a rightful guest never be put out: by a returner, by a member with no witness, by an officer's slow clock and by a member's fast one. **The guest still is.** In the same stories they now ask
+  that the user be asked about that guest and nobody else, and that after one tap all agree and the puppet reads nothing.
+- The model of thefts keeps updates in its diaries in place of deeds, and signs dated records. Its bounds and properties are the same.

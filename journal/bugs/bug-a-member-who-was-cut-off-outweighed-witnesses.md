@@ -31,3 +31,7 @@ A thief's longer time stays if a witness takes it for the owner's, or has not se
 A tester ran the first case ten times on real processes. Expiry stayed off in the eight in which a witness recorded the loss first, and was turned on again in the two in which the member who had been cut off did.
 A thief's "for good" also stayed on the record of a witness across a split, who had never seen it (2 of 2); before this fix it was undone.
 With the wait of two seconds, expiry stayed off in 10 runs of 10. The thief's time still stayed (2 of 2), as the cost above says.
+
+## Since losses are dated in the ledger
+
+The guest is still put out, and a witness is asked to let them back in: `lost_devices::a_guest_whom_a_returner_takes_for_a_puppet_is_back_at_a_tap_by_a_witness`. [The design](../dated-losses.md).

@@ -12,7 +12,7 @@ Members undo by ordinary removals and settings, which each diary has as an hones
 
 ## Fix
 
-[mistakes.rs](../../crates/tidewater-core/src/ledger/mistakes.rs) follows the diary as one who believed the revocation, and blames on the officer each update that such a one would have made then. The guests are wronged, and the name and the time to keep are put back.
+mistakes.rs follows the diary as one who believed the revocation, and blames on the officer each update that such a one would have made then. The guests are wronged, and the name and the time to keep are put back.
 So it is where a true loss was falsely dated earlier, but for what the real thief did. On the tester's scripts the guest is back, and the message stays.
 
 Those updates don't say why they were made, and a member who was away or cut off takes an earlier, deliberate one together with the notice. So a name, or a shorter time, is put back only by the member who changed it, once that one has a seat and has heard the ruling, and the victim is back.
@@ -34,3 +34,7 @@ Expected to fail: `rulings::known_issue_nor_is_that_guest_offered_to_a_member_wh
 ## Attempts to break it
 
 On real processes a tester left a rightful revocation out of one ruling, and upheld it in the next. The real thief's name and expiry of 60 s had been put back meanwhile, and stayed. The fix had caused that, and they now wait for the victim's return: `rulings::a_ruling_that_is_corrected_leaves_no_name_or_expiry_of_a_real_thiefs`. A longer time of that thief's would still stay.
+
+## Since losses are dated in the ledger
+
+Each undoing says why it was made, so nothing is guessed. Both tests that were expected to fail are plain. [The design](../dated-losses.md).

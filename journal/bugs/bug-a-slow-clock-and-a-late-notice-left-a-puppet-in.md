@@ -43,3 +43,7 @@ What is left: `lost_devices::known_issue_a_puppet_goes_although_every_clock_is_a
 
 A tester ran both cases again on real processes, and then with two slow clocks, with the slow member restarted, and with the others paused or off when it heard. The puppet went in all seven runs.
 But one member whose clock was 30 s fast put out a guest who had been rightly invited just before the loss, in 2 runs of 4, as an officer's slow clock does. Nobody has tried the second fix yet.
+
+## Since losses are dated in the ledger
+
+A fast clock costs a tap: `lost_devices::a_members_fast_clock_costs_an_earlier_guest_one_tap`. Slow clocks all round stay. [The design](../dated-losses.md).

@@ -25,3 +25,7 @@ None.
 ## Attempts to break it
 
 None yet.
+
+## Since losses are dated in the ledger
+
+The ledger has the earlier choice, and the senior member puts it back. `lost_devices::the_admins_whom_a_thief_has_unmade_are_put_back` is a plain test. [The design](../dated-losses.md).

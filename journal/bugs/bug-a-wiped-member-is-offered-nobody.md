@@ -26,3 +26,7 @@ None.
 ## Attempts to break it
 
 None yet.
+
+## Since losses are dated in the ledger
+
+A wiped member reads the date from the record. `rulings::a_member_who_was_wiped_since_is_offered_a_thiefs_victims` is a plain test. [The design](../dated-losses.md).

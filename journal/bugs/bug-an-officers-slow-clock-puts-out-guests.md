@@ -26,3 +26,7 @@ None.
 ## Attempts to break it
 
 None yet.
+
+## Since losses are dated in the ledger
+
+The guests are still put out, and come back at one tap: `lost_devices::an_officers_slow_clock_costs_an_earlier_guest_one_tap`. [The design](../dated-losses.md).

@@ -26,3 +26,7 @@ None.
 ## Attempts to break it
 
 A tester made 28 runs on real processes, with witnesses who were cut off, had left or had been invited again, and found nothing more.
+
+## Since losses are dated in the ledger
+
+A later member writes to no undated guest unasked, and one who was away is asked about a guest whom it has put out. A group with no other enrolled member still hears nothing. [The design](../dated-losses.md).

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
@@ -145,6 +146,56 @@ test("a thief removes everyone, and a victim whom an officer allows brings back 
   await luis.press("Members and settings");
   await luis.sees("Came back with an officer's leave");
   assert.equal((await nodes[3].api("GET", `/groups/${group}`)).standing, "out");
+});
+
+/** Base founds a group with Ana, and then invites Luis and Radio. */
+async function withGuests(t) {
+  const scene = await relief(t, ["Base", "Ana", "Luis", "Radio", "Medic", "Chief"]);
+  const [base, ana, ...rest] = scene.nodes;
+  const group = await base.found("North sector", [ana]);
+  const before = Date.now();
+  const cards = [await rest[0].card(), await rest[1].card()];
+  await base.api("POST", `/groups/${group}/members`, { cards });
+  await until(
+    "Ana has them",
+    async () => (await ana.api("GET", `/groups/${group}`)).members.length === 4,
+  );
+  return { ...scene, group, before, after: Date.now() };
+}
+
+test("guests whom a late notice may have put out wrongly are named, and one answer lets some back in", async (t) => {
+  const { mesh, nodes, openAt, group, before, after } = await withGuests(t);
+  const ana = await openAt(nodes[1], "North sector", onPhone);
+  await mesh.split(nodes[5]);
+  const age_s = Math.ceil((Date.now() - before) / 1000) + 2;
+  await nodes[5].api("POST", "/organisation/revocations", { person: nodes[0].id, age_s });
+  // Counted back from when the notice comes, the loss is then after the invitations.
+  await sleep(after - before + 8000);
+  await mesh.heal();
+  await ana.sees("whether its owner or a thief invited its guests");
+  await ana.press("Choose");
+  await ana.dialog.getByRole("checkbox", { name: "Luis" }).check();
+  await inspect(ana, "lost-devices-guests");
+  await ana.confirm("Let in");
+  await ana.sees("You added Luis.");
+  await ana.stopsSeeing("Waiting to be let in");
+  assert.equal((await nodes[3].api("GET", `/groups/${group}`)).standing, "out");
+});
+
+test("a member who came after a lost device's guests is asked about them all at once", async (t) => {
+  const { mesh, nodes, openAt, group } = await withGuests(t);
+  await nodes[1].api("POST", `/groups/${group}/members`, { cards: [await nodes[4].card()] });
+  await nodes[4].joined(group);
+  const medic = await openAt(nodes[4], "North sector", onPhone);
+  await mesh.split(nodes[4], nodes[5]);
+  await nodes[5].api("POST", "/organisation/revocations", { person: nodes[0].id, age_s: 600 });
+  await medic.sees("came in by a device that is lost");
+  await medic.press("Choose");
+  await medic.dialog.getByRole("checkbox", { name: "Luis" }).check();
+  await inspect(medic, "suspects");
+  await medic.confirm("Let 1 stay, remove 1");
+  await medic.sees("You removed Radio.");
+  await medic.stopsSeeing("came in by a device that is lost");
 });
 
 test("a replacement is said to have acknowledged only what it has, and a lost device stays in the count", async (t) => {

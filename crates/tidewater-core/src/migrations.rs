@@ -14,6 +14,8 @@
 //! - A new table, row or variant needs no step, but for one in each release: an empty step is what
 //!   makes the release before refuse the folder.
 
+mod diaries;
+
 use crate::{
     ids::PersonId,
     records::{Key, Records, Table},
@@ -34,7 +36,9 @@ const STEPS: &[Step] = &[
     // To 11: an inbox no longer keeps the clocks by which a backup's drafts were placed.
     |records| records.rewrite_all(Table::Inbox, undate_inbox),
     // To 12: new rows and variants.
-    |_| {},
+    |records| {
+        diaries::name_updates(records);
+    },
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

@@ -177,7 +177,8 @@ function* waiting(group) {
             ? choose
             : [t.leaveOut, () => remove(group, people[0])],
         ];
-  const note = group.doubted.length > 0 ? t.doubtedNote : t.waitingNote;
+  const outNote = group.lost_devices_guests.length > 0 ? t.lostGuestsNote : t.waitingNote;
+  const note = group.doubted.length > 0 ? t.doubtedNote : outNote;
   yield { icon: "warning", text: note(listOf(group, people, MOST_NAMES)), choices };
 }
 
@@ -187,7 +188,11 @@ function* questions(group) {
     const text = t.questions(listOf(group, removed, MOST_NAMES));
     yield { icon: "warning", text, choices: [[t.choose, () => openQuestions(group, removed)]] };
   }
-  for (const person of removed.length > 1 ? group.suspects : group.questions) {
+  if (group.suspects.length > 1) {
+    const choices = [[t.choose, () => openQuestions(group, group.suspects, true)]];
+    yield { icon: "warning", text: t.suspects(listOf(group, group.suspects, MOST_NAMES)), choices };
+  }
+  for (const person of [removed, group.suspects].filter((list) => list.length === 1).flat()) {
     const isSuspect = group.suspects.includes(person);
     yield {
       icon: "warning",

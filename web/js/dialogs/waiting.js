@@ -8,7 +8,7 @@ import { html } from "../ui.js";
 import { mayManage } from "../words/people.js";
 import { Choice } from "./returns.js";
 
-/** @typedef {{ id: string, waiting_list: string[], waiting_singly: string[], authority: { admins: string[] } }} Group */
+/** @typedef {{ id: string, waiting_list: string[], waiting_singly: string[], lost_devices_guests: string[], authority: { admins: string[] } }} Group */
 
 /**
  * The list stays as it was shown, so nobody who comes later is let in unseen.
@@ -24,6 +24,7 @@ export function openWaiting(group) {
   }
   const notes = [mayManage(group) ? t.chooseWaitingNote : t.chooseWaitingNoAdmin];
   if (group.waiting_singly.length > 0) notes.push(t.chooseSinglyNote);
+  if (group.lost_devices_guests.length > 0) notes.push(t.askOwner);
   const words = { title: t.chooseWaiting, note: notes.join(" "), heading: t.waitingList };
   openDialog(
     () =>
@@ -38,16 +39,20 @@ export function openWaiting(group) {
 /**
  * @param {Group} group
  * @param {string[]} people
+ * @param {boolean} areSuspects
  */
-export function openQuestions(group, people) {
+export function openQuestions(group, people, areSuspects = false) {
   /** @param {string[]} chosen */
   async function command(chosen) {
     for (const id of chosen) await letStay(group, id);
     if (!mayManage(group)) return;
     for (const id of people.filter((each) => !chosen.includes(each))) await remove(group, id);
   }
-  const note = mayManage(group) ? t.chooseStayingNote : t.chooseStayingNoAdmin;
-  const words = { title: t.chooseStaying, note, heading: t.stillIn };
+  const task = areSuspects ? t.chooseSuspectsNote : t.chooseStayingNote;
+  const notes = [mayManage(group) ? task : t.chooseStayingNoAdmin];
+  if (areSuspects) notes.push(t.askOwner);
+  const heading = areSuspects ? t.lostGuests : t.stillIn;
+  const words = { title: t.chooseStaying, note: notes.join(" "), heading };
   /** @param {number} count */
   const verb = (count) => t.keepChosen(count, mayManage(group) ? people.length - count : 0);
   openDialog(

@@ -412,6 +412,13 @@ export default {
     `${name} was removed, by you or another member, and is still in this group. Your messages wait until you choose.`,
   suspect: (name) =>
     `${name} came in by a device that is lost, perhaps after it was. Your messages wait until you choose.`,
+  suspects: (names) =>
+    `${names} came in by a device that is lost, perhaps after it was. Your messages wait until you choose.`,
+  lostGuests: "Came in by a lost device",
+  lostGuestsNote: (names) =>
+    `Waiting to be let in: ${names}. A device is lost, and it is not certain whether its owner or a thief invited its guests. Your answer counts for everyone.`,
+  askOwner: "Ask the lost device's owner whom they invited.",
+  chooseSuspectsNote: "Tick those who may stay. The others are removed.",
   removeAgain: "Remove again",
   letStay: "Let them stay",
   questions: (names) =>

@@ -415,6 +415,13 @@ export default {
     `Tú u otro miembro quitó a ${name}, que sigue en este grupo. Tus mensajes esperan hasta que decidas.`,
   suspect: (name) =>
     `${name} entró por un dispositivo perdido, quizá después de perderse. Tus mensajes esperan hasta que decidas.`,
+  suspects: (names) =>
+    `${names} entraron por un dispositivo perdido, quizá después de perderse. Tus mensajes esperan hasta que decidas.`,
+  lostGuests: "Entraron por un dispositivo perdido",
+  lostGuestsNote: (names) =>
+    `En espera para entrar: ${names}. Se perdió un dispositivo, y no se sabe si sus invitaciones son de antes o de quien lo robó. Tu respuesta vale para todos.`,
+  askOwner: "Pregunta a quien perdió el dispositivo a quién invitó.",
+  chooseSuspectsNote: "Marca a quienes pueden quedarse. A los demás se les quita.",
   removeAgain: "Quitar de nuevo",
   letStay: "Que se quede",
   questions: (names) =>

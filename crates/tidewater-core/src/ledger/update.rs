@@ -165,23 +165,49 @@ impl TryFrom<u8> for Terms {
 pub struct Loss {
     /// The revocation.
     pub revocation: Notice,
-    /// Whether the author was a member when the device was lost, and has by now removed everyone
-    /// whom it let in after that. So this is where the key's authority ended. In the removal of a puppet
-    /// it says only whether the author saw that one come.
+    /// What the author can say of it.
     pub witness: Witness,
 }
 
-/// How well a member can date what a lost key has done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A record has a date. The rest are for the removal of a puppet, and are also found in old records,
+/// where they say how well the author had dated those whom it left seated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Witness {
-    /// Not at all.
+    /// It did not see them come before it had heard of the loss.
     No,
-    /// It has run since before the loss, and its clock has not jumped.
+    /// It did, and that was after the loss however the clocks differ.
     Sure,
+    /// It did, and that was after the loss if the officer's clock agrees with its own.
+    Unsure,
+    /// It could not tell, and has asked its user.
+    Asking,
+    /// Where the key's authority ended.
+    Dated(Date),
+}
+
+/// A loss's place in a ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Date {
+    /// The ledger's heads without the thief's deeds. Those of the key's that lead up to these are its owner's.
+    pub heads: Vec<UpdateId>,
+    /// How well the author knows that.
+    pub certainty: Certainty,
+    /// The names and settings that it has just chosen, to undo the thief's.
+    pub undone: Vec<UpdateId>,
+}
+
+/// How well a member can date what a lost key has done.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Certainty {
+    /// It is no witness: it came after the loss, or has yet to hear from its user.
+    #[default]
+    None,
     /// By a wall clock that may have been set since, as it has been off or asleep, or seems to have.
     Unsure,
-    /// Not until its user has answered about some guests. Those who came later are to wait for that.
-    Asking,
+    /// It has run since before the loss, and its clock has not jumped.
+    Sure,
 }
 
 /// The grounds on which someone takes back a seat.
@@ -272,6 +298,12 @@ impl Update {
         Some(*person).filter(|&it| it != loss.revocation.lost)
     }
 
+    /// Its date for a loss, if it is a record that has one.
+    pub fn date(&self) -> Option<&Date> {
+        let Action::Remove { loss: Some(loss), .. } = &self.action else { return None };
+        if let Witness::Dated(date) = &loss.witness { Some(date) } else { None }
+    }
+
     /// Those whom it invites or removes.
     pub fn concerns(&self) -> impl Iterator<Item = PersonId> + '_ {
         let removed =
@@ -322,7 +354,11 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         Action::Join(invites) | Action::Tap(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
         Action::Hold(seats) => (1..=MAX_MEMBERS).contains(&seats.len()),
         Action::Remove { seen, requests, loss, terms, .. } => {
+            let is_long = |it: &Date| {
+                it.heads.len() > tuning::MOST_HEADS || it.undone.len() > tuning::MOST_UNDONE
+            };
             seen.len() <= tuning::MOST_RUNS_SEEN
+                && !update.date().is_some_and(is_long)
                 && requests.len() <= tuning::MOST_REQUESTS
                 && (loss.is_none() || terms.cause.is_grave())
                 && loss.as_ref().is_none_or(|loss| loss.revocation.revokes(loss.revocation.lost))

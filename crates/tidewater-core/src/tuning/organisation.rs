@@ -45,6 +45,10 @@ pub const RECALL_LIFE: Duration = s(600);
 /// How much longer a member who sees puppets waits before removing them. It is time for a member who
 /// knows better to come through the ranks and be heard. Nothing is sealed meanwhile.
 pub const PUPPET_WAIT: Duration = ms(1500);
+/// The choices that one record names: a name, a time to keep, and the steps of putting admins back.
+pub const MOST_UNDONE: usize = 8;
+/// How many updates a node reads back on a record's word: four weeks of a busy group's.
+pub const LONGEST_STORY: u32 = 1 << 15;
 /// What a member takes this soon after a start or a sleep may have happened while it was away.
 pub const CATCHING_UP_S: u64 = 60;
 /// The wall clock is read in whole seconds, and has jumped if it is further than this from the other.

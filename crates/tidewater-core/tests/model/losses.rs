@@ -11,12 +11,17 @@ use std::{
 
 use stateright::{Checker, Model, Property};
 use tidewater_core::{
+    PersonId, UpdateId,
     identity::Signed,
     ledger::{
-        deeds::{Deed, Lost, Reckoning, reckon},
-        update::{Action, Loss, Reinstatement, SignedUpdate, Witness},
+        deeds::Story,
+        reckoning::{Case, Lost, Notes, Reckoning, Taken, reckon},
+        update::{Action, Certainty, Date, Loss, Reinstatement, SignedUpdate, Witness},
     },
-    organisation::notice::{Notice, Order},
+    organisation::{
+        Rulings,
+        notice::{Notice, Order},
+    },
 };
 
 use crate::{
@@ -26,6 +31,15 @@ use crate::{
 
 /// A heal that takes more rounds than this is going in circles.
 const MOST_ROUNDS: usize = 12;
+
+/// An update that a node has taken, with whom it invites and removes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Deed {
+    depth: u32,
+    id: UpdateId,
+    guests: Vec<PersonId>,
+    removed: Option<PersonId>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
@@ -71,7 +85,9 @@ struct Theft {
     /// The model without a theft, which has the rules.
     group: Group,
     /// What each update that a node signs unasked makes of a ledger, since signing is slow.
-    signed: Mutex<HashMap<(LedgerRef, Step), LedgerRef>>,
+    signed: Mutex<HashMap<(LedgerRef, Step, Date), LedgerRef>>,
+    /// Every update that is in a diary.
+    updates: Mutex<HashMap<UpdateId, SignedUpdate>>,
 }
 
 impl Theft {
@@ -80,28 +96,52 @@ impl Theft {
         let order = Order::Revoke { at_unix_s: 1, age_s: 0, upheld: None };
         let revocation = organisation().announce(group.rules().ids[owner], order).unwrap();
         let (first, signed) = (group.init_states().remove(0), Mutex::default());
-        Theft { limits, owner, responses, revocation, first, group, signed }
+        Theft {
+            limits,
+            owner,
+            responses,
+            revocation,
+            first,
+            group,
+            signed,
+            updates: Mutex::default(),
+        }
     }
 
     fn rules(&self) -> MutexGuard<'_, Rules> {
         self.group.rules()
     }
 
-    fn witness(&self, me: Person) -> Witness {
-        if me < self.limits.founders { Witness::Sure } else { Witness::No }
-    }
-
     fn reckoning(&self, rules: &Rules, state: &State, me: Person) -> Reckoning {
-        let (notice, witness) = (self.revocation.id(), self.witness(me));
-        let lost = (rules.ids[self.owner], Lost { notice, since: 1, unaware_until: 0, witness });
-        let lost = BTreeMap::from_iter(state.informed.contains(&me).then_some(lost));
-        let mut it = reckon(
-            rules.ledger(state.group.nodes[me].ledger),
-            (rules.ids[me], &state.diaries[me]),
-            (&lost, &[]),
-            (0, &|at, since| since <= at),
-        );
-        it.puppets.retain(|&puppet| puppet != rules.ids[me]);
+        let certainty = if me < self.limits.founders { Certainty::Sure } else { Certainty::None };
+        let notice = self.revocation.id();
+        let lost = Lost {
+            notice,
+            heard_at: 0,
+            latest: 1,
+            since: 1,
+            earliest: 1,
+            certainty,
+            is_open: true,
+        };
+        let lost = state.informed.contains(&me).then_some((rules.ids[self.owner], lost));
+        let taken =
+            |(at, deed): &(u64, Deed)| (deed.id, Taken { at: *at, steady_since: 0, number: 0 });
+        let case = Case {
+            me: rules.ids[me],
+            diary: &Notes {
+                taken: state.diaries[me].iter().rev().map(taken).collect(),
+                ..Notes::default()
+            },
+            lost: &BTreeMap::from_iter(lost),
+            rulings: &Rulings::default(),
+            horizons: (0, 0),
+        };
+        let ledger = rules.ledger(state.group.nodes[me].ledger);
+        let taken = state.diaries[me].iter().map(|(_, it)| (it.depth, it.id));
+        let dropped = |id| self.updates.lock().unwrap().get(&id).cloned();
+        let mut it =
+            reckon(ledger, &Story::of(ledger, None, ledger.ranked(), taken, dropped), &case);
         it.wronged.remove(&rules.ids[self.owner]);
         it
     }
@@ -186,7 +226,7 @@ impl Theft {
     fn act(&self, rules: &mut Rules, state: &mut State, me: Person) -> Option<()> {
         state.group.seat(rules, me, me).filter(|_| state.informed.contains(&me))?;
         let before = state.group.nodes[me].ledger;
-        for puppet in self.reckoning(rules, state, me).puppets {
+        for puppet in self.reckoning(rules, state, me).puppets.into_keys() {
             let puppet = rules.ids.iter().position(|&it| it == puppet)?;
             // A later joiner may see the thief invite someone again, and not have seen that it was
             // the thief who removed them. It errs on the safe side: see docs/threat-model.md.
@@ -194,11 +234,12 @@ impl Theft {
             let (ledger, _) = rules.draft(me, state.group.nodes[me].ledger, Change::Remove(puppet));
             self.change(rules, state, me, ledger);
         }
-        let is_unattested = !self.reckoning(rules, state, me).unattested.is_empty();
+        let Reckoning { unattested, mut dates, .. } = self.reckoning(rules, state, me);
         let (ledger, person) = (rules.ledger(state.group.nodes[me].ledger), rules.ids[self.owner]);
-        if is_unattested || !ledger.is_revoked(person) {
+        if !unattested.is_empty() || !ledger.is_revoked(person) {
             let generation = ledger.seats().generation_to_end(person);
-            let (revocation, witness) = (self.revocation.clone(), self.witness(me));
+            let date = dates.remove(&person)?;
+            let (revocation, witness) = (self.revocation.clone(), Witness::Dated(date.clone()));
             let loss = Some(Box::new(Loss { revocation, witness }));
             let record = Action::Remove {
                 person,
@@ -208,7 +249,8 @@ impl Theft {
                 loss,
                 terms: tidewater_core::ledger::update::Cause::Distrust.into(),
             };
-            let (key, ledger) = ((state.group.nodes[me].ledger, Step::Act(me)), ledger.clone());
+            let (key, ledger) =
+                ((state.group.nodes[me].ledger, Step::Act(me), date), ledger.clone());
             let signed = *self
                 .signed
                 .lock()
@@ -231,7 +273,7 @@ impl Theft {
                 .signed
                 .lock()
                 .unwrap()
-                .entry((state.group.nodes[me].ledger, Step::Tap(me)))
+                .entry((state.group.nodes[me].ledger, Step::Tap(me), Date::default()))
                 .or_insert_with(|| {
                     let update = ledger.draft_reinstatement(Reinstatement {
                         invite: invite(
@@ -265,8 +307,16 @@ impl Theft {
         let (old, new) = (rules.ledger(state.group.nodes[me].ledger), rules.ledger(to));
         state.group.change_ledger(rules, me, to)?;
         if old.updates().next().is_some() && !state.enemies.contains(&me) {
-            let taken = Vec::from_iter(new.updates().filter(|it| !old.holds(it.id())).cloned());
-            let deeds = Deed::of(new, (old.name(), None, old.seats().standing()), &taken);
+            let taken =
+                new.ranked().filter(|(_, it)| !old.holds(it.id()) && it.concerns().count() > 0);
+            let taken = taken
+                .inspect(|(_, it)| _ = self.updates.lock().unwrap().insert(it.id(), it.clone()));
+            let deeds = taken.map(|(depth, it)| Deed {
+                depth,
+                id: it.id(),
+                guests: it.invites().iter().map(|it| it.profile.person).collect(),
+                removed: it.ends().filter(|_| it.date().is_none()).map(|it| it.0),
+            });
             state.diaries[me].extend(deeds.into_iter().map(|deed| (state.is_lost.into(), deed)));
         }
         Some(())
@@ -327,13 +377,14 @@ fn what_was_held_before_stands(theft: &Theft, state: &State) -> bool {
         let Reckoning { puppets, wronged, .. } = theft.reckoning(rules, state, me);
         let before = || state.diaries[me].iter().filter(|(at, _)| *at == 0).map(|(_, deed)| deed);
         let after = || state.diaries[me].iter().filter(|(at, _)| *at == 1).map(|(_, deed)| deed);
-        let invites = |deed: &Deed, id| matches!(deed, Deed::Invited { guests, .. } if guests.iter().any(|it| it.0 == id));
+        let invites = |deed: &Deed, id| deed.guests.contains(&id);
         state.group.people().all(|whom| {
             let id = rules.ids[whom];
             let was_held = whom < theft.limits.founders || before().any(|it| invites(it, id));
-            let removes = |it: &Deed| matches!(it, Deed::Removed { whom, .. } if whom.0 == id);
+            let removes = |it: &Deed| it.removed == Some(id);
             let was_out = before().rfind(|it| removes(it) || invites(it, id)).is_some_and(removes);
-            let is_kept = !was_held || state.dismissed.contains(&whom) || !puppets.contains(&id);
+            let is_kept =
+                !was_held || state.dismissed.contains(&whom) || !puppets.contains_key(&id);
             is_kept && (!was_out || after().any(|it| invites(it, id)) || !wronged.contains_key(&id))
         })
     })

@@ -39,6 +39,15 @@ fn goes_on(mesh: &mut Script, group: GroupId, members: impl Into<NodeSet>, out: 
     assert!(out.iter().all(|&it| !mesh.inbox(it, group).contains(&text)));
 }
 
+/// A member is asked about this guest of a lost device and nobody else, and lets them back in.
+#[track_caller]
+fn tap_back(mesh: &mut Script, by: NodeIndex, group: GroupId, guest: NodeIndex) {
+    let (view, guest) = (mesh.group(by, group).unwrap(), [mesh.person(guest)]);
+    assert_eq!([view.waiting_singly, view.lost_devices_guests], [guest; 2], "the guest is put out");
+    assert!(view.waiting_list.is_empty() && view.wronged.is_empty() && view.questions.is_empty());
+    mesh.command(by, |node, now| node.let_in(now, group, &guest));
+}
+
 fn knows_of_a_loss(mesh: &Script, node: NodeIndex) -> bool {
     !mesh.node(node).unwrap().0.organisation().unwrap().lost.is_empty()
 }
@@ -569,13 +578,36 @@ fn or_they_can_let_it_stay() {
 }
 
 #[test]
-#[should_panic(expected = "the guest is put out")]
-fn known_issue_an_officers_slow_clock_puts_out_no_earlier_guest() {
+fn an_officers_slow_clock_costs_an_earlier_guest_one_tap() {
     let (mut mesh, group) = after_clocks_are_set(&[], &[]);
     mesh.inflict(5, NodeFault::Clock(-600.0));
     mesh.revoke(5, 0, 30);
     mesh.run_for(secs(20));
-    assert!(mesh.roster(1, group).contains(3), "the guest is put out");
+    tap_back(&mut mesh, 1, group, 3);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert!((1..4).all(|it| mesh.group(it, group).unwrap().waiting_singly.is_empty()));
+}
+
+/// To the members a late notice looks like an officer's slow clock.
+#[test]
+fn one_members_no_ends_the_question_about_a_puppet_for_everyone() {
+    let (mut mesh, group) = after_a_late_notice(&[], 0.0);
+    assert_eq!(mesh.group(2, group).unwrap().lost_devices_guests, [mesh.person(4)]);
+    mesh.remove(1, group, 4);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert!((1..4).all(|it| mesh.group(it, group).unwrap().waiting_singly.is_empty()));
+}
+
+#[test]
+fn a_member_who_hears_late_is_not_offered_a_puppet_of_which_another_was_sure() {
+    let (mut mesh, group) = after_clocks_are_set(&[], &[]);
+    mesh.run_for(secs(10));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(600));
+    mesh.inflict(2, NodeFault::Start);
+    goes_on(&mut mesh, group, 1..4, &[0, 4]);
+    assert!((1..4).all(|it| mesh.group(it, group).unwrap().waiting_singly.is_empty()));
 }
 
 #[test]
@@ -749,10 +781,13 @@ fn a_member_who_was_cut_off_puts_back_no_expiry_against_a_witness() {
 }
 
 #[test]
-#[should_panic(expected = "the guest is put out")]
-fn known_issue_nor_does_it_put_out_a_guest() {
-    let (mesh, group) = back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false, 0);
-    assert!(mesh.roster(1, group).contains(3), "the guest is put out");
+fn a_guest_whom_a_returner_takes_for_a_puppet_is_back_at_a_tap_by_a_witness() {
+    for commits in 0..8 {
+        let (mut mesh, group) =
+            back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false, commits);
+        tap_back(&mut mesh, 1, group, 3);
+        goes_on(&mut mesh, group, 1..4, &[]);
+    }
 }
 
 /// Node 2 takes the join of node 3 only after the loss, and can't tell it from a puppet's.
@@ -793,11 +828,11 @@ fn judged_with_no_witness() -> (Script, GroupId) {
 }
 
 #[test]
-#[should_panic(expected = "the guest is put out")]
-fn known_issue_with_no_witness_in_reach_a_member_who_was_away_keeps_the_lost_devices_earlier_guest()
-{
-    let (mesh, group) = judged_with_no_witness();
-    assert_ne!(mesh.standing(3, group), Some(Standing::Out), "the guest is put out");
+fn with_no_witness_in_reach_a_member_who_was_away_is_asked_about_an_earlier_guest() {
+    let (mut mesh, group) = judged_with_no_witness();
+    tap_back(&mut mesh, 2, group, 3);
+    mesh.inflict(1, NodeFault::Start);
+    goes_on(&mut mesh, group, 1..4, &[0]);
 }
 
 #[test]
@@ -809,7 +844,7 @@ fn a_guest_who_was_taken_for_a_puppet_can_be_invited_again() {
 }
 
 #[test]
-fn a_member_who_was_away_is_offered_someone_who_was_rightly_removed_and_seats_nobody_unasked() {
+fn a_member_who_was_away_is_not_offered_someone_whom_a_witness_knows_to_be_rightly_removed() {
     let (mut mesh, group) = organised(5, 4);
     mesh.inflict(2, NodeFault::Kill);
     mesh.remove(0, group, 3);
@@ -817,7 +852,7 @@ fn a_member_who_was_away_is_offered_someone_who_was_rightly_removed_and_seats_no
     mesh.revoke(4, 0, 30);
     mesh.inflict(2, NodeFault::Start);
     goes_on(&mut mesh, group, 1..3, &[0, 3]);
-    assert_eq!([1, 2].map(|it| wronged(&mesh, it, group).contains(3)), [false, true]);
+    assert_eq!([1, 2].map(|it| wronged(&mesh, it, group).contains(3)), [false; 2]);
 }
 
 /// Node 3 has a ledger in which the puppet already stands, and no date for that.
@@ -836,10 +871,43 @@ fn written_beside_a_puppet() -> (Script, GroupId) {
 }
 
 #[test]
-#[should_panic(expected = "the puppet reads it")]
-fn known_issue_a_member_who_joined_after_a_puppet_does_not_write_to_it() {
-    let (mesh, group) = written_beside_a_puppet();
-    assert!(mesh.inbox(2, group).is_empty(), "the puppet reads it");
+fn a_member_who_joined_after_a_puppet_does_not_write_to_it() {
+    let (mut mesh, group) = written_beside_a_puppet();
+    check_asked_about(&mut mesh, group, &[3], 2);
+}
+
+/// Every witness is a guest of the lost founder's, each by a join of their own.
+#[test]
+fn newcomers_and_wiped_members_read_the_date_from_the_ledger_and_are_asked_nothing() {
+    for (period, inviter) in [(2, 1), (2, 3), (3, 2), (1000, 1), (1000, 3)] {
+        let mut mesh = Script::start_summarising(8, period);
+        mesh.enrol(0..8, [7]);
+        let (mut mesh, group) = settled_on(mesh, 2);
+        for (guest, then_s) in [(2, 5), (3, 5), (4, 120), (5, 5)] {
+            mesh.add(0, group, guest);
+            mesh.run_for(secs(then_s));
+        }
+        mesh.remove(0, group, 4);
+        mesh.run_for(secs(5));
+        mesh.revoke(7, 0, 30);
+        mesh.run_for(secs(20));
+        for name in ["a", "b", "c", "d", "e", "f"] {
+            mesh.command(inviter, |node, now| node.rename(now, group, name));
+            mesh.run_for(secs(1));
+        }
+        mesh.add(inviter, group, 6);
+        mesh.restart(inviter % 3 + 1, NodeFault::Wipe);
+        for _ in 0..600 {
+            mesh.run_for(secs(1) / 10);
+            let mut views = [1, 2, 3, 6].into_iter().filter_map(|it| mesh.group(it, group));
+            assert!(
+                views.all(|it| it.questions.is_empty() && it.waiting_singly.is_empty()),
+                "{period}, {inviter}"
+            );
+        }
+        goes_on(&mut mesh, group, [1, 2, 3, 6], &[0, 4, 5]);
+        assert!([1, 2, 3, 6].iter().all(|&it| wronged(&mesh, it, group) == [4].into()));
+    }
 }
 
 #[test]
@@ -889,8 +957,7 @@ fn a_thief_who_makes_its_puppet_the_admin_and_messages_expire_has_both_undone() 
 }
 
 #[test]
-#[should_panic(expected = "the group has no admins")]
-fn known_issue_the_admins_whom_a_thief_has_unmade_are_put_back() {
+fn the_admins_whom_a_thief_has_unmade_are_put_back() {
     let (mut mesh, group) = organised(5, 4);
     let admins = [0, 1].map(|it| mesh.person(it));
     mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
@@ -901,6 +968,49 @@ fn known_issue_the_admins_whom_a_thief_has_unmade_are_put_back() {
     mesh.run_for(secs(60));
     let now = mesh.group(2, group).unwrap().authority.admins;
     assert_eq!(now, admins[..1], "the group has no admins");
+}
+
+#[test]
+fn an_admin_whom_a_thief_has_replaced_by_its_puppet_is_one_again_once_brought_back() {
+    for commits in 0..6 {
+        let (mut mesh, group) = organised(7, 5);
+        mesh.commit(0, group, commits);
+        let (admins, usurpers) =
+            ([0, 2, 3].map(|it| mesh.person(it)), [0, 5].map(|it| mesh.person(it)));
+        mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+        mesh.run_for(secs(120));
+        mesh.add(0, group, 5);
+        mesh.remove(0, group, 3);
+        mesh.command(0, |node, now| node.choose_admins(now, group, &usurpers));
+        mesh.run_for(secs(5));
+        mesh.revoke(6, 0, 30);
+        goes_on(&mut mesh, group, [1, 2, 4], &[0, 3, 5]);
+        assert_eq!(mesh.group(4, group).unwrap().authority.admins, admins[1..2]);
+        bring_all_back(&mut mesh, 2, group);
+        goes_on(&mut mesh, group, 1..5, &[0, 5]);
+        assert_eq!(mesh.group(4, group).unwrap().authority.admins, admins[1..]);
+
+        mesh.command(2, |node, now| node.choose_admins(now, group, &[]));
+        mesh.run_for(secs(20));
+        assert_eq!(mesh.group(4, group).unwrap().authority.admins, []);
+    }
+}
+
+#[test]
+fn admins_are_put_back_only_once_the_longest_standing_member_is_in_reach() {
+    let (mut mesh, group) = organised(5, 4);
+    let admins = [0, 2, 1].map(|it| mesh.person(it));
+    mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.command(1, |node, now| node.choose_admins(now, group, &[]));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.group(3, group).unwrap().authority.admins, []);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.group(3, group).unwrap().authority.admins, admins[..2]);
 }
 
 #[test]
@@ -1160,8 +1270,7 @@ fn a_few_members_of_a_large_group_record_a_loss_and_not_all() {
 }
 
 #[test]
-#[should_panic(expected = "the guest is put out")]
-fn known_issue_a_members_fast_clock_puts_out_no_earlier_guest() {
+fn a_members_fast_clock_costs_an_earlier_guest_one_tap() {
     for fast in 1..3 {
         let mut mesh = Script::start(6);
         mesh.inflict(fast, NodeFault::Clock(600.0));
@@ -1176,7 +1285,9 @@ fn known_issue_a_members_fast_clock_puts_out_no_earlier_guest() {
         mesh.inflict(3, NodeFault::Pause);
         mesh.revoke(5, 0, 30);
         mesh.run_for(secs(20));
-        assert!(mesh.roster(fast, group).contains(3), "the guest is put out");
+        tap_back(&mut mesh, fast, group, 3);
+        [3 - fast, 3].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Resume));
+        goes_on(&mut mesh, group, 1..4, &[0, 4]);
     }
 }
 

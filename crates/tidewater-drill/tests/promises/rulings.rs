@@ -196,8 +196,7 @@ fn a_ruling_that_is_corrected_leaves_no_name_or_expiry_of_a_real_thiefs() {
 
 /// Node 2 takes the removal and the revocation at once, and node 0 has signed the one and recorded the other.
 #[test]
-#[should_panic(expected = "someone who was rightly removed is offered")]
-fn known_issue_nor_is_that_guest_offered_to_a_member_who_was_away() {
+fn a_guest_who_was_removed_on_purpose_is_not_offered_to_a_member_who_was_away() {
     let (mut mesh, group) = with_a_guest(1);
     (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
     mesh.remove(0, group, GUEST);
@@ -213,8 +212,7 @@ fn known_issue_nor_is_that_guest_offered_to_a_member_who_was_away() {
 }
 
 #[test]
-#[should_panic(expected = "the group is left without admins")]
-fn known_issue_a_ruling_gives_back_a_victims_choice_of_admins() {
+fn a_ruling_gives_back_a_victims_choice_of_admins() {
     let (mut mesh, group) = with_a_guest(1);
     let admins = [0, 3].map(|it| mesh.person(it));
     mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
@@ -224,13 +222,15 @@ fn known_issue_a_ruling_gives_back_a_victims_choice_of_admins() {
     revoke(&mut mesh, 100);
     rule(&mut mesh, &[]);
     bring_back(&mut mesh, group, &[3, GUEST]);
-    let admins = mesh.group(0, group).unwrap().authority.admins;
-    assert!(!admins.is_empty(), "the group is left without admins");
+    let now = mesh.group(0, group).unwrap().authority.admins;
+    assert!(
+        now.len() == 3 && admins.iter().all(|it| now.contains(it)),
+        "the group is left without admins"
+    );
 }
 
 #[test]
-#[should_panic(expected = "the wiped member is offered nobody")]
-fn known_issue_a_member_who_was_wiped_since_is_offered_a_thiefs_victims() {
+fn a_member_who_was_wiped_since_is_offered_a_thiefs_victims() {
     let (mut mesh, group) = with_a_guest(1);
     mesh.run_for(secs(60));
     mesh.remove(3, group, 2);
@@ -238,5 +238,20 @@ fn known_issue_a_member_who_was_wiped_since_is_offered_a_thiefs_victims() {
     assert_eq!(wronged(&mesh, 1, group), [2]);
     mesh.restart(1, NodeFault::Wipe);
     mesh.run_for(secs(60));
-    assert!(!wronged(&mesh, 1, group).is_empty(), "the wiped member is offered nobody");
+    assert_eq!(wronged(&mesh, 1, group), [2], "the wiped member is offered nobody");
+}
+
+#[test]
+fn a_victims_name_comes_back_although_everyone_else_has_been_wiped_since_the_ruling() {
+    let (mut mesh, group) = with_a_guest(1);
+    mesh.command(3, |node, now| node.rename(now, group, "boats"));
+    revoke(&mut mesh, 100);
+    rule(&mut mesh, &[]);
+    for node in 0..3 {
+        mesh.restart(node, NodeFault::Wipe);
+        mesh.run_for(secs(60));
+    }
+    assert_eq!(wronged(&mesh, 0, group), [3, GUEST]);
+    bring_back(&mut mesh, group, &[3]);
+    assert_eq!(mesh.group(1, group).unwrap().name, "boats");
 }

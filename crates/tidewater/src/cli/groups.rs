@@ -344,6 +344,8 @@ fn questions(group: &Group) -> Vec<String> {
     let mut text = Vec::from_iter(group.other_side.iter().map(|it| describe_other_side(group, it)));
     let (suspects, removed): (Vec<_>, Vec<_>) =
         group.questions.iter().partition(|it| group.suspects.contains(it));
+    let (disputed, singly): (Vec<_>, Vec<_>) =
+        group.waiting_singly.iter().partition(|it| group.lost_devices_guests.contains(it));
     let questions = [
         (&removed, "Removed, and still in", "`group remove` or `group withdraw`"),
         (
@@ -357,7 +359,12 @@ fn questions(group: &Group) -> Vec<String> {
             "`group let-in` or `group remove`",
         ),
         (
-            &group.waiting_singly,
+            &disputed,
+            "Put out as a lost device's guests, whether its owner or its thief let them in",
+            "`group let-in` with each name that you are sure of, or `group remove`",
+        ),
+        (
+            &singly,
             "Invited likewise, but once removed, or not to be trusted unseen",
             "`group let-in` with each name, or `group remove`",
         ),

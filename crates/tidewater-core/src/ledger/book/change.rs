@@ -9,7 +9,6 @@ use crate::{
     ledger::{
         Ledger, Offer,
         backfill::Backfill,
-        deeds::Deed,
         graph::Entry,
         pages::Gathering,
         seats::Seat,
@@ -69,10 +68,8 @@ impl Book {
             self.history.put(records, entry);
             entry.update.profiles().for_each(|profile| self.people.learn(profile));
             new.push(entry.update.clone());
-        }
-        if before.len > 0 {
-            let was = (&before.name[..], before.keep_s, &before.standing[..]);
-            self.deeds.extend(Deed::of(&self.ledger, was, &new));
+            let is_official = entry.update.notices().next().is_some();
+            self.arrivals.extend((before.len > 0).then_some((entry.depth, entry.id, is_official)));
         }
         self.history.follow(records, &self.ledger);
         self.follow_marks();
@@ -121,7 +118,6 @@ impl Book {
             len: self.len(),
             overturned: self.seats.overturned.len(),
             name: self.name().to_owned(),
-            keep_s: self.settings.keep_s(),
             standing: self.seats.standing().to_vec(),
             my_seat: self.seats.standing_seat(me),
             authority: self.settings.admins().map(|_| self.authority()),

@@ -21,7 +21,7 @@ pub use taps::Waiting;
 use super::{
     Ledger, LedgerDigest, Offer,
     backfill::Backfill,
-    deeds::Deed,
+    deeds::Story,
     history::History,
     pages::{Gathering, Holdings},
     people::People,
@@ -118,8 +118,9 @@ pub struct Book {
     pub has_unfolded: bool,
     /// The group's name, if this node had given it, and has dropped that while its seat stands.
     pub fallen_name: Option<String>,
-    /// What its new updates have done since this was last taken. The first ledger has none.
-    pub deeds: Vec<Deed>,
+    /// The depth and ID of each update that has come since this was last taken, and whether it rests on a
+    /// notice. The first ledger's are left out.
+    pub arrivals: Vec<(u32, UpdateId, bool)>,
 }
 
 impl std::ops::Deref for Book {
@@ -135,7 +136,6 @@ struct Before {
     len: usize,
     overturned: usize,
     name: String,
-    keep_s: Option<u32>,
     standing: Vec<PersonId>,
     my_seat: Option<Seat>,
     authority: Option<Authority>,
@@ -176,7 +176,7 @@ impl Book {
             has_shrunk: false,
             has_unfolded: false,
             fallen_name: None,
-            deeds: Vec::new(),
+            arrivals: Vec::new(),
         }
     }
 
@@ -289,6 +289,20 @@ impl Book {
         let folded =
             self.base.as_ref().map(|_| self.history.removals(records, (person, generation)));
         self.removals(person, generation).cloned().chain(folded.into_iter().flatten())
+    }
+
+    /// The story from before a depth, and some updates that records have `named`. Those that this node has
+    /// lately `taken` come with their depths.
+    pub fn story(
+        &self,
+        records: &Records,
+        (depth, named): (u32, &[UpdateId]),
+        taken: impl Iterator<Item = (u32, UpdateId)>,
+    ) -> Story {
+        let (summary, rows) = self.history.since((records, &self.ledger), named, depth);
+        let first = summary.as_ref().map_or(0, |it| it.depth.min(depth));
+        let dropped = |id| records.get(&self.dropped_key(id));
+        Story::of(&self.ledger, summary.as_ref(), rows, taken.filter(|it| it.0 >= first), dropped)
     }
 
     /// Whether this join or removal of this node's own counted when it left memory.

@@ -125,7 +125,7 @@ impl Holder {
         let chore = self.book.next_chore(self.now, me);
         self.book.fold(&mut self.records, me, tail);
         self.book.take_moved();
-        self.book.deeds.clear();
+        self.book.arrivals.clear();
         chore
     }
 

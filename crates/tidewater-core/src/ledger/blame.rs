@@ -1,0 +1,240 @@
+//! Who is who after a theft, given which of a lost key's [deeds](super::deeds) are its thief's.
+//!
+//! Nothing here changes what an update means. Those whom the thief let in are put out by removals,
+//! and those whom it put out come back by joins, at a user's word.
+
+use std::collections::BTreeMap;
+
+use super::{
+    deeds::{ADMINS, Deed, Kind, Story},
+    reckoning::Case,
+    update::{Action, Certainty, Loss, Witness},
+};
+use crate::{ids::PersonId, organisation::notice::Notice};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Status {
+    #[default]
+    Gone,
+    Rightful,
+    /// Put out by this lost key's thief, or by its puppets.
+    Wronged(PersonId),
+    /// Let in by one of those, or by nobody but themselves.
+    Puppet(PersonId),
+    /// Put out by a member who took them for a puppet, and whether that member was sure.
+    Mistaken(bool),
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Person {
+    pub status: Status,
+    /// Whose join of theirs has fallen, if no other holds.
+    fallen_host: Option<PersonId>,
+    /// The lost key behind their last removal, if one was.
+    striker: Option<PersonId>,
+    /// Whether they have been removed by a thief, and by anyone else.
+    removals: (bool, bool),
+    /// Whether this node has seen anything happen to them.
+    is_followed: bool,
+    /// Whether a thief let them in too long ago for that to count.
+    has_lapsed: bool,
+}
+
+impl Person {
+    pub fn is_victim(&self) -> bool {
+        self.removals == (true, false)
+    }
+}
+
+/// A choice that is to be put back.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Undoing {
+    /// What would do that.
+    pub action: Action,
+    /// The revoked key on whose account it is due.
+    pub key: PersonId,
+    /// Whether it was that key's owner's, and was undone on a revocation which has been taken back.
+    pub is_amends: bool,
+}
+
+/// What a story comes to.
+#[derive(Default)]
+pub(super) struct Blame {
+    pub people: BTreeMap<PersonId, Person>,
+    /// The lost keys that had rightful seats, each with the place of a removal that is no record.
+    pub dismissed: Vec<(PersonId, usize)>,
+    /// By topic.
+    pub due: [Option<Undoing>; 3],
+    /// The lost key behind the last choice of admins, if one is.
+    pub usurper: Option<PersonId>,
+}
+
+impl Blame {
+    /// Goes through a story, in which the deeds of lost keys at some places are their thieves'.
+    pub fn of(story: &Story, case: &Case, is_thiefs: &[bool]) -> Blame {
+        let mut grounds = BTreeMap::new();
+        for deed in &story.deeds {
+            if let Kind::Removed(_, Some(loss)) = &deed.kind {
+                let undone = case.undone_with(story, deed, loss);
+                grounds.extend(undone.into_iter().map(|it| (it, &loss.revocation)));
+            }
+        }
+        let (mut blame, mut choices) = (Blame::default(), story.choices.each_ref());
+        for (at, deed @ &Deed { id, by, .. }) in story.deeds.iter().enumerate() {
+            let thief = match blame.get(by).status {
+                Status::Puppet(key) => Some(key),
+                _ => (case.lost.contains_key(&by) && is_thiefs[at]).then_some(by),
+            };
+            let grounds = grounds.get(&(id, by)).copied();
+            match &deed.kind {
+                Kind::Invited(guests) => {
+                    guests.iter().for_each(|&it| blame.invite(case, deed, thief, it));
+                }
+                &Kind::Removed(whom, ref loss) => {
+                    let is_rightful = blame.get(whom).status == Status::Rightful;
+                    let is_dismissal =
+                        is_rightful && loss.is_none() && case.lost.contains_key(&whom);
+                    blame.dismissed.extend(is_dismissal.then_some((whom, at)));
+                    blame.remove(case, deed, (whom, thief), (loss.as_deref(), grounds));
+                }
+                Kind::Held(people) if thief.is_some() => {
+                    people
+                        .iter()
+                        .for_each(|&it| blame.remove(case, deed, (it, thief), (None, None)));
+                }
+                &Kind::Reinstated(officer, key) => blame.reinstate(case, deed, (officer, key)),
+                &Kind::Chose(topic, ref action) => {
+                    let before = std::mem::replace(&mut choices[topic], action);
+                    blame.choose(case, (topic, before), thief, grounds);
+                }
+                Kind::Held(_) | Kind::Nothing => {}
+            }
+        }
+        blame
+    }
+
+    pub fn get(&self, person: PersonId) -> Person {
+        self.people.get(&person).copied().unwrap_or_default()
+    }
+
+    pub fn is_intruder(&self, person: PersonId) -> bool {
+        matches!(self.get(person).status, Status::Puppet(_))
+    }
+
+    /// The lost key that has cost someone a rightful seat in passing: by the removal of their host, by
+    /// its own record from an old ledger, or by a removal that their join had not seen.
+    pub fn cause_of_fall(&self, person: PersonId, case: &Case) -> Option<PersonId> {
+        let hosts = std::iter::successors(Some(person), |&it| self.get(it).fallen_host);
+        let host = hosts.take(self.people.len()).last()?;
+        self.get(host)
+            .striker
+            .or(Some(host).filter(|it| *it != person && case.lost.contains_key(it)))
+    }
+
+    /// Someone as a deed finds them. A join that has fallen through no thief's fault gives no claim.
+    fn meet(&mut self, case: &Case, deed: &Deed, person: PersonId) -> &mut Person {
+        let is_out =
+            self.get(person).fallen_host.is_some() && self.cause_of_fall(person, case).is_none();
+        let it = self.people.entry(person).or_default();
+        if is_out && it.status == Status::Rightful {
+            it.status = Status::Gone;
+        }
+        it.is_followed |= case.diary.taken.contains_key(&deed.id);
+        it
+    }
+
+    fn invite(
+        &mut self,
+        case: &Case,
+        deed: &Deed,
+        thief: Option<PersonId>,
+        (guest, has_fallen): (PersonId, bool),
+    ) {
+        let it = self.meet(case, deed, guest);
+        match thief.filter(|_| guest != deed.by && !case.diary.lets_stay(guest, deed.id)) {
+            Some(key) if case.is_recent(deed) => {
+                if matches!(it.status, Status::Gone | Status::Mistaken(_)) {
+                    it.status = Status::Puppet(key);
+                }
+            }
+            thief => {
+                let has_another = it.status == Status::Rightful && it.fallen_host.is_none();
+                it.fallen_host = (has_fallen && !has_another).then_some(deed.by);
+                (it.status, it.has_lapsed) = (Status::Rightful, thief.is_some());
+            }
+        }
+    }
+
+    /// Only a member who means to end a seat takes away a claim to have it back.
+    fn remove(
+        &mut self,
+        case: &Case,
+        deed: &Deed,
+        (whom, thief): (PersonId, Option<PersonId>),
+        (loss, grounds): (Option<&Loss>, Option<&Notice>),
+    ) {
+        let unasked = loss.filter(|it| it.witness != Witness::Asking || it.revocation.lost == whom);
+        let notice = unasked.map(|it| &it.revocation).or(grounds);
+        // A revocation that a ruling has taken back was the work of that officer's thief.
+        let striker = notice.filter(|it| case.rulings.take_back(it)).map(|it| it.signer).or(thief);
+        if deed.is_dropped && notice.is_some() && striker.is_none() {
+            return;
+        }
+        let is_followed = self.get(whom).is_followed;
+        let may_know_better = |key| {
+            case.lost
+                .get(&key)
+                .is_some_and(|it| it.is_open && (is_followed || it.certainty > Certainty::None))
+        };
+        let it = self.meet(case, deed, whom);
+        it.striker = striker;
+        it.removals = (it.removals.0 || striker.is_some(), it.removals.1 || striker.is_none());
+        let is_sure = loss.is_some_and(|it| it.witness == Witness::Sure);
+        it.status = match (it.status, striker, notice.map(|it| it.lost)) {
+            (Status::Rightful, Some(key), _) => Status::Wronged(key),
+            (Status::Gone | Status::Puppet(_), ..) | (_, Some(_), _) => it.status,
+            (Status::Wronged(_), _, Some(key)) if key == whom => it.status,
+            (was, _, Some(key)) if key != whom && may_know_better(key) && !it.has_lapsed => {
+                Status::Mistaken(is_sure || was == Status::Mistaken(true))
+            }
+            _ => Status::Gone,
+        };
+    }
+
+    /// A warrant gives back only what a thief took. A member who came after the loss may not have seen
+    /// that happen, and leaves it to those who were there.
+    fn reinstate(&mut self, case: &Case, deed: &Deed, (officer, key): (PersonId, PersonId)) {
+        let is_unknown = !case.diary.taken.contains_key(&deed.id)
+            || !self.get(deed.by).is_followed
+                && !case.lost.contains_key(&officer)
+                && case.lost.get(&key).is_some_and(|it| it.certainty == Certainty::None);
+        let is_doubted =
+            case.is_recent(deed) && !is_unknown && !case.diary.lets_stay(deed.by, deed.id);
+        let it = self.meet(case, deed, deed.by);
+        if matches!(it.status, Status::Gone | Status::Mistaken(_)) {
+            it.status = if is_doubted { Status::Puppet(deed.by) } else { Status::Rightful };
+        }
+    }
+
+    fn choose(
+        &mut self,
+        case: &Case,
+        (topic, before): (usize, &Action),
+        thief: Option<PersonId>,
+        grounds: Option<&Notice>,
+    ) {
+        let wronged = grounds.filter(|it| case.rulings.take_back(it)).map(|it| it.lost);
+        match thief.or(wronged) {
+            Some(key) => {
+                let first = || Undoing { action: before.clone(), key, is_amends: thief.is_none() };
+                self.due[topic].get_or_insert_with(first);
+            }
+            // To put admins back can take several steps, and some of them may have to return first.
+            None if topic == ADMINS && grounds.is_some() => {}
+            None => self.due[topic] = None,
+        }
+        if topic == ADMINS {
+            self.usurper = thief;
+        }
+    }
+}

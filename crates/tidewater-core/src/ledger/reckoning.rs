@@ -1,0 +1,462 @@
+//! Where a lost key's authority ended, and what is to be undone.
+//!
+//! A revocation has seen nothing of most groups, and a thief chooses the past that its updates name.
+//! So a member who was there turns the officer's time into the heads that the ledger then had, and puts that
+//! [`Date`] in its record. From then on anyone can read from the ledger what the thief did.
+//!
+//! Where dates differ, the earlier one shuts people out, and the later one offers them to a user.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+pub use super::blame::Undoing;
+use super::{
+    Ledger,
+    blame::{Blame, Status},
+    deeds::{Deed, Kind, Story},
+    settings::Setting,
+    update::{Action, Certainty, Date, Loss, Witness},
+};
+use crate::{
+    ids::{PersonId, UpdateId},
+    organisation::{Rulings, notice::NoticeId},
+    tuning,
+};
+
+/// When a member took an update.
+#[derive(Clone, Copy, Debug)]
+pub struct Taken {
+    /// Its wall clock.
+    pub at: u64,
+    /// Since when it had run with a steady clock.
+    pub steady_since: u64,
+    /// Counts the diary's entries.
+    pub number: u64,
+}
+
+/// All that a member has beside the ledger.
+#[derive(Debug, Default)]
+pub struct Notes {
+    /// The updates since its first ledger.
+    pub taken: BTreeMap<UpdateId, Taken>,
+    /// Those whom its user has let stay, each with the number of that entry.
+    pub staying: BTreeMap<PersonId, u64>,
+    /// The seats that its user does not want given back.
+    pub declined: BTreeSet<(PersonId, u32)>,
+}
+
+impl Notes {
+    pub(super) fn lets_stay(&self, person: PersonId, join: UpdateId) -> bool {
+        let is_later = |&number| self.taken.get(&join).is_none_or(|it| it.number < number);
+        self.staying.get(&person).is_some_and(is_later)
+    }
+}
+
+/// A revocation, by one member's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Lost {
+    /// The notice.
+    pub notice: NoticeId,
+    /// When it came.
+    pub heard_at: u64,
+    /// When the device was lost if the notice came at once.
+    pub latest: u64,
+    /// The same, or by the officer's clock if that is earlier.
+    pub since: u64,
+    /// The same if no time has passed while this node was off or asleep.
+    pub earliest: u64,
+    /// Whether the diary goes back that far, and how well.
+    pub certainty: Certainty,
+    /// Whether it is new enough to ask anyone about.
+    pub is_open: bool,
+}
+
+/// What one member goes by.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    /// That member.
+    pub me: PersonId,
+    /// Its diary.
+    pub diary: &'a Notes,
+    /// The revocations in force.
+    pub lost: &'a BTreeMap<PersonId, Lost>,
+    /// What takes others back.
+    pub rulings: &'a Rulings,
+    /// What was taken before these makes no puppet, and no suspect: what justified it may be older than the diary.
+    pub horizons: (u64, u64),
+}
+
+/// What is to be undone.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Reckoning {
+    /// Those who stand, and have only a thief to thank for it: each with the lost key behind that, and
+    /// with what this member can say in their removal.
+    pub puppets: BTreeMap<PersonId, (PersonId, Witness)>,
+    /// Those who stand by a lost key's join that nobody has dated for certain, each with that key.
+    pub suspects: BTreeMap<PersonId, PersonId>,
+    /// The puppets, whether they still stand or not.
+    pub intruders: BTreeSet<PersonId>,
+    /// Those, and whoever else this member has seen come in what may have been the thief's time.
+    pub removable: BTreeSet<PersonId>,
+    /// Those who don't stand, and have only a thief to blame; each with the lost key behind it.
+    pub wronged: BTreeMap<PersonId, PersonId>,
+    /// Those who have been put out as puppets, and by another date are none.
+    pub disputed: Vec<PersonId>,
+    /// Those whom a thief has removed, and nobody else has.
+    pub victims: BTreeSet<PersonId>,
+    /// The lost keys that a member removed after their loss, as one does who hears of it before an officer.
+    pub forestalled: BTreeSet<PersonId>,
+    /// The name, time to keep and admins to put back.
+    pub undoings: Vec<Undoing>,
+    /// The lost key behind it, if the admins are a thief's choice, or are all thieves and puppets.
+    pub usurper: Option<PersonId>,
+    /// This member's date for each loss.
+    pub dates: BTreeMap<PersonId, Date>,
+    /// The lost keys for which that says more than any record does.
+    pub unattested: BTreeSet<PersonId>,
+}
+
+/// When a deed was done, as far as one member can tell.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Timing {
+    Before,
+    /// Before the loss by a wall clock, and not by running time alone.
+    Shortly,
+    /// It came with this member's first ledger, and no witness has spoken.
+    Unknown,
+    /// After it, on a record's word alone. Anyone may sign one, so nothing is done about it unasked.
+    Alleged,
+    /// After it if the officer's clock agrees with this one, and the deed was not long on its way.
+    Likely,
+    After,
+}
+
+/// A record of a revocation in force.
+struct Record {
+    by: PersonId,
+    certainty: Certainty,
+    /// For each deed, whether it dates that before the loss, if it says.
+    is_before: Vec<Option<bool>>,
+}
+
+/// Works out who is who in a ledger, of which `story` is the latest part.
+pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
+    let keys = BTreeSet::from_iter(story.deeds.iter().filter_map(|it| case.key_of(it)));
+    let mut timings = vec![Timing::Before; story.deeds.len()];
+    keys.iter().for_each(|&key| case.time(story, key, &[], &mut timings));
+    // The story is read in several ways, which mostly come to the same.
+    let mut readings = BTreeMap::new();
+    let mut read = |timings: &[Timing], horizon, is_thiefs: fn(Timing) -> bool| {
+        let thiefs = Vec::from_iter(timings.iter().copied().map(is_thiefs));
+        let case = &Case { horizons: (horizon, horizon), ..*case };
+        let blame = |(thiefs, _): &(Vec<bool>, _)| Rc::new(Blame::of(story, case, thiefs));
+        Rc::clone(readings.entry((thiefs, horizon)).or_insert_with_key(blame))
+    };
+    let (usual, wary) = case.horizons;
+    // A record is believed only from someone who is rightful without any.
+    let unaided = read(&timings, wary, |it| it > Timing::Before);
+    let (mut unattested, mut vouched_keep) = (BTreeSet::new(), false);
+    for &key in &keys {
+        let records = case.records(story, key, |it| it == case.me || !unaided.is_intruder(it));
+        case.time(story, key, &records, &mut timings);
+        unattested.extend(case.knows_better(story, key, &records, &timings).then_some(key));
+        let last = story.deeds.iter().rposition(|it| Some(it.id) == ledger.choices()[1]);
+        vouched_keep |= last.is_some_and(|at| records.iter().any(|it| it.clears(at)))
+            && unaided.due[1].as_ref().is_some_and(|it| it.key == key);
+    }
+    let own = read(&timings, usual, |it| it >= Timing::Likely);
+    let seen = read(&timings, wary, |it| it == Timing::Shortly || it >= Timing::Likely);
+    let alleged = read(&timings, usual, |it| it >= Timing::Alleged);
+    let best = read(&timings, usual, |it| it > Timing::Shortly && it != Timing::Likely);
+    let worst = read(&timings, wary, |it| it > Timing::Before);
+    let mut found = Reckoning { unattested, ..Reckoning::default() };
+    found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
+    found.find_offers(ledger, case, [&alleged, &best]);
+    let late = alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Alleged);
+    found.forestalled = late.map(|it| it.0).collect();
+    found.find_undoings(ledger, case, &own, vouched_keep);
+    for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
+        let is_late =
+            |at| timings[at] >= Timing::Alleged && case.key_of(&story.deeds[at]) == Some(key);
+        let mut heads = story.heads_without(is_late);
+        heads.truncate(tuning::MOST_HEADS);
+        let can_tell = found.suspects.is_empty() && !heads.is_empty();
+        let certainty = if can_tell { lost.certainty } else { Certainty::None };
+        found.unattested.retain(|it| *it != key || certainty > Certainty::None);
+        found.dates.insert(key, Date { heads, certainty, undone: Vec::new() });
+    }
+    found
+}
+
+impl Reckoning {
+    fn find_intruders(
+        &mut self,
+        ledger: &Ledger,
+        (story, case, timings): (&Story, &Case, &[Timing]),
+        [own, seen, worst]: [&Blame; 3],
+    ) {
+        let mut sightings = BTreeMap::new();
+        for (deed, &timing) in story.deeds.iter().zip(timings) {
+            if let Kind::Invited(guests) = &deed.kind {
+                let is_after = timing == Timing::After
+                    || own.is_intruder(deed.by)
+                        && matches!(sightings.get(&deed.by), Some((_, true)));
+                sightings.extend(guests.iter().map(|it| (it.0, (deed, is_after))));
+            }
+        }
+        for (&person, it) in &own.people {
+            self.intruders.extend(own.is_intruder(person).then_some(person));
+            let is_removable = own.is_intruder(person) || seen.is_intruder(person);
+            self.removable.extend(is_removable.then_some(person));
+            self.victims.extend(it.is_victim().then_some(person));
+            if person == case.me || case.lost.contains_key(&person) || !ledger.seats.stands(person)
+            {
+                continue;
+            }
+            if let Status::Puppet(key) = it.status {
+                let sighting = sightings.get(&person).filter(|it| case.saw_first(key, it.0));
+                let witness = |it: &(_, bool)| if it.1 { Witness::Sure } else { Witness::Unsure };
+                self.puppets.insert(person, (key, sighting.map_or(Witness::No, witness)));
+            } else if let Status::Puppet(key) = worst.get(person).status {
+                self.suspects.insert(person, key);
+            }
+        }
+    }
+
+    /// Finds those who are out, and whom the user may want back.
+    fn find_offers(&mut self, ledger: &Ledger, case: &Case, [alleged, best]: [&Blame; 2]) {
+        for (&person, it) in &alleged.people {
+            let seat = (person, ledger.seats.get(person).map_or(0, |it| it.generation));
+            if ledger.seats.stands(person) || case.diary.declined.contains(&seat) {
+                continue;
+            }
+            match (it.status, best.get(person).status) {
+                (Status::Wronged(key), _) => _ = self.wronged.insert(person, key),
+                (_, Status::Puppet(_)) => {}
+                (Status::Rightful, _) => {
+                    self.wronged.extend(alleged.cause_of_fall(person, case).map(|it| (person, it)));
+                }
+                (Status::Mistaken(_), _) | (_, Status::Mistaken(false)) => {
+                    self.disputed.push(person)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// No message is erased sooner against the word of a witness, however unsure, who has `vouched` for
+    /// the present time to keep.
+    fn find_undoings(&mut self, ledger: &Ledger, case: &Case, own: &Blame, has_vouched: bool) {
+        let (admins, keep_s) = (ledger.authority().admins, ledger.settings().keep_s());
+        let is_enemy = |it: &PersonId| case.lost.contains_key(it) || self.puppets.contains_key(it);
+        let master = self.puppets.values().next().filter(|_| admins.iter().all(is_enemy));
+        self.usurper = own.usurper.or(master.map(|it| it.0)).filter(|_| !admins.is_empty());
+        let seat_now = |&(person, generation): &(PersonId, u32)| {
+            let now = ledger.seats.standing_seat(person).filter(|_| !is_enemy(&person))?.generation;
+            (now == generation || own.get(person).is_victim()).then_some((person, now))
+        };
+        for mut it in own.due.iter().flatten().cloned() {
+            // A later ruling may yet uphold the revocation, so its victim has to have been brought back.
+            let is_time =
+                !it.is_amends || ledger.seats.stands(it.key) || case.lost.contains_key(&it.key);
+            let is_due = match &mut it.action {
+                Action::Rename(name) => is_time && name != ledger.name(),
+                Action::Set(Setting::Admins(seats)) => {
+                    *seats = seats.iter().filter_map(seat_now).collect();
+                    let present = BTreeSet::from_iter(admins.iter().filter(|it| !is_enemy(it)));
+                    is_time
+                        && !seats.is_empty()
+                        && present != seats.iter().map(|it| &it.0).collect()
+                }
+                Action::Set(keep) if keep.shortens(keep_s) => is_time && !has_vouched,
+                keep => *keep != Action::Set(Setting::Keep(keep_s)),
+            };
+            self.undoings.extend(is_due.then_some(it));
+        }
+    }
+}
+
+impl Record {
+    fn clears(&self, at: usize) -> bool {
+        self.certainty > Certainty::None && self.is_before[at] == Some(true)
+    }
+}
+
+impl Case<'_> {
+    pub(super) fn is_recent(&self, deed: &Deed) -> bool {
+        self.diary.taken.get(&deed.id).is_none_or(|it| it.at >= self.horizons.0)
+    }
+
+    /// The updates, with their authors, that a record says were made on its revocation's word.
+    ///
+    /// One without a date does not say. If it matters, those are taken to be what came with it: the
+    /// removals of the key's guests, and its author's choices.
+    pub(super) fn undone_with(
+        &self,
+        story: &Story,
+        record: &Deed,
+        loss: &Loss,
+    ) -> Vec<(UpdateId, PersonId)> {
+        if let Witness::Dated(date) = &loss.witness {
+            return date.undone.iter().map(|&it| (it, record.by)).collect();
+        }
+        let (key, taken_at) =
+            (loss.revocation.lost, |it: &Deed| Some(self.diary.taken.get(&it.id)?.at));
+        let is_record = matches!(record.kind, Kind::Removed(whom, _) if whom == key);
+        let matters = is_record && self.rulings.take_back(&loss.revocation);
+        let Some(recorded_at) = taken_at(record).filter(|_| matters) else { return Vec::new() };
+        let (guests, past) = (story.stems(key), story.past(&[record.id]));
+        let is_undoing = |&(it, is_earlier): &(&Deed, bool)| {
+            taken_at(it).is_some_and(|at| {
+                (recorded_at.saturating_sub(tuning::CLOCK_SLACK_S)
+                    ..=recorded_at + tuning::CATCHING_UP_S)
+                    .contains(&at)
+            }) && match it.kind {
+                Kind::Removed(whom, _) => whom != it.by && guests.contains_key(&whom),
+                Kind::Chose(..) => it.by == record.by && is_earlier,
+                _ => false,
+            }
+        };
+        story.deeds.iter().zip(past).filter(is_undoing).map(|(it, _)| (it.id, it.by)).collect()
+    }
+
+    /// The lost key that did a deed, or that a member removed by it.
+    fn key_of(&self, deed: &Deed) -> Option<PersonId> {
+        let removed = if let Kind::Removed(whom, None) = deed.kind { Some(whom) } else { None };
+        let mut keys = [deed.by].into_iter().chain(removed);
+        keys.find(|it| self.lost.contains_key(it) && !matches!(deed.kind, Kind::Nothing))
+    }
+
+    /// Whether this member took a deed as it came, and not in catching up.
+    fn was_there(&self, key: PersonId, deed: &Deed) -> bool {
+        self.lost.get(&key).zip(self.diary.taken.get(&deed.id)).is_some_and(|(lost, it)| {
+            it.steady_since < lost.since
+                || it.steady_since.saturating_add(tuning::CATCHING_UP_S) <= it.at
+        })
+    }
+
+    /// Whether that was also before any word of the loss.
+    fn saw_first(&self, key: PersonId, deed: &Deed) -> bool {
+        self.was_there(key, deed)
+            && self.diary.taken[&deed.id].at.saturating_add(tuning::CLOCK_SLACK_S)
+                < self.lost[&key].heard_at
+    }
+
+    /// The last record of a key's revocation by each who is not lost, and `is_credible`.
+    fn records(
+        &self,
+        story: &Story,
+        key: PersonId,
+        is_credible: impl Fn(PersonId) -> bool,
+    ) -> Vec<Record> {
+        let of_key = story.deeds.iter().filter_map(|it| match &it.kind {
+            Kind::Removed(whom, Some(loss)) if *whom == key && !it.is_dropped => {
+                Some((it.by, (it.id, &**loss)))
+            }
+            _ => None,
+        });
+        let mut last = BTreeMap::from_iter(
+            of_key.filter(|(_, it)| it.1.revocation.id() == self.lost[&key].notice),
+        );
+        last.retain(|&by, _| !self.lost.contains_key(&by) && is_credible(by));
+        let record = |(by, (id, loss)): (PersonId, (UpdateId, &Loss))| {
+            let (certainty, is_before) = match &loss.witness {
+                Witness::Dated(it) => {
+                    let has_date = !it.heads.is_empty();
+                    // If the date lies before the story, its author has dealt with whoever came between.
+                    let past =
+                        story.past(&[&it.heads, story.summarised.as_slice()].concat()).into_iter();
+                    (it.certainty, past.map(|is| has_date.then_some(is)).collect())
+                }
+                Witness::Sure => (Certainty::Sure, let_stand(story, id)),
+                Witness::Unsure => (Certainty::Unsure, let_stand(story, id)),
+                Witness::No | Witness::Asking => return None,
+            };
+            Some(Record { by, certainty, is_before })
+        };
+        last.into_iter().filter_map(record).collect()
+    }
+
+    /// Times the deeds of one lost key, by the diary and these records.
+    fn time(&self, story: &Story, key: PersonId, records: &[Record], timings: &mut [Timing]) {
+        let lost = &self.lost[&key];
+        let came_later =
+            lost.is_open && lost.certainty == Certainty::None && !story.recorded.contains(&key);
+        // Whatever led up to this member's own coming is as rightful as it is.
+        let stem = story.stems(key).get(&self.me).map(|&at| story.deeds[at].id);
+        let led_here = story.past(stem.as_slice());
+        for (at, deed) in story.deeds.iter().enumerate().filter(|it| self.key_of(it.1) == Some(key))
+        {
+            let own = match self.diary.taken.get(&deed.id).map(|it| it.at) {
+                None if came_later => Timing::Unknown,
+                Some(then) if then >= lost.since => {
+                    let is_late = then.saturating_add(tuning::CLOCK_SLACK_S) >= lost.latest;
+                    if is_late && self.was_there(key, deed) {
+                        Timing::After
+                    } else {
+                        Timing::Likely
+                    }
+                }
+                Some(then) if then >= lost.earliest => Timing::Shortly,
+                _ => Timing::Before,
+            };
+            let heard =
+                records.iter().filter(|it| it.clears(at) || it.is_before[at] == Some(false));
+            let word = heard.map(|it| (it.certainty, it.clears(at))).max();
+            // A clock can be slow and show no sign of it, so no record clears a guest whom this member saw come.
+            let outweighs = |certainty| match (certainty, &deed.kind) {
+                (Certainty::Sure, Kind::Chose(..)) => true,
+                (Certainty::Sure, _) => !self.saw_first(key, deed),
+                (_, kind) => !self.was_there(key, deed) && !matches!(kind, Kind::Removed(..)),
+            };
+            timings[at] = match word {
+                _ if own == Timing::Before => own,
+                Some((by, true)) if own < Timing::Likely || outweighs(by) => Timing::Before,
+                Some((_, false)) if own < Timing::Likely => Timing::Alleged,
+                None if own == Timing::Unknown && led_here[at] => Timing::Before,
+                _ => own,
+            };
+        }
+    }
+
+    /// Whether no record would convince everyone whom this member's would: none is as certain, dates as
+    /// much before the loss, and is by someone who owes the lost key no more.
+    fn knows_better(
+        &self,
+        story: &Story,
+        key: PersonId,
+        records: &[Record],
+        timings: &[Timing],
+    ) -> bool {
+        let (lost, stems) = (&self.lost[&key], story.stems(key));
+        let led_here = story.past(stems.get(&self.me).map(|&at| story.deeds[at].id).as_slice());
+        let is_owners = |&at: &usize| {
+            timings[at] < Timing::Alleged && self.key_of(&story.deeds[at]) == Some(key)
+        };
+        let owners = Vec::from_iter((0..timings.len()).filter(is_owners));
+        let is_as_good = |it: &Record| {
+            it.by == self.me && it.certainty > Certainty::None
+                || it.certainty >= lost.certainty
+                    && stems.get(&it.by).is_none_or(|&at| led_here[at])
+                    && owners.iter().all(|&at| it.is_before[at] != Some(false))
+        };
+        lost.is_open && !records.iter().any(is_as_good)
+    }
+}
+
+/// What a witness's record without a date vouches for: the choices before it, and the joins whose guests
+/// it had not all seen removed.
+fn let_stand(story: &Story, record: UpdateId) -> Vec<Option<bool>> {
+    let deeds = story.deeds.iter().zip(story.past(&[record]));
+    let removed = BTreeSet::from_iter(deeds.clone().filter_map(|(it, is_seen)| match it.kind {
+        Kind::Removed(whom, _) if is_seen => Some(whom),
+        _ => None,
+    }));
+    let stands = |deed: &Deed| match &deed.kind {
+        Kind::Invited(guests) => guests.iter().any(|it| !removed.contains(&it.0)),
+        kind => matches!(kind, Kind::Chose(..)),
+    };
+    deeds.map(|(it, is_seen)| (is_seen && stands(it)).then_some(true)).collect()
+}
