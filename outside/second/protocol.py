@@ -14,12 +14,25 @@ from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 import blake3
 from encoding import BOOL, BYTES, I32, STRING, U16, U32, U64, UNIT, Refused
-from encoding import array, choice, decode, listof, optional, record, require, sequence
+from encoding import array, choice, decode, listof, mapped, optional, record, require, sequence
 
 PERSON, GROUP, UPDATE_ID, MESSAGE_ID, HASH = map(array, (32, 20, 20, 16, 32))
 NUMBER = record(run=array(5), count=U32)
-LEAF = record(
-    group=GROUP, person=PERSON, serial=U64, revision=U64, answers=optional(U64), key=array(32)
+OPTIONS = choice(
+    Neither=record(), Answers=record(answers=U64), MailKey=record(mail_key=array(32)),
+    Both=record(answers=U64, mail_key=array(32)),
+)
+
+
+def _with_options(leaf: dict) -> dict:
+    number = (leaf["answers"] is not None) + 2 * ("mail_key" in leaf)
+    return leaf | {"options": (["Neither", "Answers", "MailKey", "Both"][number], leaf)}
+
+
+LEAF = mapped(
+    record(group=GROUP, person=PERSON, serial=U64, revision=U64, options=OPTIONS, key=array(32)),
+    _with_options,
+    lambda leaf: {"answers": None} | leaf.pop("options")[1] | leaf,
 )
 HEADER = record(
     group=GROUP, height=U64, parent=optional(HASH), author=PERSON, ledger=listof(UPDATE_ID),

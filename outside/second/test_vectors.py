@@ -21,6 +21,8 @@ SERIALS = {ALICE: 0, BOB: 300, CAROL: 2**40}
 BOBS_LEAF = dict(
     group=GROUP, person=BOB, serial=300, revision=2, answers=70_000, key=protocol.leaf_key(SECRET)
 )
+MAIL_SECRET = b"\x0f" * 32
+MAIL_LEAF = BOBS_LEAF | dict(answers=None, mail_key=protocol.leaf_key(MAIL_SECRET))
 
 
 def header(serials=SERIALS, **changes):
@@ -99,6 +101,7 @@ class Vectors(unittest.TestCase):
         made = {
             "leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], BOBS_LEAF),
             "leaf_hash": protocol.leaf_hash(BOBS_LEAF),
+            "mail_leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], MAIL_LEAF),
             "header": header(),
             "epoch_hash": epoch.hash,
             "root_hash": Epoch(GROUP, header(crowd, height=0, parent=None, keep_s=None), crowd).hash,

@@ -70,9 +70,19 @@ fn key() -> ReadKey {
 
 fn leaf() -> (Signed<Leaf>, LeafSecret) {
     let ([_, bob, _], secret) = (people(), LeafSecret::from([0x0b; 32]));
-    let (person, key) = (bob.id(), secret.public());
-    let leaf = Leaf { group: GROUP, person, serial: 300, revision: 2, answers: Some(70_000), key };
+    let (person, key, answers) = (bob.id(), secret.public(), Some(70_000));
+    let leaf =
+        Leaf { group: GROUP, person, serial: 300, revision: 2, answers, key, mail_key: None };
     (Signed::new(&bob, leaf), secret)
+}
+
+fn mail_secret() -> LeafSecret {
+    LeafSecret::from([0x0f; 32])
+}
+
+fn mail_leaf() -> Signed<Leaf> {
+    let (answers, mail_key) = (None, Some(mail_secret().public()));
+    Signed::new(&people()[1], Leaf { answers, mail_key, ..Leaf::clone(&leaf().0) })
 }
 
 fn epoch(parent: Option<EpochId>, listed: BTreeMap<PersonId, u64>) -> Epoch {
@@ -193,6 +203,7 @@ fn the_node_makes_the_documents_vectors() {
     let made = [
         ("leaf", codec::encode(&leaf)),
         ("leaf_hash", leaf.hash().into()),
+        ("mail_leaf", codec::encode(&mail_leaf())),
         ("header", codec::encode(&child.header)),
         ("epoch_hash", child.id.hash.0.into()),
         ("root_hash", root().id.hash.0.into()),

@@ -39,6 +39,7 @@ pub fn is_current(listed: Serial, leaf: Serial) -> bool {
 
 /// One person's key in one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Leaf {
     /// The group.
     pub group: GroupId,
@@ -53,6 +54,44 @@ pub struct Leaf {
     pub answers: Option<Serial>,
     /// An X25519 public key.
     pub key: [u8; 32],
+    /// Another, which only mail is sealed to. A leaf that an earlier release signed has none.
+    pub mail_key: Option<[u8; 32]>,
+}
+
+/// A leaf as it is signed.
+type Encoded = (GroupId, PersonId, Serial, u64, Options, [u8; 32]);
+
+/// Its `answers` and its `mail_key`. Without the second, these are the bytes of the first alone.
+#[derive(Serialize, Deserialize)]
+enum Options {
+    Neither,
+    Answers(Serial),
+    MailKey([u8; 32]),
+    Both(Serial, [u8; 32]),
+}
+
+impl From<Leaf> for Encoded {
+    fn from(Leaf { group, person, serial, revision, answers, key, mail_key }: Leaf) -> Encoded {
+        let options = match (answers, mail_key) {
+            (None, None) => Options::Neither,
+            (Some(listed), None) => Options::Answers(listed),
+            (None, Some(mail_key)) => Options::MailKey(mail_key),
+            (Some(listed), Some(mail_key)) => Options::Both(listed, mail_key),
+        };
+        (group, person, serial, revision, options, key)
+    }
+}
+
+impl From<Encoded> for Leaf {
+    fn from((group, person, serial, revision, options, key): Encoded) -> Leaf {
+        let (answers, mail_key) = match options {
+            Options::Neither => (None, None),
+            Options::Answers(listed) => (Some(listed), None),
+            Options::MailKey(mail_key) => (None, Some(mail_key)),
+            Options::Both(listed, mail_key) => (Some(listed), Some(mail_key)),
+        };
+        Leaf { group, person, serial, revision, answers, key, mail_key }
+    }
 }
 
 impl Statement for Leaf {
@@ -122,7 +161,7 @@ impl Successor {
     pub const FIRST: Successor = Successor::Revised { serial: 0, revision: 0, answers: None };
 }
 
-/// The secret half of a leaf: the input of HPKE's `DeriveKeyPair`.
+/// The secret half of one of a leaf's keys: the input of HPKE's `DeriveKeyPair`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LeafSecret(pub(super) Zeroizing<[u8; 32]>);
 
@@ -133,11 +172,13 @@ impl From<[u8; 32]> for LeafSecret {
 }
 
 impl LeafSecret {
-    /// A new one. It depends on a secret of its owner's too, so one bad draw does not give it away.
-    pub fn draw(mut rng: impl CryptoRng, own_secret: &[u8; 32]) -> LeafSecret {
+    /// Those of a new leaf's key and of its mail key, neither of which gives the other. They depend on
+    /// a secret of their owner's too, so one bad draw does not give them away.
+    pub fn draw(mut rng: impl CryptoRng, own_secret: &[u8; 32]) -> [LeafSecret; 2] {
         let mut fresh = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut *fresh);
-        LeafSecret(mix("tidewater leaf secret", &[&*fresh, own_secret]))
+        ["tidewater leaf secret", "tidewater mail secret"]
+            .map(|purpose| LeafSecret(mix(purpose, &[&*fresh, own_secret])))
     }
 
     /// The public half.
@@ -167,6 +208,7 @@ mod tests {
             serial,
             revision,
             answers: None,
+            mail_key: None,
             key: [key; 32],
         };
         let leaves = [(0, 0, 1), (0, 0, 2), (0, 9, 1), (5, 0, 1), (u64::MAX, 0, 1)].map(leaf);

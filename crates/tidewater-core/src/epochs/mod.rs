@@ -20,6 +20,7 @@ pub(crate) mod keyring;
 mod keys;
 pub mod leaf;
 pub mod leaves;
+pub(crate) mod mail_keys;
 pub mod proof;
 pub(crate) mod prover;
 pub mod roster;

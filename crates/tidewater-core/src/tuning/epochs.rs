@@ -56,3 +56,9 @@ pub const RANK_STEP: Wait = Wait { trips: 6, least: ms(100), most: s(2) };
 pub const LAST_TURN: Duration = ms(4300);
 /// A member who is in no epoch, and hears of none, begins a new root after this and its rank.
 pub const ROOT_WAIT: Duration = s(2);
+
+/// For how long a mail key opens mail: twice the time for which a carrier keeps a bundle, since
+/// the key has to cross one way before goods can cross the other. See journal/mail.md.
+pub const MAIL_KEY_LIFE_S: u64 = 28 * 24 * 3600;
+/// Those that are kept in one group: nine times what daily refreshes draw, in a row of 20 KB.
+pub const MOST_MAIL_KEYS: usize = 256;

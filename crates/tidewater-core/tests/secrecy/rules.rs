@@ -212,7 +212,7 @@ impl Rules {
         &Leaf { owner, serial, revision, answers, secret, .. }: &Leaf,
     ) -> leaf::Leaf {
         let (group, person) = (self.group, self.ids[owner]);
-        leaf::Leaf { group, person, serial, revision, answers, key: [secret; 32] }
+        leaf::Leaf { group, person, serial, revision, answers, key: [secret; 32], mail_key: None }
     }
 
     fn epoch(&self, epoch: &Epoch) -> Rc<header::Epoch> {

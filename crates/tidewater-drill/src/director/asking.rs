@@ -70,6 +70,7 @@ impl Witness {
             revision: 0,
             answers: None,
             key: secret.public(),
+            mail_key: None,
         };
         let asker =
             Asker { leaf: Arc::new(Signed::new(thief, leaf)), base: None, is_explicit: false };
