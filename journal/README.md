@@ -26,6 +26,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
 | | [bodies](bodies.md) | How does a message carry new things, when its bytes and ID are stored and signed? |
 | | [handover](handover.md) | What does a joiner get of the past, with no key to the rest? |
+| | [map](map.md) | How does a position reach everyone without entering the history, or reaching someone removed? |
 | | [corrections](corrections.md) | Which version of a message holds, and which answer to an order, whatever the order of arrival? |
 | | [files](files.md) | How does a photo reach everyone and last, without holding up text? |
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |

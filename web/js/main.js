@@ -2,6 +2,7 @@
 
 import { ringForPins, watchForAlerts } from "./alerts.js";
 import { renewWakeLock, startWorker } from "./device.js";
+import { keepLocating } from "./map/sharing.js";
 import { followNode } from "./node/follow.js";
 import { keepSoundReady } from "./sound.js";
 import { onChange } from "./state.js";
@@ -14,6 +15,7 @@ document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
 followNode(watchForAlerts, ringForPins);
 keepSoundReady();
+keepLocating();
 startWorker();
 renewWakeLock();
 document.addEventListener("visibilitychange", renewWakeLock);

@@ -21,6 +21,9 @@ const LOOKED_FOR = [
 ];
 /** The QR reader looks for these too, or has its own by the name. */
 const IN_READER = ["yield", "resize", "scan", "OffscreenCanvas", "toBase64"];
+/** The map's libraries look for the first two, and have their own by the other names. */
+const IN_MAP =
+  "DecompressionStream captureStackTrace s vi equals isValid run expand draw layout div".split(" ");
 /** Where these are missing, nothing is lost but looks. */
 const ORNAMENTS = ["resize", "scrollbar-width", "overflow-anchor", "cursor"];
 
@@ -52,7 +55,11 @@ test("no script has syntax, or calls anything, that the oldest browsers lack", (
   for (const { name, isMissing } of features) if (!isMissing) missing.delete(name);
   const faults = SCRIPTS.flatMap((path) => {
     assert.doesNotMatch(read(path), /\(\?<[=!]/, `${path} has a lookbehind`);
-    const allowed = path.startsWith("vendor/qr") ? IN_READER : LOOKED_FOR;
+    const allowed = path.startsWith("vendor/qr")
+      ? IN_READER
+      : /leaflet|pmtiles/.test(path)
+        ? IN_MAP
+        : LOOKED_FOR;
     const lacked = namesCalled(path).filter((it) => missing.has(it) && !allowed.includes(it));
     return lacked.map((name) => `${path}: ${name}`);
   });

@@ -66,9 +66,10 @@ pub struct FileUsage {
     pub cap_bytes: u64,
 }
 
+/// Bytes as they are.
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
-struct Binary(#[expect(dead_code, reason = "only its schema is used")] Vec<u8>);
+pub struct Binary(#[expect(dead_code, reason = "only its schema is used")] Vec<u8>);
 
 /// Sends a message with a file. It is saved once two other members hold all of both.
 #[utoipa::path(post, path = "/v1/groups/{group}/files", tag = "files", request_body = Upload,

@@ -14,6 +14,7 @@ pub mod handover;
 pub mod host;
 pub mod log;
 pub mod logbook;
+pub mod map;
 pub mod messages;
 pub mod names;
 pub mod node;
@@ -82,6 +83,7 @@ pub fn routes() -> Routes {
         .merge(corrections::routes())
         .merge(handover::routes())
         .merge(forwards::routes())
+        .merge(map::routes())
         .merge(events::routes())
         .merge(search::routes())
         .merge(log::routes())

@@ -108,6 +108,9 @@ impl From<Error> for Problem {
             Error::HandoverTooLong => (StatusCode::PAYLOAD_TOO_LARGE, "handover_too_long"),
             Error::NotHandedOver => (StatusCode::NOT_FOUND, "not_handed_over"),
             Error::NotCaughtUp => (StatusCode::CONFLICT, "not_caught_up"),
+            Error::BadSharing => (StatusCode::BAD_REQUEST, "bad_hours"),
+            Error::BadMarker => (StatusCode::BAD_REQUEST, "bad_marker"),
+            Error::MapFull => (StatusCode::CONFLICT, "map_full"),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         };

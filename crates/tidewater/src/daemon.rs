@@ -95,13 +95,9 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     }
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
-    let context = api::Context {
-        node: node.clone(),
-        identity: identity.clone(),
-        host: Box::new(Device { node, identity, folder, interfaces, discovery, index }),
-    };
+    let device = Device { node, identity, folder, interfaces, discovery, index };
     let router =
-        server::router(context, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
+        server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
     tokio::spawn(phones.server(router.clone()));
     let (close, closed) = watch::channel(());
     let serve = |listener: TcpListener| {

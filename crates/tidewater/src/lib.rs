@@ -20,6 +20,7 @@ pub mod phones;
 pub mod random;
 pub mod server;
 pub mod ticket;
+mod tiles;
 mod wifi;
 
 pub use tidewater_api::{self as api, logbook, names};

@@ -85,6 +85,7 @@ function MessageDialog({ entry }) {
       <${Problem} error=${error} />
       <div class="buttons even">
         ${content.position && html`<button onClick=${openMyPosition}>${t.setMyPosition}</button>`}
+        ${content.position && html`<button onClick=${closeAnd(() => go({ group: group.id, panel: "map", spot: content.position }))}>${t.map.show}</button>`}
         ${entry.quoted && html`<button onClick=${closeAnd(() => go({ group: group.id, message: entry.quoted.id }))}>${t.showAnswered}</button>`}
         <${ForwardButton} entry=${entry} />
         ${canWrite && html`<button disabled=${busy} onClick=${runAndClose(() => writeTo(sender))}>${t.writePrivately}</button>`}

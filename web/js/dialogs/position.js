@@ -21,6 +21,9 @@ export const openMyPosition = () =>
 export const openSharePosition = (onPosition) =>
   open({ title: t.sharePosition, verb: t.attach, note: t.sharePositionNote, onPosition });
 
+export const openTypedPosition = (onPosition) =>
+  open({ title: t.whereAreYou, verb: t.handover.verb, note: t.map.typedNote, onPosition });
+
 export function NotationChoice({ onChoose }) {
   function chip([notation, label]) {
     function choose() {
@@ -61,7 +64,7 @@ function PositionDialog({ title, verb, note, onPosition }) {
     const examples = Object.values(NOTATIONS).map((write) => write(EXAMPLE));
     if (!position) throw new Error(t.badPosition(examples.join(" · ")));
     rememberPosition(position);
-    onPosition?.(position);
+    return onPosition?.(position);
   }
   return html`
     <${CommandDialog} title=${title} verb=${verb} command=${use}>

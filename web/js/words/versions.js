@@ -7,7 +7,7 @@ import { t } from "../strings/index.js";
  * @typedef {object} Message
  * @property {string} id
  * @property {{ text: string, position: unknown, acknowledge: string | null }} content
- * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, forwarded?: object, handover?: Handover }[]} [extensions]
+ * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: object, unmark?: object, forwarded?: object, handover?: Handover }[]} [extensions]
  */
 /** @typedef {{ to: string[], since_unix_s: number, messages: number }} Handover */
 /** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled", current: string[] }} Fate */
@@ -36,6 +36,8 @@ export function changeOf(message) {
   if (answer) return answer.can ? t.changes.able : t.changes.unable;
   if (handoverOf(message)) return t.handover.title;
   if (pinOf(message)) return message.content.text ? t.brief.pinned : t.brief.takenDown;
+  if (message.extensions?.some((it) => it.unmark)) return t.map.takenOff;
+  if (!revision && message.extensions?.some((it) => it.marker)) return t.map.marker;
   if (!revision && message.extensions?.some((it) => it.forwarded)) return t.forward.mark;
   if (!revision?.is_withdrawn) return revision && t.changes.correction;
   return message.content.acknowledge ? t.changes.cancellation : t.changes.withdrawal;

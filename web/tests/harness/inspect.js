@@ -12,10 +12,13 @@ export async function inspect({ page }, name) {
       await page.screenshot({ path: `${SCREENSHOTS}/${width}-${colorScheme}-${name}.png` });
     const runOnly = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
     // What a dialog covers is inert, and is checked when it is not.
-    const { violations } = await page.evaluate((options) => axe.run(document.querySelector("dialog[open]") ?? document, options), {
-      runOnly,
-      preload: false,
-    });
+    const { violations } = await page.evaluate(
+      (options) => axe.run(document.querySelector("dialog[open]") ?? document, options),
+      {
+        runOnly,
+        preload: false,
+      },
+    );
     const barriers = violations.flatMap(({ id, nodes }) =>
       nodes.map((node) => `${id}: ${node.html}`),
     );

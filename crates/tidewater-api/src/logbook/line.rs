@@ -158,6 +158,8 @@ impl Style<'_> {
                 message.pin().is_some(),
                 if content.text.is_empty() { words.unpinned } else { words.pinned },
             ),
+            (message.marker().is_some(), words.marker),
+            (message.unmarks().is_some(), words.unmarks),
             (message.is_forwarded(), words.forwarded),
             (content.urgent, words.urgent),
             (content.acknowledge.is_some() && !is_done && !is_void, words.to_be_acknowledged),

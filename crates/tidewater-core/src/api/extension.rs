@@ -13,7 +13,8 @@ use data_encoding::BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{
-    Error, File, Forwarded, Handover, MAX_REPLACED, OrderAnswer, Outdated, Pin, PinCopy, Revision,
+    Error, File, Forwarded, Handover, MAX_REPLACED, Marker, OrderAnswer, Outdated, Pin, PinCopy,
+    Revision, Unmark,
 };
 use crate::codec;
 
@@ -43,6 +44,10 @@ pub enum Extension {
     Outdated(Outdated),
     /// It is a copy of another message.
     Forwarded(Forwarded),
+    /// Its position is on the map.
+    Marker(Marker),
+    /// It takes a marker off the map.
+    Unmark(Unmark),
 }
 
 /// An extension as it is sealed.
@@ -88,6 +93,8 @@ impl Extension {
             6 => Handover::from_bytes(&part.bytes).map(Extension::Handover),
             7 => codec::decode(&part.bytes).map(Extension::Outdated),
             8 => codec::decode(&part.bytes).map(Extension::Forwarded),
+            9 => codec::decode(&part.bytes).map(Extension::Marker),
+            10 => codec::decode(&part.bytes).map(Extension::Unmark),
             _ => None,
         }
     }
@@ -104,6 +111,8 @@ impl Extension {
             Extension::Handover(it) => Part { kind: 6, bytes: it.to_bytes() },
             Extension::Outdated(it) => Part { kind: 7, bytes: codec::encode(it) },
             Extension::Forwarded(it) => Part { kind: 8, bytes: codec::encode(it) },
+            Extension::Marker(it) => Part { kind: 9, bytes: codec::encode(it) },
+            Extension::Unmark(it) => Part { kind: 10, bytes: codec::encode(it) },
         }
     }
 

@@ -99,10 +99,7 @@ pub fn owed(
 }
 
 fn read(records: &Records, group: GroupId, current: &Current) -> Option<(Message, PinCopy)> {
-    let (epoch, key) = keyring::load(records, group, current.place.0)?;
-    let body = archive::first_to_come(records, group, current.place, Some(&key))?.open(&key)?;
-    let (_, sender, number) = current.place;
-    let message = body.into_message(group, epoch.roster[usize::from(sender)], number);
+    let (epoch, message) = archive::message_at(records, group, current.place)?;
     let copy = PinCopy { keep_s: epoch.header.keep_s, ..words_of(&message)? };
     Some((message, copy))
 }

@@ -41,6 +41,7 @@ fn topic_of(item: &Item) -> &'static str {
         Item::Place(..) => "place",
         Item::Move(..) => "move",
         Item::Leaf(..) => "leaf",
+        Item::Fix(_) => "fix",
     }
 }
 

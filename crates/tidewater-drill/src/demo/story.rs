@@ -99,8 +99,31 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
         say(stage, group, line).await?;
         tokio::time::sleep(TIME_TO_HEAR).await;
     }
+    fill_the_map(stage, group).await?;
     correct_a_slip(stage, group).await?;
     Ok(group)
+}
+
+async fn fill_the_map(stage: &Stage, group: GroupId) -> Result<()> {
+    let at = |north: i32, east: i32| json!({ "lat_e7": 112_440_000 + north * 10_000, "lon_e7": 1_250_035_000 + east * 10_000 });
+    for (who, position) in [("Boat 1", at(6, 9)), ("Search 4", at(-4, 1)), ("Medic 1", at(1, -7))] {
+        command(
+            stage,
+            who,
+            Method::PUT,
+            &format!("/v1/groups/{group}/location"),
+            json!({ "hours": 24 }),
+        )
+        .await?;
+        command(stage, who, Method::PUT, "/v1/location", json!({ "position": position })).await?;
+    }
+    let extensions = json!([{ "marker": { "symbol": "hazard" } }]);
+    let marker =
+        json!({ "text": "Route 7 bridge", "position": at(-1, 4), "extensions": extensions });
+    command(stage, "Logistics", Method::POST, &format!("/v1/groups/{group}/messages"), marker)
+        .await?;
+    tokio::time::sleep(TIME_TO_HEAR).await;
+    Ok(())
 }
 
 async fn correct_a_slip(stage: &Stage, group: GroupId) -> Result<()> {

@@ -138,6 +138,9 @@ pub enum Remote {
     /// Withdraw a message of yours, or cancel an order. The original stays in the log
     #[command(visible_alias = "cancel")]
     Withdraw(super::corrections::About),
+    /// Where members are, markers, and the offline map
+    #[command(subcommand)]
+    Map(super::map::MapCommand),
     /// Send a copy of a message to another group
     Forward(super::handover::ForwardArgs),
     /// Show a group's pinned brief, or pin another
@@ -350,6 +353,9 @@ pub struct ProvisionArgs {
     /// The code page of a CSV file that is not UTF-8, such as windows-1252
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     pub encoding: Option<&'static Encoding>,
+    /// Give each folder this offline map, a PMTiles file
+    #[arg(long, value_name = "FILE")]
+    pub map: Option<PathBuf>,
     /// Make only what is new since this kit, the latest of a team that has no organisation
     #[arg(long, value_name = "DIR", conflicts_with = "charter")]
     pub earlier: Option<PathBuf>,

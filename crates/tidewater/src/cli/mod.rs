@@ -1,6 +1,7 @@
 //! The command line. It exits with 0 on success, 1 on failure, and 2 on a mistake in the arguments.
 
 mod args;
+mod atak;
 mod charter;
 mod chat;
 mod corrections;
@@ -13,6 +14,7 @@ mod handover;
 mod identity;
 mod log;
 mod lookup;
+mod map;
 mod organisation;
 mod output;
 mod phones;

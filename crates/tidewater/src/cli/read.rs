@@ -282,6 +282,8 @@ pub(super) fn describe(message: &Message) -> String {
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));
     let pinned = if text.is_empty() { "(TAKES THE BRIEF DOWN)" } else { "(THE BRIEF)" };
     parts.extend(message.pin().map(|_| pinned.to_owned()));
+    parts.extend(message.marker().map(|(it, _)| format!("(ON THE MAP: {it:?})")));
+    parts.extend(message.unmarks().map(|_| "(TAKES A MARKER OFF THE MAP)".to_owned()));
     parts.extend(message.is_forwarded().then(|| "(forwarded)".to_owned()));
     let id = message.id;
     parts.extend(message.content.acknowledge.map(|_| format!("(TO BE ACKNOWLEDGED: {id})")));

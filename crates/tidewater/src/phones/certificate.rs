@@ -13,7 +13,12 @@ use rcgen::{
     ExtendedKeyUsagePurpose, GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     NameConstraints, SanType,
 };
-use rustls::{ServerConfig, crypto::CryptoProvider, pki_types::PrivatePkcs8KeyDer};
+use rustls::{
+    RootCertStore, ServerConfig,
+    crypto::CryptoProvider,
+    pki_types::PrivatePkcs8KeyDer,
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+};
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
 
@@ -26,22 +31,31 @@ const BACKDATING: Duration = Duration::days(30);
 
 /// An authority, the one certificate that it signed, and that one's key. Each is DER in base 64.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Certificates {
+pub struct Certificates {
     pub authority: String,
-    leaf: String,
-    leaf_key: String,
+    pub leaf: String,
+    pub leaf_key: String,
     pub expires_unix_s: i64,
 }
 
 impl Certificates {
     pub fn issue(ip: IpAddr, now: OffsetDateTime) -> Result<Certificates> {
+        Ok(Certificates::issue_for(&[ExtendedKeyUsagePurpose::ServerAuth], ip, now)?.remove(0))
+    }
+
+    /// One for each purpose, all by one authority.
+    pub fn issue_for(
+        purposes: &[ExtendedKeyUsagePurpose],
+        ip: IpAddr,
+        now: OffsetDateTime,
+    ) -> Result<Vec<Certificates>> {
         let common = |name: String| {
             let mut params = CertificateParams::default();
             params.distinguished_name = DistinguishedName::new();
             params.distinguished_name.push(DnType::CommonName, name);
             params.not_before = now - BACKDATING;
             params.not_after = params.not_before + LIFETIME;
-            params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+            params.extended_key_usages = purposes.to_vec();
             params
         };
         // Many nodes have the same address, each on its own Wi-Fi, and a phone may know several.
@@ -54,20 +68,24 @@ impl Certificates {
         let authority_key = KeyPair::generate()?;
         let authority_der = authority.self_signed(&authority_key)?;
 
-        let mut leaf = common(format!("Tidewater node {tag}"));
-        leaf.is_ca = IsCa::ExplicitNoCa;
-        leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        leaf.subject_alt_names = vec![SanType::IpAddress(ip)];
-        leaf.use_authority_key_identifier_extension = true;
-        let leaf_key = KeyPair::generate()?;
-        let leaf_der = leaf.signed_by(&leaf_key, &Issuer::new(authority, authority_key))?;
-
-        Ok(Certificates {
-            authority: BASE64.encode(authority_der.der()),
-            leaf: BASE64.encode(leaf_der.der()),
-            leaf_key: BASE64.encode(leaf_key.serialized_der()),
-            expires_unix_s: leaf.not_after.unix_timestamp(),
-        })
+        let issuer = Issuer::new(authority, authority_key);
+        let issue = |purpose: &ExtendedKeyUsagePurpose| {
+            let mut leaf = common(format!("Tidewater node {tag}"));
+            leaf.extended_key_usages = vec![purpose.clone()];
+            leaf.is_ca = IsCa::ExplicitNoCa;
+            leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+            leaf.subject_alt_names = vec![SanType::IpAddress(ip)];
+            leaf.use_authority_key_identifier_extension = true;
+            let leaf_key = KeyPair::generate()?;
+            let leaf_der = leaf.signed_by(&leaf_key, &issuer)?;
+            Ok(Certificates {
+                authority: BASE64.encode(authority_der.der()),
+                leaf: BASE64.encode(leaf_der.der()),
+                leaf_key: BASE64.encode(leaf_key.serialized_der()),
+                expires_unix_s: leaf.not_after.unix_timestamp(),
+            })
+        };
+        purposes.iter().map(issue).collect()
     }
 
     /// Whether a phone with this time would take them.
@@ -78,11 +96,28 @@ impl Certificates {
 
     /// TLS 1.3 only: every browser that can run the app has it.
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
+        self.config_with(WebPkiClientVerifier::no_client_auth())
+    }
+
+    /// The same, for clients of its own authority alone.
+    pub fn private_server_config(&self) -> Result<Arc<ServerConfig>> {
+        let mut roots = RootCertStore::empty();
+        roots.add(BASE64.decode(self.authority.as_bytes())?.into())?;
+        self.config_with(
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?,
+        )
+    }
+
+    fn config_with(&self, clients: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>> {
         let leaf = BASE64.decode(self.leaf.as_bytes())?;
         let key = PrivatePkcs8KeyDer::from(BASE64.decode(self.leaf_key.as_bytes())?);
         let config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?;
-        Ok(Arc::new(config.with_no_client_auth().with_single_cert(vec![leaf.into()], key.into())?))
+        Ok(Arc::new(
+            config
+                .with_client_cert_verifier(clients)
+                .with_single_cert(vec![leaf.into()], key.into())?,
+        ))
     }
 }
 
@@ -108,7 +143,6 @@ fn only(ip: IpAddr) -> NameConstraints {
 #[cfg(test)]
 mod tests {
     use rustls::{
-        RootCertStore,
         client::{WebPkiServerVerifier, danger::ServerCertVerifier},
         pki_types::{CertificateDer, UnixTime},
     };

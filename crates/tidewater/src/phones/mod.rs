@@ -4,7 +4,7 @@
 //! token of its own (`pairings`). The `server` listens only while a phone is paired or expected.
 //! See `journal/phone.md`.
 
-mod certificate;
+pub(crate) mod certificate;
 mod pairings;
 mod server;
 

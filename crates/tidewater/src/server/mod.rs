@@ -6,6 +6,7 @@ mod metrics;
 mod page;
 mod pass;
 pub mod phones;
+mod tiles;
 
 use std::sync::Arc;
 
@@ -28,12 +29,12 @@ const MAX_CODE_BYTES: usize = 1024;
 
 /// All that its OpenAPI document describes.
 pub fn routes() -> Routes {
-    api::routes().merge(phones::routes()).merge(metrics::routes())
+    api::routes().merge(phones::routes()).merge(metrics::routes()).merge(tiles::routes())
 }
 
 /// The whole server: the routes behind the token of the node at this port, and the page for every other path.
 pub fn router(
-    context: Context,
+    device: device::Device,
     (phones, health): (Arc<Phones>, Arc<Health>),
     (endpoint, port): (&Endpoint, u16),
 ) -> Router {
@@ -50,8 +51,13 @@ pub fn router(
             middleware::from_fn(guard::refuse_other_pages),
             Extension(phones),
             Extension(health),
+            Extension(tiles::MapFile(crate::tiles::path_in(device.folder.path()).into())),
         ))
-        .with_state(Arc::new(context))
+        .with_state(Arc::new(Context {
+            node: device.node.clone(),
+            identity: device.identity.clone(),
+            host: Box::new(device),
+        }))
 }
 
 #[cfg(test)]

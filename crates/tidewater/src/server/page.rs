@@ -19,7 +19,7 @@ static POLICY: LazyLock<String> = LazyLock::new(|| {
     format!(
         "default-src 'none'; script-src 'self'; style-src 'self' {}; img-src 'self' blob:; \
         media-src blob:; connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
-        frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker",
+        frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker default",
         *logbook::page::STYLE_SOURCE
     )
 });

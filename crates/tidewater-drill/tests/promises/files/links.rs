@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tidewater_core::api::Happening;
+use tidewater_core::api::{Happening, Location, Position};
 use tidewater_drill::{
     director::Runner,
     link::{Layout, LinkFault},
@@ -193,4 +193,30 @@ fn a_radios_jitter_is_not_taken_for_a_queue() {
 #[should_panic(expected = "it crawls")]
 fn known_issue_a_file_crosses_a_long_way_with_much_jitter_in_a_minute() {
     (1..=12).for_each(|seed| assert_crosses(seed, (80, 80, 0.05)));
+}
+
+/// Fixes go in the class of files.
+#[test]
+fn everyone_at_four_sites_shares_where_they_are_and_the_p99_of_text_rises_by_half_at_most() {
+    let (mut mesh, group) = sites(3, 250, 0.05);
+    let [before, after] = [false, true].map(|shares| {
+        let mut waits = Vec::new();
+        for lat_e7 in 0..5 {
+            let location = Location { position: Position { lat_e7, lon_e7: 0 }, accuracy_m: None };
+            for node in 0..mesh.nodes() {
+                if shares {
+                    mesh.command(node, |it, now| {
+                        it.share_location(now, group, 1).and(it.locate(now, location))
+                    });
+                }
+                waits.extend(chat(&mut mesh, group, 3, |_| false));
+            }
+        }
+        waits.sort_unstable();
+        waits[waits.len() * 99 / 100]
+    });
+    let (node, now) = mesh.node(40).unwrap();
+    println!("p99 {before} ms, and with fixes {after} ms");
+    assert_eq!(node.map(now, group).unwrap().members.len(), 48);
+    assert!(2 * after <= 3 * before);
 }

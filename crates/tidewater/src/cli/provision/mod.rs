@@ -74,6 +74,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
         args.charter.is_some() || !roster.people.iter().any(|it| it.is_officer),
         "officers need an organisation; name it with --charter"
     );
+    args.map.as_deref().map(crate::tiles::check).transpose()?;
     let Some(into) = args.out.as_deref().filter(|_| !args.preview) else {
         let register = earlier_register(&args)?;
         return preview(&Plan::of(roster, &register)?, &register, out);
@@ -98,6 +99,11 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     if !plan.newcomers.is_empty() || !plan.groups.is_empty() {
         create_private_dir(into).with_context(|| format!("can't create {}", into.display()))?;
         let make = make(&plan, into, &mut register, signatory.as_ref())
+            .and_then(|made| {
+                let folders = Vec::from_iter(made.0.iter().map(|it| it.folder.as_path()));
+                args.map.iter().try_for_each(|it| crate::tiles::install_in_all(it, &folders))?;
+                Ok(made)
+            })
             .and_then(|made| register.save(args.charter.as_deref().unwrap_or(into)).map(|()| made));
         // Half a kit would hold keys, an officer's too, that the register does not know.
         (made.people, made.groups) = make.inspect_err(|_| empty(into))?;

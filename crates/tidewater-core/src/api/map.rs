@@ -1,0 +1,113 @@
+//! Where a group's members are, and what they have marked.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Extension, Message, Position};
+use crate::ids::{MessageId, PersonId};
+
+/// The longest for which a position is shared at one word of its user's, in hours.
+pub const MAX_SHARING_HOURS: u32 = 24;
+/// A group with so many markers takes no more of this node's.
+pub const MAX_MARKERS: usize = 1000;
+
+/// Where a device has found itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Location {
+    /// That place.
+    pub position: Position,
+    /// Within how many metres, if that is known.
+    #[serde(default)]
+    pub accuracy_m: Option<u32>,
+}
+
+/// A member's last known location.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct Located {
+    /// The member.
+    pub person: PersonId,
+    /// Where they were.
+    pub location: Location,
+    /// How long ago, not counting its time on the way here.
+    pub age_s: u64,
+}
+
+/// Puts a message's position on the group's map, with its text as the label.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Marker {
+    /// What is there.
+    pub symbol: Symbol,
+}
+
+/// What a marker stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Symbol {
+    /// Anything.
+    Place,
+    /// A danger, or a closed way.
+    Hazard,
+    /// Someone who needs help.
+    Casualty,
+    /// Water, fuel, shelter or the like.
+    Supply,
+}
+
+/// Takes anyone's marker off the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Unmark {
+    /// That marker's `original`.
+    pub of: MessageId,
+}
+
+/// A marker that is on the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct MarkedPlace {
+    /// The message that put it where it is.
+    pub id: MessageId,
+    /// The first version of that.
+    pub original: MessageId,
+    /// Who sent it.
+    pub by: PersonId,
+    /// When, by their clock.
+    pub sent_at_unix_s: u64,
+    /// What is there.
+    pub symbol: Symbol,
+    /// Its label.
+    pub text: String,
+    /// Where it is.
+    pub position: Position,
+}
+
+/// All that is on a group's map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct GroupMap {
+    /// The members who have shared where they are.
+    pub members: Vec<Located>,
+    /// Oldest first.
+    pub markers: Vec<MarkedPlace>,
+}
+
+impl Message {
+    /// What it puts on the map.
+    pub fn marker(&self) -> Option<(Symbol, Position)> {
+        let symbol = |it: &_| if let &Extension::Marker(it) = it { Some(it.symbol) } else { None };
+        self.extensions.iter().find_map(symbol).zip(self.content.position)
+    }
+
+    /// What it takes off.
+    pub fn unmarks(&self) -> Option<MessageId> {
+        self.extensions
+            .iter()
+            .find_map(|it| if let Extension::Unmark(it) = it { Some(it.of) } else { None })
+    }
+}

@@ -1,0 +1,45 @@
+//! Where a group's members are. [`sharing`] sends this node's [fixes](crate::messages::fix), and
+//! [`sightings`] keeps the last of each member's.
+//!
+//! In a group in which nobody shares, it says nothing, draws no randomness and has no deadline.
+
+pub(crate) mod sharing;
+pub(crate) mod sightings;
+
+use std::time::Duration;
+
+use super::Group;
+use crate::{
+    api::{Error, GroupMap, Location},
+    context::Context,
+    messages::markers,
+    time::Now,
+};
+
+impl Group {
+    pub fn map(&self, cx: &Context, now: Now) -> GroupMap {
+        let mut members = self.common.sightings.all(cx, now);
+        members
+            .retain(|it| self.common.clears(it.person) && !cx.organisation.is_revoked(it.person));
+        GroupMap { members, markers: markers::list(&cx.records, self.id()) }
+    }
+
+    /// With no time, it ends the sharing and takes this node off the map.
+    pub fn share_location(
+        &mut self,
+        cx: &mut Context,
+        time: Option<Duration>,
+    ) -> Result<(), Error> {
+        (time.is_none() || self.seats(cx.me)).then_some(()).ok_or(Error::NotAMember)?;
+        self.sharing.set(cx, self.common.id, time);
+        Ok(())
+    }
+
+    pub fn sharing_left(&self, now: Now) -> Option<Duration> {
+        self.sharing.left(now.instant)
+    }
+
+    pub fn locate(&mut self, cx: &Context, location: Location) {
+        self.sharing.locate(cx.now, location);
+    }
+}

@@ -1,0 +1,190 @@
+//! Sending this node's location, for as long as its user has chosen.
+//!
+//! A fix leaves with nobody looking, perhaps from a device that has slept through a removal. So it waits for
+//! all that a message does, and also for a member to say, just now, that they have the same ledger.
+
+use std::time::Duration;
+
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::sightings;
+use crate::{
+    api::Location,
+    context::Context,
+    group::{common::Common, post},
+    ids::{GroupId, Number, PersonId},
+    ledger::LedgerDigest,
+    messages::fix::Fix,
+    records::{Key, Table},
+    seam::{Class, GroupOutput, GroupView, Output, View},
+    sync::Topic,
+    time::{Instant, earliest},
+    tuning,
+    wire::Talk,
+};
+
+/// When a sharing began and ends, by the wall clock.
+pub(crate) type Row = (u64, u64);
+
+/// One group's.
+#[derive(Default)]
+pub struct Sharing {
+    until: Option<Instant>,
+    /// The latest location, and when it was given. It is never on the disk unsent.
+    here: Option<(Location, Instant)>,
+    /// When the next fix is due.
+    due_at: Option<Instant>,
+    /// When the last was tried.
+    tried_at: Option<Instant>,
+    round: Option<Round>,
+    count: u32,
+}
+
+/// The question that goes before one fix.
+struct Round {
+    nonce: u64,
+    ends_at: Instant,
+    awaited: Vec<PersonId>,
+    answers: Vec<LedgerDigest>,
+}
+
+impl Sharing {
+    /// It goes on after a restart, unless the clock has been set back.
+    pub fn load(cx: &Context, group: GroupId) -> Sharing {
+        let row =
+            cx.records.get(&key(group)).filter(|&(from, to): &Row| (from..to).contains(&cx.unix_s));
+        Sharing {
+            until: row.map(|it| cx.now + Duration::from_secs(it.1 - cx.unix_s)),
+            ..Sharing::default()
+        }
+    }
+
+    pub fn set(&mut self, cx: &mut Context, group: GroupId, time: Option<Duration>) {
+        match time {
+            Some(time) => {
+                self.until = Some(cx.now + time);
+                cx.records.put(&key(group), &(cx.unix_s, cx.unix_s + time.as_secs()));
+            }
+            None => {
+                self.end(cx, group);
+                self.due_at = Some(cx.now);
+            }
+        }
+    }
+
+    /// Says no more. What has been sent stays on the map, and ages.
+    pub fn end(&mut self, cx: &mut Context, group: GroupId) {
+        if self.until.is_some() {
+            cx.records.delete(&key(group));
+        }
+        *self = Sharing { count: self.count, tried_at: self.tried_at, ..Sharing::default() };
+    }
+
+    pub fn left(&self, now: Instant) -> Option<Duration> {
+        self.until.filter(|&it| now < it).map(|it| it - now)
+    }
+
+    pub fn locate(&mut self, now: Instant, location: Location) {
+        if self.left(now).is_some() {
+            (self.here, self.due_at) = (Some((location, now)), Some(now));
+        }
+    }
+
+    /// Whether a fix needs an epoch that is not too old to seal under.
+    pub fn is_waiting(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        earliest([self.round.as_ref().map(|it| it.ends_at).or(self.due_at), self.until])
+    }
+
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        answer: (u64, LedgerDigest),
+    ) {
+        let Some(round) = self.round.as_mut().filter(|it| it.nonce == answer.0) else { return };
+        if round.awaited.extract_if(.., |it| *it == peer).count() > 0 {
+            round.answers.push(answer.1);
+            if answer.1 != common.keys.book.digest() {
+                common.emit(cx, GroupOutput::TellAgain(peer));
+            }
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
+        if self.until.is_some_and(|it| it <= cx.now || !common.seats(cx.me)) {
+            self.end(cx, common.id);
+        }
+        if self.due_at.is_none_or(|it| cx.now < it) {
+            return;
+        }
+        let members = common.keys.book.seats().standing().len() as u32;
+        let gap = tuning::FIX_GAP.max(tuning::FIX_GAP_PER_MEMBER * members);
+        let Some(round) = &self.round else {
+            // To stop is never put off.
+            self.due_at =
+                self.due_at.max(self.tried_at.filter(|_| self.here.is_some()).map(|it| it + gap));
+            if self.due_at <= Some(cx.now) {
+                (self.round, self.tried_at) = (Some(Round::begin(cx, common)), Some(cx.now));
+            }
+            return;
+        };
+        let ledger = common.keys.book.digest();
+        let all_agree = round.awaited.is_empty() && round.answers.iter().all(|&it| it == ledger);
+        // Whoever differs has had until the end to hand over what they know. After a sleep, nobody's word counts.
+        let is_sure = round.answers.contains(&ledger)
+            && (all_agree || round.ends_at <= cx.now)
+            && cx.now < round.ends_at + tuning::FIX_ROUND
+            && !common.mesh.is_fetching(cx.view(), &[Topic::Ledger, Topic::Updates]);
+        let is_over = round.ends_at <= cx.now;
+        if is_sure && self.send(cx, common, is_listening).is_some() {
+            // The push promises nothing, and a split may heal.
+            (self.round, self.due_at) =
+                (None, self.here.map(|_| cx.now + gap * tuning::GAPS_PER_REPEAT));
+        } else if is_over {
+            (self.round, self.due_at) = (None, common.seats(cx.me).then_some(cx.now + gap));
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) -> Option<()> {
+        let known = post::sealing_epoch(common, is_listening).ok()?;
+        self.count += 1;
+        let name = (Number { run: cx.run, count: self.count }, cx.rng.random());
+        let word = self.here.map(|(location, at)| (location, (cx.now - at).as_secs() as u32));
+        let fix = Fix::new(&cx.identity, (&known.epoch, known.own_key()?), name, word)?;
+        let (parcel, _) = sightings::on_fix(cx, common, &fix).ok()??;
+        common.emit(cx, GroupOutput::Publish(parcel, Vec::new()));
+        Some(())
+    }
+}
+
+impl Round {
+    /// Asks the two members who were heard last, and one more by lot.
+    fn begin(cx: &mut Context, common: &Common) -> Round {
+        let mut others = common.keys.book.seats().standing().to_vec();
+        others.retain(|&it| it != cx.me && common.clears(it));
+        others.sort_by_cached_key(|&it| std::cmp::Reverse(cx.view().heard_at(it)));
+        let (heard, rest) = others.split_at(others.len().min(2));
+        let (awaited, nonce) = (
+            Vec::from_iter(heard.iter().chain(rest.choose(&mut cx.rng)).copied()),
+            cx.rng.random(),
+        );
+        for &peer in &awaited {
+            cx.emit(Output::Say(peer, Class::Request, common.id, Talk::WhichLedger(nonce)));
+        }
+        Round {
+            nonce,
+            ends_at: cx.now + tuning::FIX_ROUND + cx.view().trips(3),
+            awaited,
+            answers: Vec::new(),
+        }
+    }
+}
+
+fn key(group: GroupId) -> Key {
+    Key::of(Table::Fix, group).and("sharing")
+}

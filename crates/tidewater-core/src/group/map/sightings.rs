@@ -1,0 +1,151 @@
+//! The last fix of each member. No clock orders them, and each is erased after a day at most.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    api::{Located, Location},
+    codec,
+    context::Context,
+    epochs::header::Epoch,
+    group::{common::Common, pushes::Taken},
+    ids::{GroupId, Number, PersonId, Run},
+    messages::fix::{Fix, Word},
+    records::{Key, Records, Table},
+    seam::{Class, Need, Parcel},
+    time::{Instant, Now, earliest},
+    tuning,
+    wire::{Item, Which},
+};
+
+/// One member's.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Row {
+    person: PersonId,
+    /// The highest count taken of each of their last runs. It outlasts the fix, which can't be played again.
+    counts: Vec<Number>,
+    last: Option<Sighting>,
+    /// This node's run and both of its clocks when it last took a location.
+    taken: (Run, u64, u64),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sighting {
+    location: Location,
+    age_s: u32,
+    keep_s: u32,
+}
+
+/// One group's.
+pub struct Sightings {
+    group: GroupId,
+    loaded_at: Instant,
+    pub sweep_at: Option<Instant>,
+}
+
+impl Sightings {
+    pub fn load(group: GroupId, records: &Records, now: Instant) -> Sightings {
+        let any = records.scan::<Row>(&all(group), 1).pop();
+        Sightings { group, loaded_at: now, sweep_at: any.map(|_| now) }
+    }
+
+    pub fn all(&self, cx: &Context, now: Now) -> Vec<Located> {
+        let located = |row: Row| {
+            let kept_s = self.kept(cx, now, &row).as_secs();
+            let last = row.last.filter(|it| kept_s < it.keep_s.into())?;
+            Some(Located {
+                person: row.person,
+                location: last.location,
+                age_s: kept_s + u64::from(last.age_s),
+            })
+        };
+        cx.records.scan(&all(self.group), usize::MAX).into_iter().filter_map(located).collect()
+    }
+
+    /// Says whether it is the latest. A member who sends them faster than an honest node has most passed over.
+    fn take(
+        &mut self,
+        cx: &mut Context,
+        epoch: &Epoch,
+        (person, number): (PersonId, Number),
+        word: Word,
+    ) -> bool {
+        let key = all(self.group).and(person.0);
+        let mut row = cx.records.get(&key).unwrap_or(Row { person, ..Row::default() });
+        let is_hasty = match word {
+            Some(_) => row.taken.0 == cx.run && cx.now - Instant(row.taken.1) < tuning::FIX_ROUND,
+            None => row.last.is_none() && !row.counts.is_empty(),
+        };
+        if is_hasty || row.counts.iter().any(|it| it.run == number.run && it.count >= number.count)
+        {
+            return false;
+        }
+        row.counts.retain(|it| it.run != number.run);
+        row.counts.insert(0, number);
+        row.counts.truncate(tuning::MOST_RUNS_SEEN);
+        let keep_s = epoch.header.keep_s.unwrap_or(u32::MAX).min(tuning::FIX_LIFE_S);
+        row.last = word.map(|(location, age_s)| Sighting { location, age_s, keep_s });
+        if word.is_some() {
+            row.taken = (cx.run, cx.now.0, cx.unix_s);
+            self.sweep_at =
+                earliest([self.sweep_at, Some(cx.now + Duration::from_secs(keep_s.into()))]);
+        }
+        cx.records.put(&key, &row);
+        true
+    }
+
+    /// For how long a fix has been here. Across a restart only the wall clock can tell, and it may have been set back.
+    fn kept(
+        &self,
+        cx: &Context,
+        now: Now,
+        &Row { taken: (run, at, unix_s), .. }: &Row,
+    ) -> Duration {
+        match run == cx.run {
+            true => now.instant - Instant(at),
+            false => {
+                Duration::from_secs(now.unix_s.abs_diff(unix_s)).max(now.instant - self.loaded_at)
+            }
+        }
+    }
+}
+
+/// Erases those whose time is up, and all trace of people who are out.
+pub fn sweep(cx: &mut Context, common: &mut Common) {
+    if common.sightings.sweep_at.take_if(|at| *at <= cx.now).is_none() {
+        return;
+    }
+    for row in cx.records.scan::<Row>(&all(common.id), usize::MAX) {
+        let kept = common.sightings.kept(cx, Now { instant: cx.now, unix_s: cx.unix_s }, &row);
+        let left = row.last.map(|it| Duration::from_secs(it.keep_s.into()).saturating_sub(kept));
+        let key = all(common.id).and(row.person.0);
+        if !common.seats(row.person) {
+            cx.records.erase_all(&key);
+        } else if left == Some(Duration::ZERO) {
+            cx.records.replace_secret(&key, Some(&Row { last: None, ..row }));
+        } else {
+            let sweep_at = &mut common.sightings.sweep_at;
+            *sweep_at = earliest([*sweep_at, left.map(|it| cx.now + it)]);
+        }
+    }
+}
+
+/// Checks a fix, another's or this node's own, and takes it in.
+pub fn on_fix(cx: &mut Context, common: &mut Common, fix: &Fix) -> Result<Taken, Need> {
+    let known =
+        common.keys.keyring.recent(fix.epoch).and_then(|it| Some((&it.epoch, it.own_key()?)));
+    let (epoch, key) = known.ok_or(Need::Epoch(Which::Tag(fix.epoch)))?;
+    let Some((author, word)) = fix.open(epoch, key).filter(|it| common.clears(it.0)) else {
+        return Ok(None);
+    };
+    let is_new = common.quota.takes_messages(cx)
+        && common.sightings.take(cx, epoch, (author, fix.number), word);
+    let (id, bytes) = (codec::hash("fix", fix), codec::encode(fix).len());
+    let (item, roster) = (Item::Fix(fix.clone()), epoch.roster.clone());
+    Ok(Some((Parcel { item, id, author, bytes, class: Class::Bulk, roster }, is_new)))
+}
+
+fn all(group: GroupId) -> Key {
+    Key::of(Table::Fix, group).and("of")
+}

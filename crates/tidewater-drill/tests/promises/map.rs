@@ -1,0 +1,194 @@
+//! Members' last locations, and markers.
+
+use tidewater_core::{
+    Disk, GroupId, MessageId,
+    api::{
+        Content, Error, Extension, GroupMap, Location, MAX_MARKERS, Marker, Position, Revision,
+        Symbol, Unmark,
+    },
+    codec,
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{
+    expiry::{GONE_S, KEEP_S, expiring},
+    is_frame, ms, refusal, secs, settled, tap,
+};
+
+const fn at(lat_e7: i32) -> Position {
+    Position { lat_e7, lon_e7: -953_712_345 }
+}
+
+fn share(mesh: &mut Script, by: NodeIndex, group: GroupId, hours: u32) {
+    mesh.command(by, |node, now| node.share_location(now, group, hours));
+}
+
+fn locate(mesh: &mut Script, by: NodeIndex, lat_e7: i32) {
+    mesh.command(by, |node, now| {
+        node.locate(now, Location { position: at(lat_e7), accuracy_m: None })
+    });
+}
+
+fn map(mesh: &Script, node: NodeIndex, group: GroupId) -> GroupMap {
+    let (node, now) = mesh.node(node).unwrap();
+    node.map(now, group).unwrap()
+}
+
+fn seen(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<i32> {
+    map(mesh, node, group).members.iter().map(|it| it.location.position.lat_e7).collect()
+}
+
+fn is_on_disk(mesh: &Script, node: NodeIndex, lat_e7: i32) -> bool {
+    let bytes = codec::encode(&at(lat_e7));
+    mesh.disk(node)
+        .scan(&[], &[255], usize::MAX)
+        .iter()
+        .any(|row| row.1.windows(bytes.len()).any(|it| it == bytes))
+}
+
+#[test]
+fn only_the_chosen_group_gets_the_latest_location_paced_and_outside_its_history_until_the_shift_ends()
+ {
+    let (mut mesh, group) = settled(3, 3);
+    let other = mesh.create_group(0..3);
+    mesh.run_for(secs(10));
+    let (events, frames) = (mesh.events(1, group).len(), tap(&mut mesh, 1));
+    share(&mut mesh, 0, group, 1);
+    for step in 0..100 {
+        locate(&mut mesh, 0, step);
+        mesh.run_for(secs(1));
+    }
+    mesh.run_for(secs(40));
+    assert_eq!(frames.try_iter().filter(|it| is_frame(it, "push fix")).count(), 5);
+    assert_eq!((seen(&mesh, 1, group), seen(&mesh, 1, other)), (vec![99], vec![]));
+    assert!(mesh.events(1, group).len() == events && !is_on_disk(&mesh, 1, 0));
+
+    mesh.restart(0, NodeFault::Kill);
+    locate(&mut mesh, 0, 200);
+    mesh.run_for(secs(3500));
+    locate(&mut mesh, 0, 300);
+    mesh.restart(1, NodeFault::Kill);
+    mesh.run_for(secs(100));
+    assert_eq!(seen(&mesh, 1, group), [200]);
+    assert!((3598..3605).contains(&map(&mesh, 1, group).members[0].age_s));
+}
+
+#[test]
+fn a_location_crosses_a_healed_split_with_its_true_age_and_comes_off_when_it_is_hidden() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..2, 2..4]);
+    share(&mut mesh, 0, group, 8);
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(300));
+    assert!(seen(&mesh, 1, group) == [7] && seen(&mesh, 3, group).is_empty());
+    mesh.heal();
+    mesh.run_for(secs(130));
+    assert!((428..=430).contains(&map(&mesh, 3, group).members[0].age_s));
+    mesh.command(0, |node, now| node.hide_location(now, group));
+    locate(&mut mesh, 0, 8);
+    mesh.run_for(secs(5));
+    assert!((0..4).all(|it| seen(&mesh, it, group).is_empty() && !is_on_disk(&mesh, it, 7)));
+}
+
+#[test]
+fn no_location_leaves_a_device_that_has_missed_a_removal_until_a_member_has_answered_whatever_is_tapped()
+ {
+    for is_restarted in [false, true] {
+        let (mut mesh, group) = settled(3, 3);
+        share(&mut mesh, 0, group, 8);
+        mesh.partition([0..1, 1..3]);
+        mesh.remove(1, group, 2);
+        mesh.run_for(secs(5));
+        if is_restarted {
+            mesh.restart(0, NodeFault::Kill);
+            mesh.run_for(secs(60));
+            for whom in [1, 2].map(|it| mesh.person(it)) {
+                mesh.command(0, |node, now| node.pass_over(now, group, whom));
+            }
+        }
+        locate(&mut mesh, 0, 7);
+        mesh.run_for(secs(40));
+        assert_eq!(mesh.group(0, group).unwrap().waiting, None);
+        assert!(seen(&mesh, 0, group).is_empty(), "it has sealed one that nobody had answered for");
+        let frames = tap(&mut mesh, 2);
+        mesh.heal();
+        mesh.run_for(secs(60));
+        assert_eq!(seen(&mesh, 1, group), [7]);
+        assert!(!frames.try_iter().any(|it| is_frame(&it, "push fix")));
+    }
+}
+
+#[test]
+fn a_backup_brings_back_no_sharing_and_a_removed_member_comes_off_the_map() {
+    let (mut mesh, group) = settled(3, 3);
+    share(&mut mesh, 0, group, 8);
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.restart(0, NodeFault::Restore);
+    locate(&mut mesh, 0, 8);
+    mesh.run_for(secs(60));
+    assert_eq!(seen(&mesh, 1, group), [7]);
+    mesh.remove(2, group, 0);
+    mesh.run_for(secs(3));
+    assert!(seen(&mesh, 1, group).is_empty());
+}
+
+fn content(lat_e7: i32) -> Content {
+    Content { position: Some(at(lat_e7)), ..Content::default() }
+}
+
+const HAZARD: Extension = Extension::Marker(Marker { symbol: Symbol::Hazard });
+
+fn say(
+    mesh: &mut Script,
+    by: NodeIndex,
+    group: GroupId,
+    lat_e7: i32,
+    with: &[Extension],
+) -> MessageId {
+    let id = mesh.command(by, |node, now| node.send_with(now, group, content(lat_e7), with, None));
+    mesh.run_for(secs(2));
+    id
+}
+
+#[test]
+fn a_marker_is_moved_only_by_its_author_and_stays_off_although_the_other_camp_has_moved_it() {
+    let (mut mesh, group) = settled(4, 4);
+    let [moved, cleared, kept] = [1, 2, 3].map(|it| say(&mut mesh, 0, group, it, &[HAZARD]));
+    let revise = |of| Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: false });
+    mesh.partition([0..2, 2..4]);
+    say(&mut mesh, 2, group, 0, &[Extension::Unmark(Unmark { of: cleared })]);
+    say(&mut mesh, 2, group, 0, &[revise(kept)]);
+    mesh.commit(1, group, 1);
+    say(&mut mesh, 0, group, 11, &[HAZARD, revise(moved)]);
+    say(&mut mesh, 0, group, 12, &[HAZARD, revise(cleared)]);
+    mesh.heal();
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    for node in 0..4 {
+        assert_eq!(
+            Vec::from_iter(map(&mesh, node, group).markers.iter().map(|it| it.position)),
+            [at(3), at(11)]
+        );
+    }
+}
+
+#[test]
+fn a_full_map_takes_no_marker_and_where_messages_expire_so_do_markers_and_locations() {
+    let (mut mesh, group) = expiring(3);
+    share(&mut mesh, 0, group, 8);
+    locate(&mut mesh, 0, 7);
+    for _ in 0..MAX_MARKERS {
+        mesh.command(1, |node, now| node.send_with(now, group, content(1), &[HAZARD], None));
+        mesh.run_for(ms(50));
+    }
+    let one_more =
+        refusal(&mut mesh, 1, |node, now| node.send_with(now, group, content(1), &[HAZARD], None));
+    assert!(one_more == Error::MapFull && is_on_disk(&mesh, 2, 7));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.run_for(secs(KEEP_S));
+    assert!(!is_on_disk(&mesh, 2, 7));
+    mesh.run_for(secs(GONE_S - KEEP_S));
+    assert_eq!(map(&mesh, 2, group), GroupMap::default());
+}

@@ -1,0 +1,128 @@
+//! A Cursor-on-Target feed of some groups' maps, as a TAK server gives it. It is a client of the node's.
+//!
+//! Only whoever has its [`package`] can connect. What they send is read and dropped.
+
+mod package;
+
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tokio::{
+    io::{self, AsyncWrite, AsyncWriteExt},
+    net::TcpListener,
+    sync::watch,
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::{handout, lookup, map, output::Output};
+use crate::{api::map::spots::Spot, client::Client, folder::Folder};
+
+/// TAK's own for TLS.
+const PORT: u16 = 8089;
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A client greys what it has not heard of for so long, and a member whose location is that old. All is
+/// said again in half that time.
+const STALE_S: u64 = 600;
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+const MOST_CLIENTS: usize = 256;
+
+/// By ID.
+type Spots = BTreeMap<String, Spot>;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(required = true)]
+    groups: Vec<String>,
+    /// This device's address, as ATAK reaches it [default: its only one, and port 8089]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Write the data package that ATAK imports. Whoever has it can read the feed
+    #[arg(long, value_name = "FILE.zip")]
+    package: Option<PathBuf>,
+    /// Make new keys, and so shut out every earlier package
+    #[arg(long, requires = "package")]
+    renew: bool,
+}
+
+pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result<()> {
+    let groups: Vec<_> =
+        args.groups.iter().map(|it| lookup::group(client, it)).collect::<Result<_>>()?;
+    let address =
+        args.listen.map_or_else(|| handout::only_address().map(|it| (it, PORT).into()), Ok)?;
+    ensure!(!address.ip().is_unspecified(), "give --listen the address that ATAK is to call");
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime
+        .block_on(TcpListener::bind(address))
+        .with_context(|| format!("can't listen on {address}"))?;
+    let address = listener.local_addr()?;
+    let tls = package::prepare(folder, address, args.package.as_deref(), args.renew)?;
+    let (spots, watcher) = watch::channel(Spots::new());
+    std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
+    let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
+    out.line(&if out.json { json!({ "address": address }).to_string() } else { words })?;
+    loop {
+        // The node may be restarted meanwhile, on another port.
+        let look = Client::of(folder).and_then(|client| {
+            let read = |&it| map::read(it, map::unix_s(), &client).map(|it| it.1);
+            groups.iter().map(read).collect::<Result<Vec<_>>>()
+        });
+        match look.map(|it| it.concat()) {
+            Ok(mut all) => {
+                all.sort_by_key(|it| it.unix_s);
+                spots.send_replace(all.into_iter().map(|it| (it.id.clone(), it)).collect());
+            }
+            Err(error) => out.note(&format!("The feed stands still: {error:#}")),
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+}
+
+async fn accept(listener: TcpListener, tls: TlsAcceptor, spots: watch::Receiver<Spots>) {
+    let mut clients = JoinSet::<io::Result<()>>::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else { continue };
+        while clients.try_join_next().is_some() {}
+        let (handshake, spots) = (tls.accept(stream), spots.clone());
+        if clients.len() < MOST_CLIENTS {
+            clients.spawn(async move {
+                let (mut from, to) = io::split(timeout(HANDSHAKE_TIME, handshake).await??);
+                let mut nowhere = io::sink();
+                tokio::select! {
+                    end = io::copy(&mut from, &mut nowhere) => end.map(drop),
+                    end = feed(to, spots) => end,
+                }
+            });
+        }
+    }
+}
+
+async fn feed(
+    mut to: impl AsyncWrite + Unpin,
+    mut spots: watch::Receiver<Spots>,
+) -> io::Result<()> {
+    let (mut told, mut told_all_at) = (Spots::new(), 0);
+    loop {
+        let (latest, now) = (spots.borrow_and_update().clone(), map::unix_s());
+        let is_due = now.abs_diff(told_all_at) >= STALE_S / 2;
+        for gone in told.values().filter(|it| !latest.contains_key(&it.id)) {
+            to.write_all(&gone.cursor_on_target(now, None)).await?;
+        }
+        for spot in latest.values() {
+            // An age is in whole seconds, so the time that follows from it wavers.
+            let is_same = |it: &Spot| {
+                it.unix_s.abs_diff(spot.unix_s) <= 1
+                    && *it == Spot { unix_s: it.unix_s, ..spot.clone() }
+            };
+            if is_due || !told.get(&spot.id).is_some_and(is_same) {
+                let stale = spot.symbol.map_or(spot.unix_s, |_| now) + STALE_S;
+                to.write_all(&spot.cursor_on_target(now, Some(stale))).await?;
+            }
+        }
+        to.flush().await?;
+        (told, told_all_at) = (latest, if is_due { now } else { told_all_at });
+        spots.changed().await.map_err(io::Error::other)?;
+    }
+}

@@ -1,0 +1,161 @@
+// @ts-check
+// The drawing of a map: the device's offline tiles or else a grid, and the spots on that. It is loaded when first shown.
+
+import { request } from "../node/api.js";
+import { language } from "../strings/index.js";
+
+/** @type {any} */
+const page = globalThis;
+// Leaflet writes these as markup: a test of the browser, an emptying, and its scale. Nothing else gets through.
+page.trustedTypes?.createPolicy("default", {
+  createHTML: (/** @type {string} */ text) => (/^(<svg\/>|[\d.]+ k?m|)$/.test(text) ? text : null),
+});
+/** @type {(name: string) => Promise<any>} */
+const library = (name) => import(`../../vendor/${name}/${name}.js`);
+const [, { pmtiles }, { protomapsL }] = await Promise.all(
+  ["leaflet", "pmtiles", "protomaps-leaflet"].map(library),
+);
+const { L } = page;
+
+const ZOOMS = { street: 15, most: 19 };
+/** The lines of the grid are at least this far apart, in pixels. */
+const GRID_GAP = 70;
+const GRID_STEPS = [1e-4, 1e-3, 0.01, 0.1, 1, 10].flatMap((it) => [it, 2 * it, 5 * it]);
+const VECTOR_TILES = 1;
+
+/** @typedef {{ lat_e7: number, lon_e7: number }} Position */
+/** @typedef {{ key: string, position: Position, label: string, kind: string }} Spot */
+
+/** @param {Position} position */
+const degrees = ({ lat_e7, lon_e7 }) => [lat_e7 / 1e7, lon_e7 / 1e7];
+
+export class Chart {
+  /** @type {Map<string, any>} */
+  pins = new Map();
+  hasAimed = false;
+  isGone = false;
+
+  /** @param {HTMLElement} box */
+  constructor(box) {
+    const options = {
+      zoomControl: false,
+      attributionControl: false,
+      minZoom: 1,
+      maxZoom: ZOOMS.most,
+    };
+    // An animation that outlasts the panel would throw.
+    this.map = L.map(box, { ...options, zoomAnimation: false, worldCopyJump: true }).setView(
+      [20, 0],
+      1,
+    );
+    L.control.scale({ imperial: false }).addTo(this.map);
+    this.grid = L.layerGroup().addTo(this.map);
+    this.map.on("moveend", () => this.drawGrid());
+    this.watcher = new ResizeObserver(() => this.map.invalidateSize());
+    this.watcher.observe(box);
+    this.drawGrid();
+  }
+
+  /** Adds the offline map, if there is one, and resolves to whom it credits. */
+  async addTiles() {
+    /** @type {(offset: number, length: number) => Promise<{ data: ArrayBuffer }>} */
+    const getBytes = async (offset, length) => ({
+      data: await (
+        await request("GET", `/map/bytes?offset=${offset}&length=${length}`)
+      ).arrayBuffer(),
+    });
+    const file = new pmtiles.PMTiles({ getBytes, getKey: () => "map" });
+    const [header, { attribution = "" }] = await Promise.all([
+      file.getHeader(),
+      file.getMetadata(),
+    ]);
+    if (this.isGone) return "";
+    const bounds = [
+      [header.minLat, header.minLon],
+      [header.maxLat, header.maxLon],
+    ];
+    const layer =
+      header.tileType === VECTOR_TILES
+        ? protomapsL.leafletLayer({
+            url: file,
+            flavor: "light",
+            lang: language,
+            maxDataZoom: header.maxZoom,
+            bounds,
+          })
+        : pmtiles.leafletRasterLayer(file, { maxNativeZoom: header.maxZoom, bounds });
+    if (!this.hasAimed) this.map.fitBounds(bounds);
+    layer.addTo(this.map);
+    return String(attribution)
+      .replace(/<[^>]*>/g, "")
+      .replaceAll("&copy;", "©");
+  }
+
+  /** @param {Spot[]} spots */
+  show(spots) {
+    const gone = new Map(this.pins);
+    for (const { key, position, label, kind } of spots) {
+      if (!gone.delete(key)) {
+        const icon = L.divIcon({
+          html: document.createElement("span"),
+          className: "spot",
+          iconSize: [16, 16],
+        });
+        this.pins.set(
+          key,
+          L.marker([0, 0], { icon, interactive: false, keyboard: false }).addTo(this.map),
+        );
+      }
+      const element = this.pins.get(key).setLatLng(degrees(position)).getElement();
+      [element.dataset.kind, element.firstChild.textContent] = [kind, label];
+    }
+    gone.forEach((pin, key) => (pin.remove(), this.pins.delete(key)));
+    if (!this.hasAimed && spots.length > 0) this.aim(spots.map((it) => it.position));
+  }
+
+  /** @param {Position[]} positions */
+  aim(positions) {
+    this.hasAimed = true;
+    this.map.fitBounds(positions.map(degrees), {
+      maxZoom: ZOOMS.street,
+      padding: [50, 50],
+      animate: false,
+    });
+  }
+
+  drawGrid() {
+    const [view, grid] = [this.map.getBounds(), this.grid.clearLayers()];
+    const [west, south, east, north] = [
+      view.getWest(),
+      view.getSouth(),
+      view.getEast(),
+      view.getNorth(),
+    ];
+    const least = ((east - west) * GRID_GAP) / this.map.getSize().x;
+    const step = GRID_STEPS.find((it) => it >= least) ?? 90;
+    /** @type {(from: number, to: number, ends: (at: number) => number[][]) => void} */
+    function rule(from, to, ends) {
+      for (let count = Math.ceil(from / step); count * step < to; count++) {
+        const at = Number((count * step).toFixed(4));
+        const html = Object.assign(document.createElement("span"), { textContent: `${at}°` });
+        const icon = L.divIcon({ html, className: "degrees", iconSize: [0, 0] });
+        L.polyline(ends(at), { className: "rule", interactive: false }).addTo(grid);
+        L.marker(ends(at)[0], { icon, interactive: false, keyboard: false }).addTo(grid);
+      }
+    }
+    rule(west, east, (at) => [
+      [north, at],
+      [south, at],
+    ]);
+    rule(south, north, (at) => [
+      [at, west],
+      [at, east],
+    ]);
+  }
+
+  remove() {
+    this.isGone = true;
+    this.watcher.disconnect();
+    this.map.remove();
+  }
+}

@@ -1,0 +1,91 @@
+// @ts-check
+// Putting a marker on the map, taking one off, and choosing for how long to share one's location.
+
+import { api } from "../node/api.js";
+import { openDialog } from "../state.js";
+import { t } from "../strings/index.js";
+import { html } from "../ui.js";
+import { CommandDialog, NameField } from "../widgets/dialog.js";
+import { useRetryKey } from "../widgets/text-field.js";
+import { placeName } from "../words/entries.js";
+import { parsePosition } from "../words/position.js";
+import { span, wellFormed } from "../words/text.js";
+import { startSharing } from "./sharing.js";
+
+const HOURS = { all: [1, 4, 8, 12, 24], usual: 8 };
+
+/** @typedef {{ id: string }} Group */
+
+/** @type {(group: Group, position: object) => void} */
+export const openMarker = (group, position) =>
+  openDialog(() => {
+    const retry_key = useRetryKey();
+    /** @param {Record<string, string>} fields */
+    function command({ name, symbol, place }) {
+      const [text, position] = [wellFormed(name.trim()), parsePosition(place)];
+      if (!position) throw new Error(t.noSuchPosition);
+      return api.post(`/groups/${group.id}/messages`, {
+        text,
+        position,
+        extensions: [{ marker: { symbol } }],
+        retry_key,
+      });
+    }
+    return html`<${CommandDialog} title=${t.map.marker} verb=${t.map.put} command=${command}>
+      <${NameField} label=${t.map.label} />
+      <label class="field">
+        ${t.map.symbol}
+        <select name="symbol">
+          ${Object.entries(t.map.symbols).map(([value, name]) => html`<option value=${value}>${name}</option>`)}
+        </select>
+      </label>
+      <label class="field"
+        >${t.positionField}<input
+          name="place"
+          autocomplete="off"
+          defaultValue=${placeName(position)}
+      /></label>
+    <//>`;
+  });
+
+/** @type {(group: Group, marker: { id: string, original: string, text: string }) => void} */
+export const openUnmark = (group, { id, original, text }) =>
+  openDialog(() => {
+    const draft = {
+      text: "",
+      reply_to: id,
+      extensions: [{ unmark: { of: original } }],
+      retry_key: useRetryKey(),
+    };
+    const command = () => api.post(`/groups/${group.id}/messages`, draft);
+    return html`<${CommandDialog}
+      title=${t.map.takeOff}
+      verb=${t.map.takeOff}
+      danger
+      command=${command}
+    >
+      <p class="quoted-in-full" dir="auto">${text}</p>
+    <//>`;
+  });
+
+/** @param {Group} group */
+export function openShift(group) {
+  /** @param {{ hours: string }} fields */
+  const command = ({ hours }) => startSharing(group, Number(hours));
+  /** @param {number} hours */
+  const option = (hours) =>
+    html`<option value=${hours} defaultSelected=${hours === HOURS.usual}>
+      ${span(hours * 3600)}
+    </option>`;
+  openDialog(
+    () =>
+      html`<${CommandDialog} title=${t.map.share} verb=${t.handover.verb} command=${command}>
+        <label class="field"
+          >${t.map.howLong}<select name="hours">
+            ${HOURS.all.map(option)}
+          </select></label
+        >
+        <p class="hint">${t.map.shareNote}</p>
+      <//>`,
+  );
+}

@@ -1,0 +1,165 @@
+// @ts-check
+// A group's map: where its members last were and its markers, drawn and as lists.
+
+import { openTypedPosition } from "../dialogs/position.js";
+import { request } from "../node/api.js";
+import { saveFile } from "../node/commands.js";
+import { useAnswer, useCommand } from "../node/hooks.js";
+import { state } from "../state.js";
+import { t } from "../strings/index.js";
+import { html, useEffect, useRef, useState } from "../ui.js";
+import { Problem } from "../widgets/dialog.js";
+import { Icon, IconButton } from "../widgets/icon.js";
+import { Panel } from "../widgets/panel.js";
+import { placeName } from "../words/entries.js";
+import { mayWrite } from "../words/network.js";
+import { faceOf, nameOf, who } from "../words/people.js";
+import { fromDegrees } from "../words/position.js";
+import { ago, sentAt } from "../words/text.js";
+import { openMarker, openShift, openUnmark } from "./dialogs.js";
+import { locate, shareIn, sharing, stopSharing } from "./sharing.js";
+
+/** No event tells of a new location. */
+const LOOK_EVERY_MS = 3000;
+/** A location that is older is drawn faint. */
+const STALE_S = 900;
+const LABEL_LENGTH = 80;
+
+/** @typedef {{ id: string }} Group */
+/** @typedef {import("./chart.js").Spot & { name: string, note: string, marker?: any }} Row */
+
+/** @type {(group: Group, map: { members: any[], markers: any[] }) => Row[][]} */
+function rowsOf(group, { members, markers }) {
+  const people = members.map(({ person, location: { position, accuracy_m }, age_s }) => {
+    const [name, age] = [who(group, person), ago(age_s * 1000)];
+    const note = accuracy_m ? `${age} · ±${accuracy_m} m` : age;
+    return {
+      key: person,
+      position,
+      name,
+      note,
+      label: `${name} · ${age}`,
+      kind: age_s > STALE_S ? "stale" : "member",
+    };
+  });
+  const places = markers.map((marker) => {
+    const { id, position, symbol, text, by, sent_at_unix_s } = marker;
+    const name = [...text].slice(0, LABEL_LENGTH).join("") || t.map.symbols[symbol];
+    const note = [t.map.symbols[symbol], nameOf(group, by), sentAt(sent_at_unix_s)].join(" · ");
+    return { key: id, position, name, note, label: name, kind: symbol, marker };
+  });
+  return [people.sort((a, b) => a.name.localeCompare(b.name)), places.reverse()];
+}
+
+/** @param {{ current: HTMLElement }} box */
+function useChart(box) {
+  const [[chart, setChart], [credit, setCredit]] = [useState(null), useState("")];
+  useEffect(() => {
+    const element = box.current;
+    const made = import("./chart.js").then(({ Chart }) => {
+      const chart = new Chart(element);
+      setChart(chart);
+      chart
+        .addTiles()
+        .then(setCredit, (error) =>
+          setCredit(error.code === "no_map" ? t.map.noTiles : t.map.badTiles),
+        );
+      return chart;
+    });
+    return () => made.then((it) => it.remove());
+  }, []);
+  useEffect(() => void (state.route.spot && chart?.aim([state.route.spot])), [chart, state.route]);
+  return { chart, credit };
+}
+
+/** @param {{ group: Group, onPick: (message: string) => void }} props */
+export function MapPanel({ group, onPick }) {
+  const [box, [tick, setTick], { run, error }] = [useRef(), useState(0), useCommand()];
+  useEffect(() => {
+    const timer = setInterval(() => setTick(performance.now()), LOOK_EVERY_MS);
+    return () => clearInterval(timer);
+  }, []);
+  const map = useAnswer(`/groups/${group.id}/map`, tick);
+  const [{ chart, credit }, [people, places]] = [
+    useChart(box),
+    rowsOf(group, map ?? { members: [], markers: [] }),
+  ];
+  useEffect(() => chart?.show([...people, ...places]), [chart, map]);
+  function mark() {
+    const { lat, lng } = chart.map.getCenter().wrap();
+    openMarker(group, fromDegrees(lat, lng));
+  }
+  /** @param {string} format */
+  async function save(format) {
+    const response = await request("GET", `/groups/${group.id}/map/export?format=${format}`);
+    saveFile(
+      new Blob([await response.blob()], { type: "application/octet-stream" }),
+      `${faceOf(group).name}.${format}`,
+    );
+  }
+  /** @param {Row} row */
+  const line = ({ key, name, note, position, marker }) =>
+    html`<li key=${key} class="beside">
+      <button class="row" onClick=${() => (chart?.aim([position]), box.current.scrollIntoView())}>
+        <span class="lines"
+          ><b dir="auto">${name}</b
+          ><small class="wraps">${placeName(position)} · ${note}</small></span
+        >
+      </button>
+      ${marker && html`<${IconButton} icon="chat" label=${t.map.showMessage} onClick=${() => onPick(marker.id)} />`}
+      ${marker && mayWrite(group) && html`<${IconButton} icon="bin" label=${t.map.takeOff} onClick=${() => openUnmark(group, marker)} />`}
+    </li>`;
+  /** @type {(title: string, rows: Row[]) => unknown} */
+  const list = (title, rows) =>
+    rows.length > 0 &&
+    html`<div role="group" aria-label=${title}>
+      <h3 class="caption">${title}</h3>
+      <ul>
+        ${rows.map(line)}
+      </ul>
+    </div>`;
+  return html`<${Panel} title=${t.map.title}>
+    <div class="chart">
+      <div ref=${box} role="img" aria-label=${t.map.drawing} />
+      <div class="zoom">
+        <button aria-label=${t.map.zoomIn} onClick=${() => chart?.map.zoomIn()}>+</button>
+        <button aria-label=${t.map.zoomOut} onClick=${() => chart?.map.zoomOut()}>−</button>
+      </div>
+    </div>
+    <div class="stack padded">
+      <p class="hint">${credit}</p>
+      ${mayWrite(group) && html`<button disabled=${!chart} onClick=${mark}><${Icon} name="pin" />${t.map.mark}</button><${Sharing} group=${group} />`}
+    </div>
+    ${list(t.map.members, people)} ${list(t.map.markers, places)}
+    <${Problem} error=${error} />
+    <div class="buttons even padded">
+      ${["gpx", "kml"].map((it) => html`<button onClick=${() => run(() => save(it))}><${Icon} name="download" />${it.toUpperCase()}</button>`)}
+    </div>
+  <//>`;
+}
+
+/** @param {{ group: Group }} props */
+function Sharing({ group }) {
+  const { run, busy, error } = useCommand();
+  if (!shareIn(group))
+    return html`<button onClick=${() => openShift(group)}>${t.map.share}</button>`;
+  return html`
+    <${SharingNote} group=${group} />
+    <${Problem} error=${error ?? (sharing.hasFailed && t.map.noLocation)} />
+    <div class="buttons even">
+      <button onClick=${() => openTypedPosition(locate)}>${t.map.type}</button>
+      <button disabled=${busy} onClick=${() => run(() => stopSharing(group))}>${t.map.stop}</button>
+    </div>
+  `;
+}
+
+/** @param {{ group: Group }} props */
+export function SharingNote({ group }) {
+  const share = shareIn(group);
+  return (
+    share &&
+    html`<p class="keeping">
+      <${Icon} name="pin" />${t.map.sharingUntil(sentAt(Date.now() / 1000 + share.left_s))}
+    </p>`
+  );
+}
