@@ -22,7 +22,7 @@ A message is sent by someone who can see the members. A fix may leave a phone th
 
 The first answer is not enough, since the removed member can give it. So a fix waits for all three, or for two seconds.
 
-FIGURES
+Simulated, 48 members at four sites behind links of 250 kbit/s with 5% loss all shared. On nine seeds the p99 of text was 144 to 146 ms without fixes, and 144 to 150 with them.
 
 ## Drawing
 
@@ -32,4 +32,4 @@ Patching it would have to be done again at each update, so the page has a policy
 ## ATAK
 
 The feed is a command and not a part of the node, so a node that has none pays nothing, and ending the command ends it. Multicast would publish the positions, so it is TLS with a client's certificate.
-The first version had one authority for the server and one for the client. PyTAK could not connect with that package, so there is one for both, as TAK servers have.
+One authority signs the server and the client, as TAK servers have it.

@@ -93,5 +93,6 @@ class Readers(unittest.IsolatedAsyncioTestCase):
         feed.wait()
         self.start("Base", *words, address, "--renew")
         with self.assertRaises((OSError, asyncio.IncompleteReadError)):
-            reader, writer = await pytak.protocol_factory(settings)
+            # It is the feed that has to refuse the old package, and not the client the new feed.
+            reader, writer = await pytak.protocol_factory(settings | {"PYTAK_TLS_DONT_VERIFY": "1"})
             await event()
