@@ -12,9 +12,9 @@ use tidewater_core::{
 use tidewater_drill::{
     NodeIndex,
     director::Runner,
-    link::LinkFault,
+    link::{Layout, LinkFault},
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
-    sim::Script,
+    sim::{Hardware, Mesh, Script},
 };
 
 use crate::{has, ms, numbered, organised, quick_link, secs, settled, settled_on, tap};
@@ -210,6 +210,37 @@ fn an_old_message_passes_between_two_readers_who_hear_only_members_who_joined_af
         mesh.change_links(&LinkFault::Rewire(vec![cut([1], [2])]));
         mesh.heal();
         mesh.run_for(secs(60));
+        assert!(has(&mesh, 2, group, "old"), "seed {seed}");
+    }
+}
+
+/// Rule 13. The two readers are at the ends of two valleys, and all between them have joined since.
+#[test]
+fn an_old_message_passes_between_two_readers_whose_places_are_joined_only_by_newcomers() {
+    let up = "{ kbit_s = 2000, delay_ms = 10 }";
+    for seed in 1..4 {
+        let scenario = format!(
+            "seed = {seed}\nnodes = 45\nduration_s = 1\nlink = {{ delay_ms = 2 }}\ncells = [
+            {{ name = 'base', nodes = '3..11' }},
+            {{ name = 'east', nodes = '11..20', parent = 'base', uplink = {up} }},
+            {{ name = 'west', nodes = '20..29', parent = 'base', uplink = {up} }},
+            {{ name = 'ford', nodes = '0,1,29..37', parent = 'east', uplink = {up} }},
+            {{ name = 'pass', nodes = '2,37..45', parent = 'west', uplink = {up} }}]"
+        );
+        let mesh = Mesh::new(Layout::of(&scenario.parse().unwrap()), Hardware::FAST);
+        let (mut mesh, group) = settled_on(Script::on(mesh), 3);
+        mesh.partition([0..1, 1..45]);
+        mesh.send(0, group, "old");
+        let cards = Vec::from_iter((3..45).map(|node| mesh.card(node)));
+        mesh.command(1, |node, now| node.add(now, group, &cards));
+        mesh.run_for(secs(60));
+        // The author is back just long enough for its neighbour to fetch the message.
+        mesh.change_links(&LinkFault::Rewire(vec![cut([0], 2..45)]));
+        mesh.heal();
+        mesh.wait_for(secs(60), |mesh| has(mesh, 1, group, "old"));
+        mesh.inflict(0, NodeFault::Destroy);
+        assert!(!has(&mesh, 2, group, "old"));
+        mesh.run_for(secs(30));
         assert!(has(&mesh, 2, group, "old"), "seed {seed}");
     }
 }
