@@ -48,6 +48,11 @@ impl Meddler {
         Transmit { to: address, bytes }
     }
 
+    /// Datagrams that give each neighbour these hints of queues, round trips and losses.
+    pub fn hint(&mut self, hints: [u8; 4]) -> Vec<Transmit> {
+        self.neighbours.iter_mut().filter_map(|it| it.seal(&Entry::Hints(hints))).collect()
+    }
+
     /// Takes in a datagram, and gives those to send. One that is for another neighbour is passed on
     /// as whatever `meddle` makes of it.
     pub fn receive(

@@ -88,6 +88,28 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
     assert_eq!([requests, answers], [variants::<Request>(), variants::<Answer>()]);
 }
 
+/// The corpus ages when the wire changes, so drawn inputs follow it. Those that add a word are printed, to be kept.
+#[cfg(not(feature = "old-mesh"))]
+#[test]
+fn a_fuzzed_member_says_every_kind_of_word_about_the_network() {
+    for (name, is_crowd) in [("member", false), ("crowd", true)] {
+        let drawn = (0..1000_u32).map(|seed| {
+            let mut input = vec![0; 1500];
+            blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut input);
+            input
+        });
+        let (mut inputs, mut said) =
+            (fuzz::corpus(name).into_iter().rev().chain(drawn), BTreeSet::new());
+        // Claims and shirkers are items.
+        while said.len() < variants::<tidewater_core::wire::MeshTalk>().len() + 2 {
+            let input = inputs.next().unwrap_or_else(|| panic!("{name} has only {said:?}"));
+            let words = fuzz::mesh_words(&input, is_crowd);
+            (!words.is_subset(&said)).then(|| println!("{name} {}", BASE64.encode(&input)));
+            said.extend(words);
+        }
+    }
+}
+
 #[test]
 fn the_nonsense_has_every_kind_of_update_and_setting() {
     let (mut actions, mut settings) = (BTreeSet::new(), BTreeSet::new());

@@ -69,6 +69,10 @@ pub const MOST_SEND_QUEUE_BYTES: usize = 2 << 20;
 
 /// With up to this many others in a group, every member can afford to look after every other.
 pub const MOST_LOOKED_AFTER: usize = 36;
+/// A reader gives up its relays once it has had to fetch so often, this far apart. One outage counts once or twice.
+pub const STRIKES: (u8, Duration) = (3, s(6));
+/// In a jam or a split, a head may be its place's only source for this long.
+pub const LONGEST_TRUST: Duration = s(60);
 /// So few are served directly, wherever they are.
 pub const FEW: usize = 8;
 /// The first rest between two searches for a helper, and the longest.

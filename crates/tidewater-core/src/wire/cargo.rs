@@ -39,6 +39,7 @@ fn topic_of(item: &Item) -> &'static str {
         Item::Brief(_) | Item::Message(_) => "message",
         Item::Commit(..) => "commit",
         Item::Place(..) => "place",
+        Item::Shirkers(..) => "shirkers",
         Item::Move(..) => "move",
         Item::Leaf(..) => "leaf",
         Item::Fix(_) => "fix",

@@ -1,6 +1,6 @@
 //! The ten seconds, on networks with room to spare. Whatever is late here is late by logic alone.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use tidewater_core::GroupId;
 use tidewater_drill::{
@@ -247,4 +247,26 @@ fn a_wiped_member_of_52_is_found_by_the_only_other_who_runs() {
         mesh.restart(wiped, NodeFault::Wipe);
         mesh.wait_for(secs(120), |mesh| mesh.agree(group, [survivor, wiped]))
     }));
+}
+
+/// On one subnet each address that is tried in vain costs ARP broadcasts. Trying all pairs of the three
+/// groups in time would take a side more.
+#[test]
+fn the_sweeps_of_all_groups_share_one_bound_on_the_addresses_that_a_side_tries_in_vain() {
+    let (nodes, half) = (240, 120);
+    let mut mesh = Script::start_with(1, nodes, roomy(0.0));
+    let groups = [0, 1, 2]
+        .map(|out| mesh.create_group((0..nodes).filter(|it| it % 3 != out).collect::<NodeSet>()));
+    mesh.run_for(secs(5));
+    mesh.partition([0..half, half..nodes]);
+    (0..3).for_each(|at| _ = mesh.refresh(at + 1, groups[at as usize]));
+    mesh.run_for(secs(20));
+    let far = BTreeSet::from_iter((half..nodes).map(|it| mesh.address(it)));
+    mesh.tap();
+    mesh.run_for(secs(1));
+    let vain = mesh.take_tapped().into_iter().filter(|it| it.from < half && far.contains(&it.to));
+    let pairs = BTreeSet::from_iter(vain.map(|it| (it.from, it.to))).len();
+    println!("{pairs} pairs");
+    // The calls and the search add a few hundred.
+    assert!((1000..2100).contains(&pairs), "{pairs} pairs");
 }

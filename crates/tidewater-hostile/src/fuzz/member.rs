@@ -11,7 +11,7 @@ use tidewater_core::{
     Instant, Node, PersonId, Transmit,
     api::{Content, DeliveryState, Happening, Standing},
     codec, forensics,
-    wire::{Frame, Talk},
+    wire::{Frame, Item, Talk},
 };
 
 use super::{
@@ -55,6 +55,7 @@ struct Bout {
     sounding_steps: usize,
     /// Whether the enemies have had its own organisation revoke it.
     is_revoked: bool,
+    mesh_words: BTreeSet<(bool, u8)>,
 }
 
 /// Plays one input to a fresh copy of the victim.
@@ -70,10 +71,16 @@ pub fn crowd(input: &[u8]) {
 /// Plays an input as [`member`] does, and says which kinds of answer the node was lured into asking
 /// for, by their numbers on the wire.
 pub fn answers_served(input: &[u8]) -> BTreeSet<u8> {
-    play(&WORLD, input)
+    play(&WORLD, input).0
 }
 
-fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
+/// Plays an input, and says which kinds of word about the network the hostile member said. Each is
+/// whether it is talk and not an item, and its number on the wire.
+pub fn mesh_words(input: &[u8], is_crowd: bool) -> BTreeSet<(bool, u8)> {
+    play(if is_crowd { &CROWD } else { &WORLD }, input).1
+}
+
+fn play(world: &'static World, input: &[u8]) -> (BTreeSet<u8>, BTreeSet<(bool, u8)>) {
     let (now, disk) = (Instant::default(), world.disks[VICTIM].copy());
     let node = world::open(VICTIM, &disk, 1, now);
     let mut bout = Bout {
@@ -86,6 +93,7 @@ fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
         restless_steps: 0,
         sounding_steps: 0,
         is_revoked: false,
+        mesh_words: BTreeSet::new(),
     };
     let mut input = Unstructured::new(input);
     for turn in 0..MOST_TURNS {
@@ -99,7 +107,19 @@ fn play(world: &'static World, input: &[u8]) -> BTreeSet<u8> {
     bout.recover();
     bout.check_events();
     world::open(VICTIM, &bout.disk, u8::MAX, bout.now);
-    served
+    (served, bout.mesh_words)
+}
+
+fn mesh_word(frame: Frame) -> Option<(bool, u8)> {
+    match frame {
+        #[cfg(not(feature = "old-mesh"))]
+        Frame::Talk(_, Talk::Mesh(talk)) => Some((true, codec::encode(&talk)[0])),
+        Frame::Push(_, item) | Frame::Relay(_, item, _) => {
+            matches!(item, Item::Place(..) | Item::Shirkers(..))
+                .then(|| (false, codec::encode(&item)[0]))
+        }
+        _ => None,
+    }
 }
 
 impl Bout {
@@ -137,6 +157,9 @@ impl Bout {
                     span = 3 * TRIP;
                 } else {
                     enemy.intruder.say_bytes(victim, &bytes);
+                }
+                if enemy.person == MEMBER {
+                    self.mesh_words.extend(codec::decode(&bytes).and_then(mesh_word));
                 }
             }
         }

@@ -15,7 +15,7 @@ use std::{fs, path::Path};
 use data_encoding::BASE64;
 pub use decoders::{decoders, sample_frames};
 pub use links::links;
-pub use member::{answers_served, crowd, member};
+pub use member::{answers_served, crowd, member, mesh_words};
 pub use summaries::summaries;
 
 /// A target's corpus: `fuzz/corpus/NAME.txt`, which has one input a line in Base64, and samples

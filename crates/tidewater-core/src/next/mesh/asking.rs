@@ -172,8 +172,12 @@ fn turn_after_head(
         || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past | Want::Named(_));
     (!is_own).then_some(())?;
     let (mesh, peer) = (&mut common.mesh, lead.peer);
+    let is_paired = super::seconds::are_paired(cx, mesh, peer);
     let Want::Messages(_) = lead.want else {
-        let wait = || tuning::HEAD_STARTS.0.mul_f32(1.0 + cx.rng.random::<f32>());
+        let wait = || match is_paired {
+            true => tuning::SETTLING,
+            false => tuning::HEAD_STARTS.0.mul_f32(1.0 + cx.rng.random::<f32>()),
+        };
         let turn_at = (!mesh.is_mine(cx.me, peer)).then(wait)?;
         return Some(*lead.turn_at.get_or_insert(cx.now + turn_at)).filter(|&at| cx.now < at);
     };
@@ -189,7 +193,8 @@ fn turn_after_head(
     };
     // While backlog comes round at home, the head is at it. A second pull would only share its link.
     let is_coming = cx.now - mesh.pulse.pulled_at < tuning::HEAD_STARTS.1 && !lead.is_begun();
-    let is_first = lead.put_off == 0 && !mesh.is_mine(cx.me, peer);
+    let is_mine = mesh.is_mine(cx.me, peer) || is_paired;
+    let is_first = lead.put_off == 0 && !is_mine;
     if lead.turn_at.is_some_and(|at| at <= cx.now)
         && (is_first || is_coming || !is_calm)
         && lead.put_off < tuning::MOST_PUT_OFF
@@ -197,11 +202,7 @@ fn turn_after_head(
         (lead.turn_at, lead.put_off) = (None, lead.put_off + 1);
         mesh.gossip.tell(head, cx.now);
     }
-    let company = if mesh.is_mine(cx.me, peer) && lead.put_off == 0 {
-        0
-    } else {
-        mesh.places.around(cx.me).len()
-    };
+    let company = if is_mine && lead.put_off == 0 { 0 } else { mesh.places.around(cx.me).len() };
     let span = (tuning::ABROAD_TURNS.0 * company as u32).min(tuning::ABROAD_TURNS.1);
     let wait = tuning::HEAD_STARTS.1 / 2 + span.mul_f32(cx.rng.random());
     Some(*lead.turn_at.get_or_insert(cx.now + wait)).filter(|&at| cx.now < at)

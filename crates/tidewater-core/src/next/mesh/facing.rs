@@ -94,7 +94,11 @@ pub fn act(cx: &mut Context, common: &mut Common, output: GroupOutput) {
             common.mesh.gossip.plan(peer, cx.now + wait, Reason::Rumour);
         }
         GroupOutput::LacksLeaves(peer) => gossip.remind(peer, cx.now + cx.transport.trips(2)),
-        GroupOutput::Backlog(from, messages) => tips::on_fetched(cx, common, from, &messages),
+        GroupOutput::Backlog(from, messages) => {
+            tips::on_fetched(cx, common, from, &messages);
+            super::seconds::on_fetched(cx, common, from);
+            super::shirkers::on_fetched(cx, common, from, &messages);
+        }
         GroupOutput::Gained(count) => common.mesh.on_gained(cx.now, count),
         GroupOutput::NewMessage => gossip.on_message(cx.now, || cx.rng.random()),
         GroupOutput::Publish(parcel, left_out) => spreading::publish(cx, common, parcel, left_out),

@@ -126,6 +126,15 @@ pub fn try_sound(cx: &mut Context, peer: PersonId, rest: Duration) {
     cx.transport.sound(peer, rest, true);
 }
 
+/// Sounds a peer for a sweep in which this `share` of a group takes part. If the allowance had room, it says
+/// how long to rest, so that all of the node's sweeps keep within its part of the subnet's.
+pub fn sweep(cx: &mut Context, peer: PersonId, rest: Duration, share: f32) -> Option<Duration> {
+    if cx.transport.net.has_missed_sounding(cx.now, peer, rest) {
+        return Some(Duration::ZERO);
+    }
+    sound(cx, peer, rest).then(|| cx.transport.net.pay_for_sweep(cx.now, peer, share))
+}
+
 /// A peer has missed several soundings, so its frames are to wait out of line.
 pub fn step_aside(cx: &mut Context, peer: PersonId) {
     cx.transport.net.step_aside(cx.now, peer);

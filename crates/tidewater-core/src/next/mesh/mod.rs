@@ -13,6 +13,7 @@
 //! | [`ring`], [`calls`], [`muster`], [`sweep`] | Who answers, and whom this node keeps in step with. |
 //! | [`push`], [`relays`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
+//! | [`seconds`], [`shirkers`] | Getting round a member who passes nothing on. |
 //! | [`tips`] | Whom to tell of which messages by name. |
 //! | [`asker`], [`wants`], [`asking`] | Whom to ask next, for which want. |
 //! | [`receipts`] | Whom to ask for receipts. |
@@ -42,6 +43,8 @@ mod receipts;
 mod relays;
 mod ring;
 mod rounds;
+mod seconds;
+mod shirkers;
 mod sites;
 mod spreading;
 mod survey;
@@ -95,6 +98,9 @@ pub struct Mesh {
     muster: muster::Muster,
     sweep: sweep::Sweep,
     shunned: relays::Shunned,
+    shirkers: shirkers::Shirkers,
+    /// When it last had a turn at the [`seconds`].
+    seconded_at: Instant,
     duties: Duties,
     detours: Detours,
     parking: Parking,
@@ -136,6 +142,8 @@ impl Mesh {
             muster: Default::default(),
             sweep: Default::default(),
             shunned: Default::default(),
+            shirkers: Default::default(),
+            seconded_at: cx.now,
             duties: Duties::default(),
             detours: Detours::default(),
             parking: Parking::default(),
@@ -258,6 +266,7 @@ impl Mesh {
 #[derive(Default)]
 pub struct Driver {
     rounds: Rounds,
+    seconds: seconds::Seconds,
     lookout: Lookout,
 }
 
@@ -273,6 +282,9 @@ impl Driver {
         reports: &Reports,
     ) -> Option<Instant> {
         atlas::poll(cx, common);
+        if cx.view().is_congested() || common.mesh.sweep.is_split(&common.mesh.ring) {
+            common.mesh.pulse.troubled_at = Some(cx.now);
+        }
         common.mesh.is_in_use =
             common.mesh.is_in_use || common.mail.archive.total_for(cx.me).count > 0;
         rounds::follow_ring(cx, common);
@@ -290,6 +302,7 @@ impl Driver {
             }
         }
         tips::poll(cx, common);
+        self.seconds.poll(cx, common);
         self.rounds.poll(cx, common, hellos, hellos.needs_answers(cx, common, reports));
         let has_news = rounds::is_fresh(cx, common);
         let Mesh { calls, ring, muster, sweep, .. } = &mut common.mesh;
@@ -307,6 +320,7 @@ impl Driver {
             receipts.deadline(),
             cx.transport.yields_until(),
             self.rounds.deadline(),
+            self.seconds.deadline(),
             census.deadline(),
             sites.deadline(),
             calls.deadline(),

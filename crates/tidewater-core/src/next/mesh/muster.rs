@@ -328,6 +328,13 @@ fn conclude(cx: &mut Context, common: &mut Common, mut unheard: Vec<PersonId>) -
     None
 }
 
+/// The shortest lap that any caller has reason to ask of a group of this size. No list is swept faster.
+pub fn least_lap(size: usize, unheard: usize) -> Duration {
+    let lap =
+        |has_keys| lap(size.saturating_sub(unheard), unheard, Duration::ZERO, (has_keys, true));
+    lap(true).min(lap(false)).unwrap_or_default().max(tuning::SETTLING)
+}
+
 /// In what time each of a `side` is to try all of the `unheard`, if there is any reason to.
 ///
 /// One pair among all is found in time only if all are tried. That is spent where the sides are of like

@@ -23,6 +23,8 @@ pub struct Pulse {
     /// When a new item was last pushed here, and when a new message was last fetched.
     pub pushed_at: Instant,
     pub pulled_at: Instant,
+    /// When there last was a split, or may have been a queue.
+    pub troubled_at: Option<Instant>,
 }
 
 impl Pulse {
@@ -35,6 +37,11 @@ impl Pulse {
     pub fn on_late(&mut self, now: Instant) {
         let late = self.lateness.at(now) + tuning::SETTLING.as_secs_f32();
         self.lateness = Fading(late.min(tuning::PUSH_LIFE.as_secs_f32()), now);
+    }
+
+    /// Whether that was so lately that what it held up may still be coming.
+    pub fn was_troubled(&self, now: Instant) -> bool {
+        self.troubled_at.is_some_and(|at| now - at < tuning::HALF_LIFE)
     }
 
     pub fn bytes_per_s(&self, now: Instant) -> f32 {

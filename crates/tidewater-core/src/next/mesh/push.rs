@@ -87,14 +87,17 @@ pub fn plan(
 }
 
 /// Who sends this node's items abroad, unless it does so itself.
-fn head(cx: &Context, Mesh { places, ring, shunned, gossip, .. }: &Mesh) -> Option<PersonId> {
+fn head(
+    cx: &Context,
+    Mesh { places, ring, shunned, shirkers, gossip, .. }: &Mesh,
+) -> Option<PersonId> {
     // The head may have no way there but back through this node.
     if gossip.followers().any(|it| gossip.is_thread(it) && !places.are_together(cx.me, it)) {
         return None;
     }
     let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
     let mut seniors = seniors.skip_while(|&it| Some(it) != ring.head);
-    seniors.find(|&it| !shunned.has(it) && !ring.is_absent(cx, it))
+    seniors.find(|&it| !shunned.has(it) && !shirkers.has(cx, it) && !ring.is_absent(cx, it))
 }
 
 /// One copy for each other range, and then one for each reader in this node's own. The first to
@@ -155,7 +158,8 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     abroad.iter().for_each(|&it| readers.entry(places.of(it).unwrap_or(0)).or_default().push(it));
     let (mut heads, mut left) = (BTreeMap::new(), Vec::new());
     for (&place, readers) in &mut readers {
-        readers.sort_by_cached_key(|&it| places.seat(it).map(|it| it.1));
+        readers
+            .sort_by_cached_key(|&it| (mesh.shirkers.rank(cx, it), places.seat(it).map(|it| it.1)));
         let is_held = |&it: &PersonId| mesh.gossip.is_thread(it) && !ring.is_absent(cx, it);
         let thread = readers.iter().copied().find(is_held);
         match thread.or_else(|| ring.first_of(cx, readers.iter().copied())) {
@@ -165,6 +169,7 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     }
     let (live, mut branches) =
         (Vec::from_iter(heads.keys().copied()), BTreeMap::<_, Vec<_>>::new());
+    let is_fit = |place| heads.get(&place).is_some_and(|&it| !mesh.shirkers.has(cx, it));
     let width = live.len().div_ceil(tuning::FEW);
     for (at, &place) in live.iter().enumerate() {
         let first = match places
@@ -172,8 +177,8 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
             .filter(|_| live.len() > 1)
             .and_then(|it| Some((it, places.trunks()?)))
         {
-            Some((home, trunks)) => trunks.towards(home, place, |it| heads.contains_key(&it)),
-            None => Some(live[at - at % width]),
+            Some((home, trunks)) => trunks.towards(home, place, is_fit),
+            None => Some(live[at - at % width]).filter(|&it| is_fit(it)),
         };
         branches
             .entry(first.unwrap_or(place))

@@ -71,6 +71,7 @@ pub fn is_doubted(cx: &Context, mesh: &Mesh, person: PersonId) -> bool {
     person != cx.me
         && (cx.view().reach(person) >= Reach::Suspect
             || mesh.shunned.has(person)
+            || mesh.shirkers.has(cx, person)
             || mesh.gossip.is_follower(person))
 }
 
@@ -96,6 +97,8 @@ pub fn choose(
         (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     };
     let fit = people.clone().filter(|&it| !is_doubted(cx, mesh, it));
-    let next_best = || people.min_by_key(|&it| cx.view().reach(it) >= Reach::Suspect);
+    let next_best = || {
+        people.min_by_key(|&it| (cx.view().reach(it) >= Reach::Suspect, mesh.shirkers.rank(cx, it)))
+    };
     fit.take(count).min_by_key(lot).or_else(next_best)
 }

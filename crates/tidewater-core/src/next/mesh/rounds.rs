@@ -167,6 +167,9 @@ impl Rounds {
         self.tallied_at = if is_due { cx.now } else { self.tallied_at };
         let is_seeking = seek(cx, common, silent, &self.elders);
         let is_calm = cx.now - self.changed_at >= tuning::CALM_KEYS;
+        if is_calm && is_due {
+            super::seconds::tell(cx, common, cx.now, reason);
+        }
         let has_accounts = errands::settle_accounts(cx, common, hellos, is_seeking, is_calm);
         self.is_cold |=
             std::mem::take(&mut common.mesh.shunned.has_changed) && link::has_own_air(cx);

@@ -68,6 +68,9 @@ pub fn on_push(cx: &mut Context, common: &mut Common, pushes: &mut Pushes, pushe
     let is_member = common.seats(pushed.from);
     let taken = match &pushed.item {
         Item::Place(tag, claim) => on_claim(cx, common, pushed.from, *tag, claim),
+        Item::Shirkers(tag, said) => {
+            super::shirkers::on_word(cx, common, pushed.from, (*tag, said))
+        }
         item => pushes.take(cx, common, (pushed.from, pushed.duty.wants_receipt), item),
     };
     match taken {
@@ -113,6 +116,7 @@ fn relay(
     let is_needless = if is_seen { duty.is_repeat } else { !is_new && !is_late };
     if is_late {
         mesh.pulse.on_late(cx.now);
+        mesh.shirkers.on_late();
     }
     // nor one without a seat to have much sent at all.
     let is_short = parcel.bytes <= tuning::UNSEATED_ITEM_BYTES;

@@ -52,6 +52,7 @@ struct List {
     id: u16,
     people: Vec<PersonId>,
     gap: Duration,
+    told_at: Instant,
     /// Who has told this node, unless it is the caller, and whom it has told.
     parent: Option<PersonId>,
     children: Vec<PersonId>,
@@ -95,6 +96,11 @@ impl Sweep {
         !self.unheard().is_empty()
     }
 
+    /// Whether that is of enough members to be one, and its own knocks have borne it out.
+    pub fn is_split(&self, ring: &super::Ring) -> bool {
+        self.is_borne_out && tuning::SPLIT_SHARE * self.unheard().len() > ring.others().len()
+    }
+
     /// Whether it has passed that on to this member.
     pub fn has_told(&self, person: PersonId) -> bool {
         self.list.as_ref().is_some_and(|it| it.children.contains(&person))
@@ -120,7 +126,11 @@ pub fn on_unheard(cx: &mut Context, common: &mut Common, from: PersonId, list: &
     if !is_caller && !sweep.seen.contains(&list.id) && claims.take(cx.now) {
         let people = list.people.within(epoch.roster.len()).map(|at| epoch.roster[usize::from(at)]);
         let people = Vec::from_iter(people.filter(|&it| it != cx.me && places.of(it).is_some()));
-        let lap = Duration::from_millis(list.lap_ms.into()).max(tuning::SETTLING);
+        let least = super::muster::least_lap(
+            epoch.roster.len(),
+            list.people.within(epoch.roster.len()).count(),
+        );
+        let lap = Duration::from_millis(list.lap_ms.into()).max(least);
         take(cx, common, Some(from), (list.id, lap), people);
     }
 }
@@ -154,7 +164,16 @@ fn take(
     sweep.due_at = earliest([sweep.due_at, Some(cx.now + gap.mul_f32(cx.rng.random()))]);
     sweep.seen.truncate(tuning::FEW);
     sweep.seen.push_front(id);
-    sweep.list = Some(List { id, people, gap, parent, children, found: None, is_bridged: false });
+    sweep.list = Some(List {
+        id,
+        people,
+        gap,
+        told_at: cx.now,
+        parent,
+        children,
+        found: None,
+        is_bridged: false,
+    });
     sweep.threads_until = None;
 }
 
@@ -269,6 +288,14 @@ pub fn on_rare(cx: &Context, Mesh { sweep, gossip, .. }: &mut Mesh, from: Person
 
 /// Knocks, if that is due.
 pub fn poll(cx: &mut Context, common: &mut Common) {
+    // A caller renews its list in half that time, unless it is gone or was never one.
+    let stale =
+        common.mesh.sweep.list.as_ref().filter(|it| cx.now - it.told_at > 2 * tuning::FRESH_NEWS);
+    if let Some(parent) = stale.and_then(|it| it.parent) {
+        let cause = common.mesh.sweep.unheard().first().copied();
+        end(cx, common, parent);
+        common.mesh.muster.doubt(cx.now, cause);
+    }
     for person in std::mem::take(&mut common.mesh.sweep.signs) {
         on_find(cx, common, person);
     }
@@ -277,7 +304,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         gossip.drop_threads(now);
     }
     if sweep.due_at.take_if(|at| *at <= now).is_some() {
-        sweep.due_at = sweep.knock(cx, ring.is_lonely).map(|wait| now + wait);
+        sweep.due_at = sweep.knock(cx, ring).map(|wait| now + wait);
         if sweep.misses == 0 && std::mem::take(&mut sweep.is_borne_out) {
             ring.take_word([]);
         }
@@ -310,7 +337,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         }
         if let Some(knocks_left) = knocks_left.checked_sub(1) {
             match is_own {
-                true => _ = sweep.knock(cx, ring.is_lonely),
+                true => _ = sweep.knock(cx, ring),
                 false => _ = link::sound(cx, person, Duration::ZERO),
             }
             let due_at = now + if knocks_left == 0 { 2 * wait } else { wait / 3 };
@@ -327,7 +354,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
 
 impl Sweep {
     /// Tries the next of the unheard, and says how long to wait after that.
-    fn knock(&mut self, cx: &mut Context, is_lonely: bool) -> Option<Duration> {
+    fn knock(&mut self, cx: &mut Context, ring: &super::Ring) -> Option<Duration> {
         let List { people, gap, .. } = self.list.as_ref()?;
         let next = people.partition_point(|&it| cx.me.affinity(it) <= self.cursor);
         let &person = people.get(next).or(people.first())?;
@@ -337,10 +364,12 @@ impl Sweep {
             return Some(tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>()).max(*gap));
         }
         // Another of this node's groups may just have tried the same person.
-        if link::sound(cx, person, *gap * people.len() as u32 / 2) {
+        let share = 1.0 - people.len() as f32 / (ring.others().len() + 1) as f32;
+        let rest = link::sweep(cx, person, *gap * people.len() as u32 / 2, share);
+        if rest.is_some() {
             (self.cursor, self.misses) = (cx.me.affinity(person), self.misses + 1);
         }
-        let is_calm = is_lonely || link::is_calm(cx, cx.me) && link::is_calm(cx, person);
-        Some(if is_calm { *gap } else { tuning::RESTLESS_ROUND.max(2 * *gap) })
+        let is_calm = ring.is_lonely || link::is_calm(cx, cx.me) && link::is_calm(cx, person);
+        Some(if is_calm { *gap } else { tuning::RESTLESS_ROUND.max(2 * *gap) }).max(rest)
     }
 }

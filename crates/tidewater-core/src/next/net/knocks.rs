@@ -41,6 +41,8 @@ pub struct Knocks<T> {
     latest: BTreeMap<SocketAddr, Index>,
     /// For the soundings of all groups. One that is echoed costs nothing.
     allowance: Bucket,
+    /// For the sweeps of all groups, as if each of this node's neighbours sounded as much.
+    sweeps: Bucket,
     /// When the watch next has a turn to spare, and who had the last.
     spare: (Instant, PersonId),
     /// When a peer was last found to have started anew.
@@ -58,6 +60,7 @@ impl<T> Knocks<T> {
             spare,
             restart_at,
             allowance: Bucket::new(tuning::SOUNDINGS),
+            sweeps: Bucket::new(tuning::SUBNET_SOUNDINGS),
             rng,
         }
     }
@@ -125,6 +128,16 @@ impl<T: Clone> Net<T> {
             self.knock_at_each(now, person, false, None);
         }
         is_allowed
+    }
+
+    /// Pays for a sweep's sounding, where this `share` of a group sweeps too, and says how long to rest.
+    /// The same share of all whom this node knows is taken to. Beyond a router it costs no ARP here.
+    pub fn pay_for_sweep(&mut self, now: Instant, person: PersonId, share: f32) -> Duration {
+        if matches!(self.place(person), super::Place::Subnet(_)) {
+            return Duration::ZERO;
+        }
+        self.knocks.sweeps.spend(now, (share * self.ways().luck.crowd as f32) as usize);
+        self.knocks.sweeps.holds_at(0) - now
     }
 
     /// A peer has missed all the soundings of a muster.

@@ -56,6 +56,9 @@ pub const PADDED_BYTES: usize = 500;
 /// The knocks, and not bytes, that all of a node's groups may spend in vain: two looks at the largest group,
 /// which Linux's table of 1,024 neighbours holds, and then half of that group within the ten seconds.
 pub const SOUNDINGS: Rate = Rate { at_once: 1_000, per_s: 42 };
+/// What all on one side of a split spend on sweeps within their subnet, where each costs ARP broadcasts.
+/// It is the least that tries all pairs between halves of 200 within the ten seconds.
+pub const SUBNET_SOUNDINGS: Rate = Rate { at_once: 1_600, per_s: 1_600 };
 /// For a first look at peers, and a second after a heal: 500 knocks in under three seconds.
 pub const FIRST_PROBES: Rate = Rate { at_once: 640, per_s: 6_400 };
 /// For peers who lack news: all of a group of 36 at once, and then each within five seconds.

@@ -37,7 +37,7 @@ use super::{
     session::{Sessions, noise::Index},
     table::Shared,
     tuning,
-    ways::{Distance, Label, Place, Slot, Ways},
+    ways::{Credence, Distance, Label, Place, Slot, Ways},
 };
 use crate::{
     entropy::Entropy,
@@ -140,6 +140,7 @@ pub struct Peer<T> {
     /// How many more than at first may be on their way to it. Its place may be much quicker than it is.
     growth: u16,
     doubt: Option<Doubt>,
+    credence: Credence,
     /// What has just been sent, and is to go once more.
     twin: Vec<Piece>,
     owed_ack: Option<OwedAck>,
@@ -169,6 +170,7 @@ impl<T: Clone> Peer<T> {
             acked: 0,
             growth: 0,
             doubt: None,
+            credence: Credence::default(),
             twin: Vec::new(),
             owed_ack: None,
             is_refusing: false,

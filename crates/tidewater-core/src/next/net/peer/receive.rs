@@ -27,7 +27,7 @@ impl<T: Clone> Peer<T> {
         self.heard_at = Some(now);
         if way.hops().is_none() {
             self.met_at = Some(now);
-            shared.ways.heed(now, home, packet.hints);
+            shared.ways.heed(now, home, packet.hints, &mut self.credence);
         }
         if let Some(ack) = packet.ack {
             self.on_ack(shared, way, ack);

@@ -2,12 +2,13 @@
 //!
 //! Most nodes send too seldom to see a queue in time, or to learn how much is lost by chance. A hint can
 //! only slow or hasten its receiver, and a stranger's touches nothing but the way to strangers.
+//! A peer who keeps telling of queues that its receiver's own acks don't meet is not heeded, until they do.
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CALM, Place, Seconds, Ways, age, distance::LONGEST, queues::HALF_LIFE, spell::suspicion,
-    trips::Trips,
+    CALM, CONGESTED, Place, Seconds, Ways, age, distance::LONGEST, queues::HALF_LIFE,
+    spell::suspicion, trips::Trips,
 };
 use crate::time::Instant;
 
@@ -17,6 +18,35 @@ const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.035);
 const FRESH: Seconds = 0.5;
 /// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
 const YOUTH: Seconds = 30.0;
+/// After so many false alarms in a row, a peer's hints don't count.
+const FALSE_ALARMS: u8 = 3;
+/// An alarm is false if the next ack meets less than this share of its queue.
+const BORNE_OUT: f32 = 0.125;
+
+/// How one peer's word on queues has stood up, for those at home and those on the way abroad.
+#[derive(Clone, Copy, Default)]
+pub struct Credence([Alarms; 2]);
+
+#[derive(Clone, Copy, Default)]
+struct Alarms {
+    /// The longest that no ack has followed yet, and when the first of those came.
+    open: Option<(Seconds, Instant)>,
+    false_ones: u8,
+}
+
+impl Alarms {
+    /// Takes in a hint, beside the queue that the last ack has met. Says whether it counts.
+    fn weigh(&mut self, now: Instant, said: u8, (acked_at, met): (Instant, Seconds)) -> bool {
+        if let Some((queue, _)) = self.open.take_if(|it| it.1 < acked_at) {
+            let is_false = met < queue * BORNE_OUT;
+            self.false_ones = if is_false { self.false_ones.saturating_add(1) } else { 0 };
+        }
+        let Some(queue) = decode(said, UNITS.0).filter(|&it| it > CONGESTED) else { return true };
+        let open = self.open.get_or_insert((queue, now));
+        open.0 = open.0.max(queue);
+        self.false_ones < FALSE_ALARMS
+    }
+}
 
 /// Zero says nothing.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -52,7 +82,19 @@ impl Ways {
         }
     }
 
-    pub fn heed(&mut self, now: Instant, from: Place, hints: Hints) {
+    pub fn heed(
+        &mut self,
+        now: Instant,
+        from: Place,
+        hints: Hints,
+        Credence([near, far]): &mut Credence,
+    ) {
+        let there = (self.path(from).acked_at(), self.path(from).met);
+        let beyond =
+            if from == Place::Home { (self.exit.acked_at, self.exit.queue()) } else { there };
+        if !(near.weigh(now, hints.queues[0], there) & far.weigh(now, hints.queues[1], beyond)) {
+            return;
+        }
         let least = decode(hints.least, UNITS.1).map(|it| it * it).filter(|_| from == Place::Home);
         let rise = least.map_or(0.0, |it| it - self.path(Place::Home).trips.least);
         if let Some(least) = least {

@@ -32,7 +32,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use brake::Brake;
 pub use distance::Distance;
 use distance::STRAY;
-pub use hints::Hints;
+pub use hints::{Credence, Hints};
 use luck::Luck;
 use pace::Pace;
 pub use pace::Price;
