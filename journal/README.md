@@ -37,6 +37,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [network gap](network-gap.md) | Why did the first port trail the model on large networks? |
 | | [network push](network-push.md) | How near can a message to 480 come to what the radios allow? |
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
+| | [network hostile](network-hostile.md) | What can one liar do to the network layer, and what bounds ARP? |
 | | [network pulls](network-pulls.md) | How does a member find and fetch what the push has missed? |
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |

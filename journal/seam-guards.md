@@ -33,3 +33,15 @@ Both are cases of the known issue that an image which nothing gives away can sea
 
 - **A lossy witness can pass for usurped.** At 60% loss it was dialled twice on a hint and fell silent twice, which counts as someone else having its address. The start then skipped its four seconds, and sealed after two. Starts as early were seen at 75%, and not traced. Both layers have that rule.
 - **The limit of twenty seconds ends a wait for a ledger that is still coming.** The first draft of the test for rule 11 sent 61 kB over 64 kbit/s, and in one seed of six other traffic shared that link for longer than the limit. The test now has three fifths of that, so that it tests the wait and not its limit.
+
+## In the new layer
+
+The 30 switches of the table were built again, and each was run against its guard. 22 guards failed, as they should. The other eight switches were then run against 410 quick tests, and some slower ones.
+
+| rule | its old guard passes, and | now |
+|---|---|---|
+| 1; 9; 12, both for seeking and for a doubt; 14, for knocks; 20, for long trips | 1; 1; 6 and 1; 14; and 32 other tests fail | One of those is named |
+| 8, for hearsay | nothing fails | A member tells a starting node that another is unheard. It seals after 16 or 17 s, told or not. With the switch, after 4.4 |
+| 13 | nothing fails | Two readers at the ends of two valleys. A first story, in which the holder restarted, passed with the switch too |
+
+The six parts that nothing noticed were not tried again.
