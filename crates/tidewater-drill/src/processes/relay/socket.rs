@@ -53,7 +53,10 @@ impl Everywhere {
             Ok(Everywhere(socket))
         };
         let sockets = (0..count).map(bind_one).collect::<io::Result<Vec<_>>>()?;
-        share_out_by_sender(&sockets[0].0, count)?;
+        // The kernel refuses that for a socket which shares its port with none.
+        if count > 1 {
+            share_out_by_sender(&sockets[0].0, count)?;
+        }
         Ok(sockets)
     }
 
