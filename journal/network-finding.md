@@ -99,6 +99,16 @@ The relay sent everything there, but still took the outer one for proven, so it 
 
 A route now forgets where datagrams came from when its address is replaced. Then none of 240 runs failed: one took 13.3 s, and the rest 2.3 at most. Dialling at every move was not tried, since a whole group would do so at once.
 
+## A range sent the wrong way
+
+The lossy tail of 6 was late on about one seed in sixty. A member in the tail committed, and chose its neighbour further out as the relay of a range. The rest of that range then counted as served,
+so the other neighbour, who heard them, was not given them. They got the commit round the ring, 3 to 8 s later. A lonely member now gives all of the unheard to each of its ways out.
+
+| median; longest, in s | before | after |
+|---|---|---|
+| The test's 32 seeds | seed 16 took 11.3 | 4.8; 6.7 |
+| 48 other seeds | 4.6; 9.0, with three over 8 | 4.6; 8.3, with one over 8, which was not traced |
+
 ## What is left
 
 1. The start of a split is dear where much is lost. In `harsh.toml` each node sent 720 soundings for musters in the first 15 s, five times the sweep's. A muster should end when another's list arrives.
@@ -107,4 +117,4 @@ A route now forgets where datagrams came from when its address is replaced. Then
 4. A member who has moved and has one link takes 7 s, and 11 on one seed of 16. It waits 3.5 s for the hush.
 5. A wiped member with one link is found only by the watch or through a relay, since the larger side does not sweep for so few.
 6. Nothing was cut. The search's three paces, its guides and the relays' guesses were not measured against the sweep.
-7. A hostile member can end a sweep, so that a single link is found late, or begin one, which costs each member its allowance of soundings. No attack shows either, so the threat model has no line for it yet.
+7. A hostile member can end a sweep, so that a single link is found late, or begin one. [One liar](network-hostile.md) has what bounds that.

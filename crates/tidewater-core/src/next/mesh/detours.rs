@@ -268,9 +268,14 @@ pub fn pass_outwards(
     copies: &mut [Copy],
     absent: &mut Vec<PersonId>,
 ) -> Vec<PersonId> {
+    // A range's relay may be at the end of one way out, and the rest of its range behind another.
+    let named = copies.iter().flat_map(|it| &it.readers);
+    let named = named.filter(|it| mesh.ring.is_lonely && mesh.sweep.unheard().contains(it));
+    let beyond = BTreeSet::from_iter(named.chain(&*absent).copied());
     let mut exits = Vec::new();
-    for copy in copies.iter_mut().filter(|it| !absent.is_empty() && is_way_out(mesh, it.to)) {
-        copy.readers.extend(&*absent);
+    for copy in copies.iter_mut().filter(|it| !beyond.is_empty() && is_way_out(mesh, it.to)) {
+        copy.readers.retain(|it| !beyond.contains(it));
+        copy.readers.extend(&beyond);
         exits.push(copy.to);
     }
     absent.retain(|_| exits.is_empty());
