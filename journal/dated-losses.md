@@ -14,7 +14,8 @@ And wherever two diaries differed, the earlier date put a guest out, and nobody 
 | **Sign it on today's heads, and let it carry the old ones.** Reckon from the ledger's updates. | Chosen. |
 | Keep the diaries, and have each record list the victims. | On paper only. It mends the wiped member's offer, and none of the rest. |
 
-The first fails where the model had nothing: clocks, and members who were away.
+The first was tried as a switch in the second, which records before it does anything else, and on the date's heads. 9 of the 104 stories of losses, rulings and replacements then failed. They were not traced, and the attacks were not run.
+By reading, it fails where the model had nothing:
 
 - A removal for cause overturns for good. So the earliest date that anyone signs wins, and no witness can correct it.
 - A thief who removes the members and invites them again has made every seat its own. The record then empties the group, and may have no seat of that time left to be signed under.
@@ -37,13 +38,15 @@ That replaced `mistakes.rs`, the `Asking` record, and the sets of who was left s
 
 ## What it costs
 
-**The core did not get smaller,** which was the aim. The reckoning and its acting went from 1,259 lines to about 1,550, and old diaries take 110 more. The estimate of 700 fewer had assumed that clocks need no rules.
+**The core did not get smaller,** which was the aim. The reckoning and its acting went from 1,259 lines to about 1,600, and old diaries take 110 more. The estimate of 700 fewer had assumed that clocks need no rules.
 But only a member's own clock turns an officer's time into heads, so running time, witnesses and suspects all stay.
 
 A late notice looks like an officer's slow clock. So a real puppet can now be on the waiting list, unticked and with a warning, where before it was on none.
 After a loss a later member's messages wait until a witness has recorded it, or its user has answered.
 
-Each reckoning reads the ledger's rows since the loss, where it read the whole diary. That was not timed on a long ledger.
+A reckoning reads the ledger's rows since the loss, which are far larger than a diary's. At first every update caused one. In a test build, with three members and a guest who comes and goes, all nodes together then spent
+11 ms on each of the first 500 updates after a loss, and 53 ms on each of the fourth 500. Now only an update that touches the loss or a setting does, and one a day, and it stays between 3 and 4 ms.
+By that slope one reckoning of a busy group's four weeks takes over 0.1 s. That was not run.
 
 ## What failed
 

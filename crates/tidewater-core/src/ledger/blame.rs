@@ -117,6 +117,14 @@ impl Blame {
         self.people.get(&person).copied().unwrap_or_default()
     }
 
+    /// Those whom a theft has touched, or whose return would make a choice due.
+    pub fn concerned(&self) -> impl Iterator<Item = PersonId> {
+        let is_touched =
+            |it: &Person| it.removals.0 || !matches!(it.status, Status::Gone | Status::Rightful);
+        let touched = self.people.iter().filter(move |it| is_touched(it.1)).map(|it| *it.0);
+        touched.chain(self.due.iter().flatten().map(|it| it.key))
+    }
+
     pub fn is_intruder(&self, person: PersonId) -> bool {
         matches!(self.get(person).status, Status::Puppet(_))
     }

@@ -16,8 +16,9 @@ use super::{
     Ledger,
     blame::{Blame, Status},
     deeds::{Deed, Kind, Story},
+    seats::Seat,
     settings::Setting,
-    update::{Action, Certainty, Date, Loss, Witness},
+    update::{Action, Certainty, Date, Loss, SignedUpdate, Witness},
 };
 use crate::{
     ids::{PersonId, UpdateId},
@@ -116,6 +117,10 @@ pub struct Reckoning {
     pub dates: BTreeMap<PersonId, Date>,
     /// The lost keys for which that says more than any record does.
     pub unattested: BTreeSet<PersonId>,
+    /// Everyone whom a loss touches by any date, with their seats.
+    concerned: BTreeMap<PersonId, Option<Seat>>,
+    /// The updates whose name and settings held, if it has been worked out at all.
+    choices: Option<[Option<UpdateId>; 3]>,
 }
 
 /// When a deed was done, as far as one member can tell.
@@ -171,12 +176,16 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let alleged = read(&timings, usual, |it| it >= Timing::Alleged);
     let best = read(&timings, usual, |it| it > Timing::Shortly && it != Timing::Likely);
     let worst = read(&timings, wary, |it| it > Timing::Before);
-    let mut found = Reckoning { unattested, ..Reckoning::default() };
+    let mut found =
+        Reckoning { unattested, choices: Some(ledger.choices()), ..Reckoning::default() };
     found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
     found.find_offers(ledger, case, [&alleged, &best]);
     let late = alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Alleged);
     found.forestalled = late.map(|it| it.0).collect();
     found.find_undoings(ledger, case, &own, vouched_keep);
+    let touched = readings.values().flat_map(|it| it.concerned());
+    let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
+    found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
     for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
         let is_late =
             |at| timings[at] >= Timing::Alleged && case.key_of(&story.deeds[at]) == Some(key);
@@ -191,6 +200,25 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
 }
 
 impl Reckoning {
+    /// Whether it still holds now that the ledger has these `new` updates. That spares a busy group the reading of
+    /// weeks of them for each one.
+    pub fn outlasts<'a>(
+        &self,
+        ledger: &Ledger,
+        mut new: impl Iterator<Item = &'a SignedUpdate>,
+    ) -> bool {
+        let is_apart = |it: &SignedUpdate| {
+            it.notices().next().is_none()
+                && !it.concerns().chain([it.author]).any(|it| self.concerned.contains_key(&it))
+        };
+        self.choices == Some(ledger.choices())
+            && self.puppets.is_empty()
+            && self.undoings.is_empty()
+            && self.usurper.is_none()
+            && new.all(is_apart)
+            && self.concerned.iter().all(|(&it, seat)| ledger.seats.get(it) == *seat)
+    }
+
     fn find_intruders(
         &mut self,
         ledger: &Ledger,

@@ -68,8 +68,8 @@ impl Book {
             self.history.put(records, entry);
             entry.update.profiles().for_each(|profile| self.people.learn(profile));
             new.push(entry.update.clone());
-            let is_official = entry.update.notices().next().is_some();
-            self.arrivals.extend((before.len > 0).then_some((entry.depth, entry.id, is_official)));
+            self.arrivals
+                .extend((before.len > 0).then(|| (entry.depth, entry.id, entry.update.clone())));
         }
         self.history.follow(records, &self.ledger);
         self.follow_marks();

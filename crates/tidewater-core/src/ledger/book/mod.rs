@@ -118,9 +118,8 @@ pub struct Book {
     pub has_unfolded: bool,
     /// The group's name, if this node had given it, and has dropped that while its seat stands.
     pub fallen_name: Option<String>,
-    /// The depth and ID of each update that has come since this was last taken, and whether it rests on a
-    /// notice. The first ledger's are left out.
-    pub arrivals: Vec<(u32, UpdateId, bool)>,
+    /// The updates that have come since this was last taken, but for the first ledger's, with depths and IDs.
+    pub arrivals: Vec<(u32, UpdateId, SignedUpdate)>,
 }
 
 impl std::ops::Deref for Book {
