@@ -1,6 +1,11 @@
 //! An organisation from the command line: its key, its kits, and a device that is lost and replaced.
 
-use std::{fs, net::UdpSocket, process::Command};
+use std::{
+    fs,
+    net::UdpSocket,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -380,4 +385,27 @@ fn nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any(
             office.run(&["provision", "people.csv", "--out", "kit", "--charter", "relief"]);
         fails_saying(&mut provision, &format!("row {row}: a quotation mark"));
     }
+}
+
+#[test]
+fn a_guest_whom_a_late_notice_has_put_out_is_named_and_is_let_in_only_by_name() {
+    let office = Office::open();
+    let (made, [base, ana, luis]) = office.kit("kit", ["Base,,,boats", "Ana,,,boats", "Luis,,,"]);
+    let boats = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
+    ana.await_membership(boats);
+    let before = Instant::now();
+    base.cli(&["group", "add", "boats", luis.cli(&["card"]).trim()]);
+    says(&ana, &["group", "show", "boats"], "Luis");
+    let age_s = before.elapsed().as_secs() + 5;
+    let revoke = ["charter", "relief", "revoke", "Base", "--since", &format!("{age_s}s")];
+    let notice = succeeds(&mut office.run(&revoke));
+    // Counted back from when the notice comes, the loss is then after the invitation.
+    std::thread::sleep(Duration::from_secs(age_s + 4));
+    ana.cli(&["org", "take", notice.trim()]);
+
+    says(&ana, &["group", "show", "boats"], "whether its owner or its thief let them in: Luis");
+    fails_saying(tidewater(&ana.data).args(["group", "let-in", "boats"]), "Luis");
+    ana.cli(&["group", "let-in", "boats", "Luis"]);
+    ana.send(boats, "welcome back");
+    says(&luis, &["read"], "welcome back");
 }
