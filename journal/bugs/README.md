@@ -57,6 +57,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | wrong answer | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |

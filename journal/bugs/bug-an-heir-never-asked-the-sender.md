@@ -1,0 +1,22 @@
+# A replacement never got a message that was written on a thief's fallen branch
+
+## How it showed
+
+In one random theft the replacement lacked one saved message, also five minutes later.
+
+## Cause
+
+The door opens to an heir if the epoch lists whoever confirmed it, or the holder has had the epoch's ledger. The thief had removed that member, on a branch that only the sender followed before it fell.
+The other readers got the message later, and refused the key. The heir compared only with its neighbours, and the sender was none.
+
+## Fix
+
+An heir who is given a message without its key greets the sender, once in a run. The door is as it was.
+
+## What is left
+
+If that sender has gone, nobody gives the key. Meanwhile the heir asks again and again: a removed puppet four times a second, and two members every three seconds.
+
+## Tests
+
+`replacements::a_replacement_gets_a_message_of_a_thiefs_branch_that_only_its_sender_has_followed`
