@@ -117,7 +117,12 @@ impl Whole {
         let had = bookmark.start.map_or(0, |(_, had)| had as usize).min(self.summary.len());
         let piece = self.summary[had..].iter().copied().take(PAGE_BYTES).collect::<Vec<_>>();
         let is_all = had + piece.len() == self.summary.len();
-        let start = Start { root: self.updates[0].id(), offset: had as u32, summary: piece };
+        let start = Start {
+            root: self.updates[0].id(),
+            offset: had as u32,
+            summary: piece,
+            ..Start::default()
+        };
         let sent = self.updates.iter().position(|it| Some(it.id()) == bookmark.resume);
         let rest = &self.updates[sent.map_or(0, |at| at + 1)..];
         let mut bytes = 0;
@@ -180,6 +185,7 @@ impl Stranger {
     pub fn summary(&self, number: u8) -> Summary {
         let me = self.identity.id();
         Summary {
+            unfounded: Default::default(),
             depth: 10,
             name: "Camp".into(),
             settings: Settings::default(),

@@ -36,7 +36,7 @@ pub struct Bookmark {
 }
 
 /// Marks a page of a ledger that is sent whole from one update on: a waist, or one that its receiver has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Start {
     /// That update, which is the first to be sent.
     pub root: UpdateId,
@@ -45,6 +45,8 @@ pub struct Start {
     /// The next piece of that.
     #[serde(with = "serde_bytes")]
     pub summary: Vec<u8>,
+    /// With the first piece: [`Summary::unfounded`](super::summary::Summary::unfounded).
+    pub unfounded: BTreeSet<u32>,
 }
 
 /// The updates that a node has.
@@ -156,8 +158,7 @@ impl Gathering {
         let root = page.start.as_ref().map(|start| start.root);
         let is_same =
             |it: &Fetch| it.seat == page.seat && it.whole.as_ref().map(|it| it.0.root) == root;
-        let whole =
-            root.map(|root| (Start { root, offset: 0, summary: Vec::new() }, Box::default()));
+        let whole = root.map(|root| (Start { root, ..Start::default() }, Box::default()));
         let fresh = Fetch { sent: Vec::new(), seat: page.seat, whole, weight: 0, heard_at: now };
         let fetch = self.fetches.remove(&peer).filter(is_same).unwrap_or(fresh);
         let mut fetch = Fetch { heard_at: now, ..fetch };
@@ -223,7 +224,8 @@ impl Gathering {
     ) -> Option<()> {
         (piece.offset as usize == start.summary.len()).then_some(())?;
         start.summary.extend(&piece.summary);
-        fetch.weight += piece.summary.len() as u64;
+        start.unfounded.extend(&piece.unfounded);
+        fetch.weight += (piece.summary.len() + 3 * size_of::<u32>() * piece.unfounded.len()) as u64;
         if page.updates.is_empty() && page.heads.is_empty() {
             return (!piece.summary.is_empty()).then_some(());
         }

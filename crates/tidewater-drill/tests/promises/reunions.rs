@@ -89,16 +89,28 @@ fn another_members_summaries_clear_nobody_also_after_a_restart() {
     assert_eq!(doubted, [people(&mesh, 3..5), vec![]]);
 }
 
+/// Puppets who have tapped each other would have signed the same.
 #[test]
-fn a_guest_of_members_who_have_tapped_is_asked_nothing() {
-    let (mut mesh, group) = nobody_is_cleared(|_, _| ());
-    (2..5).for_each(|node| let_in_all(&mut mesh, node, group));
-    mesh.run_for(secs(10));
-    mesh.add(2, group, 5);
-    mesh.converge(group, 2..6);
-    mesh.run_for(secs(30));
-    mesh.send(5, group, "hello");
-    mesh.wait_for(secs(5), |mesh| mesh.inbox(4, group) == ["hello"]);
+fn a_guest_of_members_whom_only_their_own_taps_clear_is_asked_once() {
+    for is_summarised in [false, true] {
+        let (mut mesh, group) = nobody_is_cleared(|_, _| ());
+        (2..5).for_each(|node| let_in_all(&mut mesh, node, group));
+        mesh.run_for(secs(10));
+        is_summarised.then(|| rename_often(&mut mesh, 2, group));
+        mesh.add(2, group, 5);
+        mesh.converge(group, 2..6);
+        mesh.send(5, group, "hello");
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.inbox(4, group), [""; 0]);
+        assert_eq!(mesh.group(5, group).unwrap().waiting_list, people(&mesh, 2..5));
+        let_in_all(&mut mesh, 5, group);
+        mesh.wait_for(secs(5), |mesh| mesh.inbox(4, group) == ["hello"]);
+
+        rename_often(&mut mesh, 2, group);
+        (2..6).for_each(|node| mesh.restart(node, NodeFault::Kill));
+        mesh.run_for(secs(10));
+        (2..6).for_each(|node| assert_eq!(mesh.group(node, group).unwrap().waiting, None));
+    }
 }
 
 #[test]
@@ -188,8 +200,7 @@ fn a_former_member_whom_a_puppet_invites_with_a_summary_writes_nothing_unasked()
 }
 
 #[test]
-#[should_panic(expected = "the puppet reads")]
-fn known_issue_a_newcomer_who_begins_at_a_puppets_summary_writes_nothing_unasked() {
+fn a_newcomer_who_begins_at_a_puppets_summary_writes_nothing_unasked() {
     assert_eq!(invited_by_a_puppet(4), [""; 0], "the puppet reads");
 }
 

@@ -133,7 +133,7 @@ fn a_member_who_sends_summaries_without_end_hides_no_update() {
         boast(culprit, victim, count);
         for (peer, id, _) in culprit.requests() {
             let root = UpdateId(codec::hash("root", &count));
-            let start = Some(Start { root, offset: 0, summary: vec![0; 33_000] });
+            let start = Some(Start { root, summary: vec![0; 33_000], ..Start::default() });
             let page = Offer { start, ..Offer::default() };
             culprit.talk(peer, Talk::Answer(id, Answer::Ledger(page)));
         }

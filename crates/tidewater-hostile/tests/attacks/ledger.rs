@@ -450,7 +450,7 @@ fn tell_summary(
     let seat = enemy.forger.hello().seat;
     let root =
         signed(&enemy.forger.identity, seat.unwrap(), after, Action::Summary(summary.hash()));
-    let start = Some(Start { root: root.id(), offset: 0, summary: summary.encode() });
+    let start = Some(Start { root: root.id(), summary: summary.encode(), ..Start::default() });
     let offer = Offer { start, heads: vec![root.id()], updates: vec![root], seat };
     enemy.reaches = (to..to + 1).into();
     let hello = Hello { ledger: offer.digest(), head: None, ..enemy.forger.hello() };

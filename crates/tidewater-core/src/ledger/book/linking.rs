@@ -248,6 +248,8 @@ impl Book {
             self.graph.meter.add(start.summary.len() * tuning::STEPS_PER_SUMMARY_BYTE);
             let summary = Summary::decode(start.summary.clone())?;
             summary.is_well_formed(self.group).then_some(())?;
+            let unfounded = start.unfounded.range(..summary.seats.len() as u32).copied().collect();
+            let summary = Summary { unfounded, ..summary };
             theirs = Ledger::resume(self.group, offer.updates.first()?, summary)?;
         }
         theirs.graph.meter = self.graph.meter.clone();
@@ -255,11 +257,11 @@ impl Book {
     }
 
     /// Puts in the ledger's place one that says the same, and begins elsewhere.
-    fn replace(&mut self, mut ledger: Ledger) -> Ledger {
+    pub(super) fn replace(&mut self, mut ledger: Ledger) -> Ledger {
         ledger.graph.meter = self.graph.meter.clone();
         ledger.intruders.clone_from(&self.intruders);
         ledger.rulings = self.rulings.clone();
-        ledger.set_roots(Roots { summaries: self.history.later_marks(), ..self.roots.clone() });
+        ledger.set_roots(Roots { summaries: self.history.trusted_marks(), ..self.roots.clone() });
         std::mem::replace(&mut self.ledger, ledger)
     }
 

@@ -144,7 +144,7 @@ impl Book {
     /// Loads a book, which is empty for a group that is new to this node.
     pub fn load(group: GroupId, me: PersonId, records: &Records) -> Book {
         let (history, mut ledger) = History::load(group, records);
-        let (summaries, accepted) = (history.later_marks(), taps::load(group, records));
+        let (summaries, accepted) = (history.trusted_marks(), taps::load(group, records));
         ledger.set_roots(Roots {
             viewer: Some(me),
             summaries,

@@ -122,7 +122,10 @@ impl Book {
         me: PersonId,
         theirs: &Ledger,
     ) -> Option<()> {
-        self.history.extend_back(records, theirs)?;
+        if self.history.extend_back(records, theirs)? {
+            tracing::debug!("the past shows that some members are unfounded");
+            self.replace(self.history.read_ledger(records)?);
+        }
         if theirs.seats.get(me).is_some() {
             self.people.keep_names(records, &self.ledger, theirs);
         }

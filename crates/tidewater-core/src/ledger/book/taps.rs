@@ -67,7 +67,7 @@ impl Book {
     /// Has the ledger believe the history's marks.
     pub(super) fn follow_marks(&mut self) {
         self.ledger
-            .set_roots(Roots { summaries: self.history.later_marks(), ..self.roots.clone() });
+            .set_roots(Roots { summaries: self.history.trusted_marks(), ..self.roots.clone() });
     }
 }
 

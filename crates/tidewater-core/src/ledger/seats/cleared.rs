@@ -8,6 +8,9 @@
 //! their seat, and sound joins answer all their removals. Anyone else who stands is *doubted*.
 //!
 //! Soundness comes only from a join's past, so to trust someone makes good nothing that they did before.
+//!
+//! Someone is *unfounded* if a node with no taps of its own would doubt them. A summary hides that, so
+//! those go with it. Otherwise whoever began there would adopt its signer's taps, who may be a puppet.
 
 use std::collections::BTreeSet;
 
@@ -22,7 +25,8 @@ use crate::{
 /// The taps of a user who may not invite: the ledger's heads at each, and whom it named.
 pub(crate) type Accepted = Vec<(Vec<UpdateId>, BTreeSet<PersonId>)>;
 
-/// What a node believes outright, beside the founding, reinstatements, and a summary that it begins with.
+/// What a node believes outright, beside the founding, reinstatements, and the founded seats of a summary
+/// that it begins with.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Roots {
     /// The node, whose own taps it believes. Nobody adopts another's.
@@ -91,6 +95,8 @@ pub(super) struct Trust {
     sound: Vec<bool>,
     /// In order of ID. It has those for whom there is no room too.
     doubted: Vec<(PersonId, u32)>,
+    /// Whether any of that may rest on a peer's word about who was unfounded.
+    is_hearsay: bool,
 }
 
 impl Seats {
@@ -117,7 +123,7 @@ impl Seats {
     /// The seats that `me` is to hold, so that talk goes on.
     ///
     /// Only a cleared member does. Nor does a device that has lain in a drawer put out most of a group
-    /// which has tapped its way on meanwhile.
+    /// which has tapped its way on meanwhile, nor is anyone put out on hearsay.
     pub fn to_hold(&self, me: PersonId) -> &[(PersonId, u32)] {
         let doubted = &self.trust.doubted[..];
         let was_tapped = |&(person, _): &(PersonId, u32)| {
@@ -126,7 +132,7 @@ impl Seats {
         };
         let listed = doubted.iter().filter(|it| self.stands(it.0)).count();
         let is_for_the_user = 2 * listed > self.standing.len() && doubted.iter().any(was_tapped);
-        let is_due = self.clears(me) && !is_for_the_user;
+        let is_due = self.clears(me) && !is_for_the_user && !self.trust.is_hearsay;
         if is_due { &doubted[..doubted.len().min(MAX_MEMBERS)] } else { &[] }
     }
 
@@ -188,8 +194,18 @@ impl Seats {
         Some(Footing { missed, needs_answers: tenure.is_contested })
     }
 
-    /// Works out whom a node with these roots doubts. Each grant comes after all that it rests on.
+    /// Works out whom a node with these roots doubts.
     pub(in crate::ledger) fn clear(&mut self, roots: &Roots, graph: &Graph) {
+        self.trust = self.trust_from(roots, graph);
+    }
+
+    /// Those who are unfounded.
+    pub(in crate::ledger) fn unfounded(&self, graph: &Graph) -> BTreeSet<PersonId> {
+        self.trust_from(&Roots::default(), graph).doubted.iter().map(|it| it.0).collect()
+    }
+
+    /// The rule itself. Each grant comes after all that it rests on.
+    fn trust_from(&self, roots: &Roots, graph: &Graph) -> Trust {
         let me = roots.viewer.filter(|&it| self.stands(it));
         let is_stranger =
             |it| Some(it) != me && roots.known.as_ref().is_some_and(|all| !all.contains(&it));
@@ -197,16 +213,16 @@ impl Seats {
             && roots.known.is_some()
             && self.standing.iter().any(|&it| is_stranger(it));
         if !self.trust.is_disputed && !is_among_strangers {
-            self.trust = Trust::default();
-            return;
+            return Trust::default();
         }
         let is_believed = |&&at: &&usize| roots.summaries.contains(&graph.entries[at].id);
-        let floor = graph.waists().iter().rfind(is_believed).map_or(0, |&at| at);
+        let floor = graph.waists().iter().rfind(is_believed).copied();
         let accepted =
             Vec::from_iter(roots.accepted.iter().map(|it| (graph.past_of(&it.0), &it.1)));
         let is_root = |grant: &Grant| {
             let guest = &self.tenures[grant.tenure].person;
-            grant.at <= floor
+            Some(grant.at) <= floor
+                || grant.at == 0 && !self.unfounded.contains(guest)
                 || accepted.iter().any(|it| it.0.has(grant.at) && it.1.contains(guest))
         };
         let (mut sound, mut last) = (Vec::with_capacity(self.grants.len()), None);
@@ -231,13 +247,16 @@ impl Seats {
             Vec::from_iter(seatable.filter(is_doubted).map(|it| (it.person, it.generation)));
         doubted.sort_unstable();
         graph.meter.add(8 * self.grants.len());
-        (self.trust.sound, self.trust.doubted) = (sound, doubted);
+        let is_hearsay = floor.is_none() && !self.unfounded.is_empty();
+        Trust { is_disputed: self.trust.is_disputed, sound, doubted, is_hearsay }
     }
 
     /// Whether a grant's join is sound, given which earlier grants are.
     fn is_well_made(&self, grant: &Grant, roots: &Roots, sound: &[bool], meter: &Meter) -> bool {
         let is_by_cleared = || {
-            let Some((above, place)) = grant.from else { return !self.is_tap(grant) };
+            let Some((above, place)) = grant.from else {
+                return grant.at > 0 && !self.is_tap(grant);
+            };
             let tenure = &self.tenures[self.grants[above].tenure];
             let Join { at, footing, .. } = &tenure.joins[place];
             footing.as_ref().is_some_and(|it| self.was_cleared(tenure, (*at, it), sound, meter))

@@ -318,3 +318,55 @@ fn an_update_that_was_made_beside_a_month_of_history_is_taken() {
     member.hear(&away);
     assert!(member.has(update.id()));
 }
+
+/// Person 1 is removed, and its later guest taps itself, goes on for long, and invites a newcomer.
+fn puppet_with_a_newcomer(cast: &Cast) -> (Holder, Holder) {
+    let [mut member, mut thief, mut puppet, newcomer] = Holder::all(cast, 2);
+    member.sign(cast.remove_for(1, 0, Cause::Ordinary));
+    thief.sign(cast.join(&[2]));
+    puppet.hear(&thief);
+    puppet.hear(&member);
+    puppet.sign(Action::Tap(vec![invite(&cast.people[2], 0)]));
+    age(&mut puppet, 20);
+    puppet.sign(cast.join(&[3]));
+    (puppet, newcomer)
+}
+
+/// The ledger that begins at a holder's true summary, with these said to be unfounded.
+fn misreported(holder: &mut Holder, unfounded: impl IntoIterator<Item = u32>) -> Ledger {
+    let summary = Summary { unfounded: unfounded.into_iter().collect(), ..holder.book.summary() };
+    Ledger::resume(holder.book.group(), &holder.summarise(), summary).unwrap()
+}
+
+#[test]
+fn a_newcomer_doubts_a_puppet_before_any_of_the_past_has_come_and_after_all_has() {
+    let cast = Cast::new(4);
+    let (puppet, mut newcomer) = puppet_with_a_newcomer(&cast);
+    newcomer.hear(&puppet);
+    assert!(newcomer.book.origin() > 0 && newcomer.book.seats().doubts(puppet.id()));
+    assert!(Holder::open(&cast, 3, newcomer.rows()).book.seats().doubts(puppet.id()));
+    newcomer.fetch_past(&puppet, u64::MAX);
+    assert!(newcomer.book.origin() == 0 && newcomer.book.seats().doubts(puppet.id()));
+}
+
+#[test]
+fn the_past_gives_away_a_puppet_that_has_called_itself_founded() {
+    let cast = Cast::new(4);
+    let (mut puppet, _) = puppet_with_a_newcomer(&cast);
+    let mut newcomer = Holder::with(&cast, 3, &misreported(&mut puppet, []));
+    age(&mut newcomer, 5);
+    assert!(newcomer.book.seats().clears(puppet.id()));
+    newcomer.fetch_past(&puppet, u64::MAX);
+    assert!(newcomer.book.seats().doubts(puppet.id()));
+    assert!(Holder::open(&cast, 3, newcomer.rows()).book.seats().doubts(puppet.id()));
+}
+
+#[test]
+fn a_giver_who_calls_a_member_unfounded_has_the_user_asked_and_nobody_held() {
+    let cast = Cast::new(4);
+    let [mut member] = Holder::all(&cast, 1);
+    member.sign(cast.join(&[1, 2, 3]));
+    let newcomer = Holder::with(&cast, 3, &misreported(&mut member, [0]));
+    assert_eq!(newcomer.book.seats().to_hold(newcomer.id()), []);
+    assert_eq!(newcomer.book.seats().to_ask_about(newcomer.id()), [member.id()]);
+}
