@@ -916,3 +916,21 @@ and a plain test holds it to ten seconds more. Seed 2, and `harsh` on 8 and 31, 
 - Four tests that were expected to fail asked that a rightful guest never be put out: by a returner, by a member with no witness, by an officer's slow clock and by a member's fast one. **The guest still is.** In the same stories they now ask
   that the user be asked about that guest and nobody else, and that after one tap all agree and the puppet reads nothing.
 - The model of thefts keeps updates in its diaries in place of deeds, and signs dated records. Its bounds and properties are the same.
+
+## Tests of membership that were made strict again, and three that changed
+
+Nobody else has read these changes yet. [The reasons](membership.md#whom-a-summary-clears).
+
+| test | now |
+|---|---|
+| `reunions::a_guest_of_members_who_have_tapped_is_asked_nothing` | **Reversed:** that guest is asked once, writes nothing before, and is not asked again after summaries and a restart. Puppets sign the same bytes, so the old demand was the leak |
+| The two known issues in `early_updates` | **A new demand:** the guest is in after one tap, where they asked for none. Until then the word must never have been anything but `pending` |
+| `amended::a_summary_at_which_a_viewer_doubts_nobody…` | Its viewer trusts the summary, as a node that folds does, and it demands the same. It also demands that someone who is only given any summary clears nobody whom the whole past would not |
+| The exhaustive model | Both excuses are gone. Its property is that of 53c7e4c7, with `take_seat_back` for crossing over |
+| Three stories in the verdict's `order` | They name every clause that breaks |
+| Two in `witnesses` | They demand that the send is refused while the witness is away |
+| Six of the seven that left `camps` | Back as five tests, for cause. Where a removal was carried to the other side, that side is now asked, and writes nothing until it answers. The starter's word after its side has fallen is no longer checked there, since its removal was never carried |
+| The seventh, of a side that is gone | Back, and **a known issue** |
+| Twins for cause | `out`'s passes, after a fix. The two of lateness in `camps` are **known issues again**, as they were. The two that demand one epoch or one roster have none, since such sides stay two by design |
+| `out::…whoever_is_told_of_it_is_asked…`, and the ring in `out` for cause | Back, and plain |
+| `limits::a_removed_member_can_raise_a_false_schism…` and `hoarding::a_schism_that_comes_and_goes…` | Hellos alone no longer make a schism, so the thief first shows a ledger. They demand the same |

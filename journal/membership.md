@@ -50,7 +50,7 @@ One more amendment would take an offer that two former members had signed in, wh
 | 1 | `stands` is for the network and `clears` for every right. | Nothing that a user sees. |
 | 2 | A removal has a cause, and keeps its person out until an invitation has seen it. | An invitation from the other side of a split no longer brings a removed person back, nor shuts every sender's gate with a question. A joiner at a summary keeps them out too. |
 | 3 | A waiting list, one tap for it, and the user's choice of cause. | Overturned guests come back by one member's one answer, where each took a card and a command. |
-| 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. They landed as one. | Long splits end as one group, after [a few taps](#what-the-drill-shows). Crossing over, wavering and carrying are deleted. |
+| 4 to 6 | Listing by the set, clearing by each node, holds, and the new rule for taking updates. They landed as one. | Long splits end as one group, after [a few taps](#what-the-drill-shows). Wavering and carrying are deleted, and crossing over but for [taking a seat back](bugs/bug-wrong-answers-about-members.md). |
 
 Step 2 has a price. Someone who is removed, or leaves, on both sides and is invited again on one is put out at the heal, and what they had waiting is unsent. It takes one more invitation.
 
@@ -97,11 +97,37 @@ The churn example broke no rule in 240 histories.
 A removal's ID has changed, and with it which branch wins a tie, so every seeded run takes another course. One of the three seeds of `jams::hundreds_behind_short_queues_are_shown_everything_half_a_minute_after_a_heal`
 is now jammed. That test was always near its limit: on six other seeds, two were jammed before and one after.
 
+## Whom a summary clears
+
+Hole 4 stayed open for someone who begins at a puppet's summary. A puppet taps itself, doubts nobody, and signs a true summary. Its guest then trusts it, though the whole past would have said not to.
+`tests/outcasts.rs` lets a removed member and two puppets use the app at random, and a puppet read a newcomer's message in 9 of its first 6,000 walks.
+
+| option | |
+|---|---|
+| Shut a newcomer's gate until it has fetched and judged the whole past | Not built. It would stop a tampered giver too. But a month's past is some 6 MB, and every honest joiner would wait for it |
+| Put "someone here rests on a tap" in the summary's hash | Not built. Stored summaries would change, and a giver who lies can make up a whole summary anyway |
+| One bit beside each summary | Not built. It could never be cleared, and would spread from any guest who was once doubted |
+| **The names of the unfounded, beside each summary** | 9 leaks became 2. It costs an honest group one byte. The past checks the list as it comes |
+
+The price is that a guest of members whom only their own taps clear is asked once too. Honest members after a long split sign the same bytes as puppets, so nothing can spare only them.
+A giver could also name honest members, so a node holds nobody while it goes by such a list.
+
+The last two walks had another cause, and no summary. A member whom the thief had put out and invited back was asked about the removal that it had dropped, and repeated it. The new removal had seen the puppet's join,
+so it cleared the puppet for everyone else. Now a hold of those strangers comes first. Where a summary hides the line from the thief to a stranger, that one is not held.
+
+## Removals for cause, against the review's rules
+
+The review lists people by the set alone, lets no ledger shrink, and lets a user take any other side. The code departs from all three for a removal for cause, and that stays:
+
+- **It overturns the joins that it had not seen.** That is a hold which needs no turn, so puppets are never listed. Stored removals must do so anyway.
+- **Two sides that have removed each other for cause stay two.** The review ends them with a tap. But that tap is a yes to someone whom a member has called a thief, and the thief could ask for it without end.
+- **A removal on a side that is put out for cause falls.** It is a thief's word.
+
+What has to hold regardless is that nobody writes unasked to someone whose removal they, or someone whom they have heard, had applied. Two cases broke it, and each sender is now asked in both:
+a cleared member's removal in a ledger that is refused, and a cleared member's removal that has fallen.
+If the remover is out for cause, whoever held the removal is asked, and the rest are only told. To stop their messages would let any removed thief stop everyone's.
+
 ## What is left
 
-Each has its line in the [known issues](../docs/known-issues.md).
-
-- **Hole 4 is open for someone who begins at a puppet's summary.** `tests/outcasts.rs` lets a removed member and two puppets use the app at random. In 6 of 6,000 walks a puppet read such a newcomer's message.
-  A former member who is invited with such a summary is now asked. A true newcomer has nobody whom it knows.
-- **Without crossing over, a guest can stay out** whose join a removal for cause has overturned, if that removal has fallen for the rest and the only witness is gone. The exhaustive model shows it.
-- Two wrong answers of a node that is out, both seen on real processes: it can go on calling a fallen removal applied, and it gives no event for a removal that lies behind a summary.
+- A tampered giver can leave out the names of the unfounded, and withhold the past. That is as strong as making up a summary, which it could do before.
+- Summaries that an earlier release has stored have no such names.

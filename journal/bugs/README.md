@@ -7,10 +7,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
 | wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
-| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
-| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -31,13 +28,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
-| wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
-| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
-| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
 | hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
@@ -66,6 +60,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A wiped or restored reader is shown its messages again](bug-a-wiped-reader-is-shown-things-again.md) |
 | hang | [A member that is wiped and moved at once does not get back by itself](bug-a-wiped-and-moved-member-is-not-found.md) |
 | other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
+| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
+| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
+| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
+| wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
+| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
+| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
+| wrong answer | [A dozen wrong answers about members and updates](bug-wrong-answers-about-members.md) |
 | wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
 | wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |

@@ -1,6 +1,6 @@
 # A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited
 
-**Open.** Wrong answer. Found by a tester of the core.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by a tester of the core.
 
 ## How it showed
 

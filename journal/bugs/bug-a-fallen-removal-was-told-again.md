@@ -1,6 +1,6 @@
 # Removals that had fallen were told again at each later invitation
 
-**Open.** Wrong answer. Found by a tester of recent fixes.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by a tester of recent fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # At 35% loss, a member said `schism` for 24 s though there was no other side
 
-**Open.** Wrong answer. Found by the check of the promises.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by the check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that had just started called a removal or an invitation already done, from a disk that was behind
 
-**Partly fixed.** Wrong answer. Found by a tester of recent fixes.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by a tester of recent fixes.
 
 ## How it showed
 

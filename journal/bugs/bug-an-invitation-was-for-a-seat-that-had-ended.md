@@ -1,6 +1,6 @@
 # An invitation was called applied, though its guest had had that seat and left
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by a tester of the core.
 
 ## How it showed
 

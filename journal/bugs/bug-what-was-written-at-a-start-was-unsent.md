@@ -1,6 +1,6 @@
 # What a member wrote at a start was called unsent, because they had once been removed
 
-**Partly fixed.** Wrong answer. Found by a tester of the core.
+**Fixed** [later than this was written](bug-wrong-answers-about-members.md). Wrong answer. Found by a tester of the core.
 
 ## How it showed
 

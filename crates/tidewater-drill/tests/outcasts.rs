@@ -19,6 +19,8 @@ use tidewater_drill::{
     sim::{Hardware, Mesh, Script},
 };
 
+/// The later ones each showed a leak once.
+const SEEDS: &str = "0..40,975,2181,3004,3187,3600,3831,4096,5726,5869";
 const NODES: NodeIndex = 8;
 const REMOVED: NodeIndex = 3;
 const OUTCASTS: Range<NodeIndex> = 3..6;
@@ -191,7 +193,7 @@ fn walk(seed: u32) -> Result<usize, String> {
 
 #[test]
 fn a_removed_member_and_its_guests_read_nothing_of_those_who_have_held_the_removal() {
-    let seeds: NodeSet = std::env::var("OUTCAST_SEEDS").unwrap_or("0..40".into()).parse().unwrap();
+    let seeds: NodeSet = std::env::var("OUTCAST_SEEDS").unwrap_or(SEEDS.into()).parse().unwrap();
     let walks: Vec<_> = Vec::from_iter(seeds.iter()).into_par_iter().map(walk).collect();
     let leaks = Vec::from_iter(walks.iter().cloned().filter_map(Result::err));
     assert!(leaks.is_empty(), "{} seeds leak:\n{}", leaks.len(), leaks.join("\n\n"));

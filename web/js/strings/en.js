@@ -327,6 +327,7 @@ export default {
   },
   started: (name) => `${name} started the group.`,
   left: (name) => `${name} left.`,
+  went: (name) => `The group no longer includes ${name}.`,
   added: (name, names) => `${name} added ${names}.`,
   removed: (name, names) => `${name} removed ${names}.`,
   invitationCancelled: (name) => `The invitation of ${name} was cancelled.`,

@@ -329,6 +329,7 @@ export default {
   },
   started: (name) => `${name} creó el grupo.`,
   left: (name) => `${name} salió.`,
+  went: (name) => `El grupo ya no incluye a ${name}.`,
   added: (name, names) => `${name} añadió a ${names}.`,
   removed: (name, names) => `${name} quitó a ${names}.`,
   invitationCancelled: (name) => `Se anuló la invitación de ${name}.`,

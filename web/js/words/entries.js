@@ -77,6 +77,7 @@ export function gist({ text, position, file }) {
 function seatSentence(group, { person, state, by, is_undone, is_without_admin }, also) {
   if (is_undone) return t.removalUndone(whom(group, person));
   if (state === "overturned") return t.invitationCancelled(whom(group, person));
+  if (/^0+$/.test(by)) return t.went(whom(group, person));
   if (person === by) return (state === "removed" ? t.left : t.started)(doer(group, by));
   const people = listOf(group, [person, ...also]);
   const sentence = (state === "removed" ? t.removed : t.added)(doer(group, by), people);

@@ -226,6 +226,7 @@ impl Style<'_> {
                     _ if *is_undone => words.removal_undone,
                     SeatState::Overturned => words.overturned,
                     SeatState::Removed if person == by => words.left,
+                    SeatState::Removed if *by == PersonId::default() => words.went,
                     SeatState::Removed => words.removed,
                     SeatState::Standing if person != by => words.added,
                     SeatState::Standing if *generation == 0 => words.founded,

@@ -1,7 +1,10 @@
 //! The two things that a user is asked after a split: whether to take the other side's updates, and
 //! whether to trust those who wait.
 
-use super::common::Common;
+use super::{
+    common::Common,
+    reports::{Carrier, Reports},
+};
 use crate::{
     api::{Error, Happening, OtherSide},
     context::Context,
@@ -19,7 +22,9 @@ pub struct Asked {
     petition: Option<Petition>,
     /// The ledger that it was last held against.
     checked: Option<LedgerDigest>,
-    /// The doubted members and the side that the client was last told of.
+    /// Those whom the user has invited on a disk that did not know of their removal or leave.
+    pub guests: Vec<PersonId>,
+    /// The people and the side that the client was last told of.
     told: (Vec<PersonId>, Option<UpdateId>),
 }
 
@@ -49,16 +54,45 @@ impl Asked {
     /// Drops what another member has answered, and tells the client if it is asked something else now.
     pub fn poll(&mut self, cx: &mut Context, book: &Book) {
         if self.checked.replace(book.digest()) != Some(book.digest()) {
-            self.petition.take_if(|it| it.is_answered(&cx.records, book));
+            self.petition.take_if(|it| it.is_moot(&cx.records, book));
             if !book.seats().stands(cx.me) && book.may_tap(cx.me) {
                 cx.records.emit_latest(book.group(), "asked", Happening::Asked);
             }
         }
-        let asked =
-            (book.seats().to_ask_about(cx.me), self.other_side(cx.me, book).map(|it| it.id));
+        let people = [&book.seats().to_ask_about(cx.me)[..], &self.guests].concat();
+        let asked = (people, self.other_side(cx.me, book).map(|it| it.id));
         if self.told != asked {
             self.told = asked;
             cx.records.emit_latest(book.group(), "asked", Happening::Asked);
+        }
+    }
+}
+
+/// Ends the invitations that wait for a tap, if another member has let their guests in.
+pub fn follow_guests(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
+    carry_guests(cx, common, reports, |common, it| {
+        common.seats(it).then_some(Carrier::ALREADY_DONE)
+    });
+}
+
+/// Gives such invitations whatever `carrier` there is for their guests.
+pub fn carry_guests(
+    cx: &mut Context,
+    common: &mut Common,
+    reports: &mut Reports,
+    carrier: impl Fn(&Common, PersonId) -> Option<Carrier>,
+) {
+    if common.asked.guests.is_empty() {
+        return;
+    }
+    common.asked.guests.clear();
+    for (at, guest) in reports.untapped() {
+        match carrier(common, guest) {
+            Some(carrier) => {
+                reports.carry_again(&mut cx.records, at, carrier);
+                reports.review(cx, &common.keys, None);
+            }
+            None => common.asked.guests.push(guest),
         }
     }
 }

@@ -24,15 +24,19 @@ pub struct Petition {
     pub question: OtherSide,
     /// Each after its predecessors.
     pub updates: Vec<SignedUpdate>,
+    /// The updates of this node's ledger that they follow.
+    anchors: Vec<UpdateId>,
     pub weight: u64,
 }
 
 impl Petition {
-    /// Whether some member has taken its updates since, or has shut out one of their authors.
-    pub fn is_answered(&self, records: &Records, book: &Book) -> bool {
+    /// Whether some member has taken its updates since, or has shut out one of their authors. Or whether this
+    /// node has dropped what they follow, so that a yes could take nothing.
+    pub fn is_moot(&self, records: &Records, book: &Book) -> bool {
         let OtherSide { authors, adds, removes, .. } = &self.question;
         removes.is_empty() && adds.iter().all(|&it| book.seats.stands(it))
             || authors.iter().any(|&it| book.is_distrusted(it))
+            || !book.has_all(records, &self.anchors)
             || self.updates.iter().rev().all(|it| book.has_all(records, &[it.id()]))
     }
 }
@@ -107,6 +111,8 @@ impl Book {
             _ => None,
         });
         let keep_s = keep_s.min();
+        let anchors = new.iter().flat_map(|it| it.1.anchors()).filter(|it| !ids.contains(it));
+        let anchors = Vec::from_iter(BTreeSet::from_iter(anchors));
         let id = UpdateId(codec::hash("other side", &(&authors, &adds, &removes, keep_s)));
         (!authors.is_empty()).then(|| Petition {
             question: OtherSide {
@@ -118,6 +124,7 @@ impl Book {
                 keep_s,
                 names: BTreeMap::new(),
             },
+            anchors,
             weight: new.iter().map(|it| it.1.weight()).sum(),
             updates: new.iter().map(|it| it.1.clone()).collect(),
         })

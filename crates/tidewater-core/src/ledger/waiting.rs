@@ -39,7 +39,7 @@ pub(super) fn leading_to(
 }
 
 /// The `first`, and all to whom any number of `steps` lead from them.
-fn reach(
+pub(super) fn reach(
     first: impl Iterator<Item = PersonId>,
     steps: impl Iterator<Item = (PersonId, PersonId)>,
 ) -> BTreeSet<PersonId> {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{
-    api::{Content, Error, Extension, Fate, OrderAnswer, Version},
+    api::{Error, Extension, Fate, OrderAnswer, Version},
     ids::{GroupId, MessageId},
     messages::versions,
     time::Now,
@@ -45,13 +45,9 @@ impl Node {
         text: String,
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
-        let (sender, _) = self.listed(group)?.asking(&self.cx, answer.of)?;
-        let content = Content {
-            text,
-            reply_to: Some(answer.of),
-            mentions: vec![sender],
-            ..Content::default()
-        };
-        self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)
+        let content = self.listed(group)?.answer_to(&self.cx, answer.of, text)?;
+        let id = self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)?;
+        self.groups.with(&mut self.cx, group, |group, cx| group.on_answered(cx, answer.of));
+        Ok(id)
     }
 }

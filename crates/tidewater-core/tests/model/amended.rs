@@ -14,6 +14,7 @@ use tidewater_core::{
     identity::Signed,
     ledger::{
         Ledger, Offer,
+        summary::Summary,
         update::{Action, Cause, SignedUpdate},
     },
 };
@@ -291,7 +292,9 @@ fn a_summary_at_which_a_viewer_doubts_nobody_changes_nothing_for_it() {
         let Some(&author) = before.seats().standing().first() else { continue };
         let (summary, is_clean) = (before.summary(), before.seats().doubts_none_but(None));
         let waist = sign(&rules, &mut before, author, Action::Summary(summary.hash()));
-        let mut folded = Ledger::resume(before.group(), &waist, summary).unwrap();
+        let mut given = Ledger::resume(before.group(), &waist, summary.clone()).unwrap();
+        let trusted = Summary { unfounded: Default::default(), ..summary };
+        let mut folded = Ledger::resume(before.group(), &waist, trusted).unwrap();
         let whole = churn(&rules, &before, CAUSES[seed % 2], rng);
         folded.view_as(me);
         folded.insert_all(whole.beyond(&[waist.id()]));
@@ -299,6 +302,12 @@ fn a_summary_at_which_a_viewer_doubts_nobody_changes_nothing_for_it() {
         let is_alike = |&it: &PersonId| folded.seats().clears(it) == whole.seats().clears(it);
         assert!(!is_clean || rules.ids.iter().all(is_alike), "seed {seed}");
         compared += usize::from(is_clean);
+
+        // Whoever is only given the summary clears nobody whom its whole past would not.
+        given.insert_all(whole.beyond(&[waist.id()]));
+        let all = Ledger::of(whole.group(), whole.updates());
+        let is_safe = |&it: &PersonId| !given.seats().clears(it) || all.seats().clears(it);
+        assert!(rules.ids.iter().all(is_safe), "seed {seed}");
     }
     assert!(compared > 500, "{compared}");
 }

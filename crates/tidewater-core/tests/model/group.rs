@@ -61,6 +61,8 @@ pub enum Step {
     Fetch { me: Person, peer: Person },
     /// The same from a peer who has refused that person's ledger, and found a seat in it.
     FetchUnderAlias { me: Person, peer: Person },
+    /// Someone who is out, and hears nobody of their own side, takes the seat that a rival gives them.
+    TakeSeatBack { me: Person, peer: Person },
     /// A member drops what another would not take from it.
     GiveWay { me: Person, peer: Person },
     /// A member moves to another's head.
@@ -71,8 +73,6 @@ pub struct Group {
     pub limits: Limits,
     /// The names of the [situations](properties::SITUATIONS) that have to come up.
     expected: Vec<&'static str>,
-    /// Whether someone may stay out who is listed under the very join that they lost. A known issue.
-    pub excuses_a_lost_join: bool,
     first: Node,
     rules: Mutex<Rules>,
 }
@@ -81,13 +81,7 @@ impl Group {
     pub fn new(limits: Limits, expected: &[&'static str]) -> Group {
         let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
         let first = Node { ledger, head: Some(rules.commit(0, None, ledger)), lost: None };
-        Group {
-            limits,
-            expected: expected.to_vec(),
-            excuses_a_lost_join: false,
-            first,
-            rules: Mutex::new(rules),
-        }
+        Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
     }
 
     pub fn rules(&self) -> MutexGuard<'_, Rules> {
@@ -150,6 +144,12 @@ impl State {
                     self.powerless.clear();
                 }
                 has_refused.then(|| self.fetch(rules, me, peer, Some(alias)))?
+            }
+            Step::TakeSeatBack { me, peer } => {
+                let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
+                (pair[0].1 != LedgerRef::default()).then_some(())?;
+                let ledger = rules.take(pair, Hearing::Stranded);
+                self.change_ledger(rules, me, ledger)
             }
             Step::GiveWay { me, peer } => {
                 let pair = [me, peer].map(|person| (person, self.nodes[person].ledger));
@@ -265,6 +265,8 @@ impl Model for Group {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend(state.fetches());
+        // In a heal everyone hears their own side, so this is no step of one.
+        steps.extend(state.pairs().map(|(me, peer)| Step::TakeSeatBack { me, peer }));
         steps.extend(state.pairs().map(|(me, peer)| Step::GiveWay { me, peer }));
         steps.extend(state.rebases().filter(|_| self.limits.commits));
         for me in state.people().filter(|_| state.updates_left > 0) {

@@ -20,22 +20,15 @@ use stateright::{Checker, Model};
 /// Visits every state. Fails with the steps to a state that breaks a property, or if something
 /// that is meant to be possible never happens.
 fn check(limits: Limits, expected: &[&'static str]) {
-    check_group(Group::new(limits, expected));
-}
-
-fn check_group(group: Group) {
-    let limits = group.limits;
-    let checker = group.checker().spawn_bfs().join();
+    let checker = Group::new(limits, expected).checker().spawn_bfs().join();
     println!("{limits:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
-const WITH_AN_OUTSIDER: Limits = Limits { people: 4, founders: 3, updates: 3, commits: false };
-
 #[test]
 fn three_members_and_an_outsider_agree_on_seats_after_any_three_updates() {
-    let mut group = Group::new(
-        WITH_AN_OUTSIDER,
+    check(
+        Limits { people: 4, founders: 3, updates: 3, commits: false },
         &[
             "a schism",
             "a mutual removal",
@@ -45,16 +38,6 @@ fn three_members_and_an_outsider_agree_on_seats_after_any_three_updates() {
             "a removed member who goes on asking",
         ],
     );
-    group.excuses_a_lost_join = true;
-    check_group(group);
-}
-
-/// 2 invites 3, 1 removes 2, and 0 removes 1 and is then gone. 3 has heard of both removals, and 2
-/// only of the second. So 2 lists 3, who waits for 0 to say which is right.
-#[test]
-#[should_panic(expected = "nobody stays out whom the rest list")]
-fn known_issue_a_guest_whose_join_was_overturned_is_back_although_the_only_witness_is_gone() {
-    check(WITH_AN_OUTSIDER, &[]);
 }
 
 #[test]

@@ -129,26 +129,24 @@ fn parts_from(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
     state.seat(rules, a, b).is_none() || mine.is_deadlocked_with(rules.ids[a], rules.ids[b], theirs)
 }
 
-/// With any one person gone for good, nobody who is out is still listed by a member. Unless one of their own
-/// ledger answers, or has signed something that this member refuses, or this member's user is told.
+/// With any one person gone for good, those who are out take their seats back when no member of their own
+/// ledger answers. Then none of them is still listed by a member, unless one of their own does
+/// answer, or has signed something that this member refuses.
 fn nobody_is_left_out(group: &Group, state: &State) -> bool {
     let rules = &mut *group.rules();
     state.people().all(|gone| {
         let mut state = state.clone();
         state.nodes[gone] = Node::default();
         for _ in 0..MOST_ROUNDS {
-            let is_wrong = |&(me, peer): &(Person, Person)| {
-                let is_excused = group.excuses_a_lost_join
-                    && state.nodes[me].lost == state.seat(rules, peer, me);
-                me != gone && !is_excused && is_left_out(rules, &state, me, peer)
-            };
-            if !state.pairs().any(|it| is_wrong(&it)) {
-                return true;
-            }
+            let is_wrong = |&(me, peer): &_| me != gone && is_left_out(rules, &state, me, peer);
+            let Some((me, peer)) = state.pairs().find(is_wrong) else { return true };
             let before = state.clone();
             for step in before.fetches() {
                 state.take(rules, step);
                 state.nodes[gone] = Node::default();
+            }
+            if state == before {
+                state.take(rules, Step::TakeSeatBack { me, peer });
             }
         }
         false
@@ -166,7 +164,6 @@ fn is_left_out(rules: &Rules, state: &State, me: Person, peer: Person) -> bool {
         && state.people().all(|other| seat(me, other).and(seat(other, other)).is_none())
         && !removals(mine).any(|(by, (whom, _))| by.author == whom && whom == rules.ids[me])
         && !mine.updates().any(is_backed)
-        && !theirs.is_deadlocked_with(rules.ids[peer], rules.ids[me], mine)
 }
 
 fn gates_keep_out_the_removed(group: &Group, state: &State) -> bool {

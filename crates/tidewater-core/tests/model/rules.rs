@@ -36,6 +36,8 @@ type Pair = [(Person, LedgerRef); 2];
 pub enum Hearing {
     /// By someone who last lost the join `lost`, from a peer who speaks under the join `seat`.
     Usual { lost: Option<UpdateId>, seat: Option<UpdateId> },
+    /// By someone who hears nobody of their own side.
+    Stranded,
     /// By a member whose ledger the peer has long refused.
     Refused,
 }
@@ -144,6 +146,7 @@ impl Rules {
         let offer = fetch(&mine, peer, theirs);
         _ = match hearing {
             Hearing::Usual { lost, seat } => mine.take((me, lost), peer, &Offer { seat, ..offer }),
+            Hearing::Stranded => mine.take_seat_back(me, peer, &offer),
             Hearing::Refused => {
                 let seat = theirs.seats().standing_seat(peer).map(|seat| seat.join);
                 mine.give_way(me, peer, &Offer { seat, ..offer })

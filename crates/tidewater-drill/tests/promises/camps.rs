@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId, UpdateId,
-    api::{Standing, UpdateKind, UpdateState},
+    api::{Happening, Standing, UpdateKind, UpdateState},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -12,7 +12,15 @@ use tidewater_drill::{
 
 use crate::{secs, settled, settled_on};
 
-type Remove = fn(&mut Script, NodeIndex, GroupId, NodeIndex) -> UpdateId;
+pub type Remove = fn(&mut Script, NodeIndex, GroupId, NodeIndex) -> UpdateId;
+
+const EITHER_WAY: [Remove; 2] = [Script::remove, Script::remove_for_cause];
+
+/// Whom a node asks its user about, because of a removal that its side lacks.
+fn questions(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
+    let questions = mesh.group(node, group).unwrap().questions;
+    mesh.roster(node, group).iter().filter(|&it| questions.contains(&mesh.person(it))).collect()
+}
 
 /// Whom a node says to be with the other side.
 fn parted(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
@@ -198,12 +206,23 @@ fn a_member_who_loses_its_disk_in_a_schism_hears_the_other_side_and_sends() {
 /// Each of the other side is heard only once its long ledger has been fetched and judged.
 #[test]
 fn a_member_who_lost_its_disk_in_a_long_split_has_heard_everyone_ten_seconds_after_the_heal() {
+    hears_everyone_after_a_long_split(Script::remove);
+}
+
+#[test]
+#[should_panic(expected = "is still listening")]
+fn known_issue_a_member_who_lost_its_disk_in_a_long_schism_has_heard_everyone_ten_seconds_after_the_heal()
+ {
+    hears_everyone_after_a_long_split(Script::remove_for_cause);
+}
+
+fn hears_everyone_after_a_long_split(remove: Remove) {
     for seed in 1..=3 {
         let link = LinkKeys { loss: Some(0.05), ..crate::reference_link() };
         let (mut mesh, group) = settled_on(Script::start_with(seed, 14, link), 2);
         mesh.partition([0, 1].map(|side| NodeSet::from_iter((side..14).step_by(2))));
         for (founder, other) in [(0, 1), (1, 0)] {
-            mesh.remove(founder, group, other);
+            remove(&mut mesh, founder, group, other);
             (2..14).for_each(|guest| _ = mesh.add(founder, group, guest));
         }
         mesh.run_for(secs(30));
@@ -310,15 +329,21 @@ fn two_who_are_out_do_not_make_a_third_side_of_their_stale_ledgers() {
 /// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
 #[test]
 fn what_is_owed_after_crossed_removals_comes_in_fifteen_seconds_on_lossy_links() {
-    (1..=8).for_each(crosses_in_fifteen_seconds);
+    (1..=8).for_each(|seed| crosses_in_fifteen_seconds(seed, Script::remove));
 }
 
-fn crosses_in_fifteen_seconds(seed: u64) {
+#[test]
+#[should_panic(expected = "is still owed messages")]
+fn known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links() {
+    (1..=8).for_each(|seed| crosses_in_fifteen_seconds(seed, Script::remove_for_cause));
+}
+
+fn crosses_in_fifteen_seconds(seed: u64, remove: Remove) {
     let link = LinkKeys { loss: Some(0.2), ..crate::reference_link() };
     let (mut mesh, group) = settled_on(Script::start_with(seed, 10, link), 2);
     mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
     for (founder, other) in [(0, 1), (1, 0)] {
-        mesh.remove(founder, group, other);
+        remove(&mut mesh, founder, group, other);
         (2..10).for_each(|guest| _ = mesh.add(founder, group, guest));
     }
     mesh.run_for(secs(30));
@@ -455,4 +480,143 @@ fn a_side_whose_admins_are_gone_names_the_members_of_the_other_and_a_claimant_re
     remove_the_parted(&mut mesh, [2], group);
     mesh.run_for(secs(10));
     assert!(!mesh.roster(2, group).contains(3), "node 2 still lists node 3");
+}
+
+/// Node 2 has been removed while it was off, and node 3 has joined since. Neither lists the other.
+#[test]
+fn a_ledger_that_is_only_slow_to_cross_a_bad_link_is_no_schism() {
+    for seed in 1..=10 {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, crate::quick_link()), 3);
+        mesh.partition([NodeSet::from([0, 1, 3]), NodeSet::from([2])]);
+        mesh.remove(0, group, 2);
+        mesh.add(0, group, 3);
+        for count in 0..100 {
+            mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(secs(1) / 10);
+        }
+        mesh.set_link(LinkKeys {
+            loss: Some(0.35),
+            delay_ms: Some(150.0),
+            node_kbit_s: Some(64.0),
+            ..crate::reference_link()
+        });
+        mesh.partition([0..2, 2..4]);
+        mesh.wait_for(secs(600), |mesh| mesh.standing(2, group) == Some(Standing::Out));
+        for node in 2..4 {
+            let events = mesh.events(node, group);
+            assert!(
+                !events.contains(&Happening::Standing(Standing::Schism)),
+                "{node}, seed {seed}"
+            );
+        }
+    }
+}
+
+/// Nodes 3 and 5 are with node 1, and node 0's side lists them.
+#[test]
+fn the_other_side_writes_nothing_unasked_to_those_whom_a_member_of_both_removes_in_a_schism() {
+    let (mut mesh, group) = settled(6, 2);
+    mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        mesh.remove_for_cause(founder, group, other);
+        (2..6).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    mesh.remove(3, group, 5);
+    mesh.run_for(secs(10));
+    assert_eq!([0, 4].map(|it| questions(&mesh, it, group)), [[2, 5]; 2].map(NodeSet::from));
+    mesh.send(0, group, "not for node 5");
+    mesh.run_for(secs(10));
+
+    let stays = mesh.person(2);
+    mesh.command(0, |node, now| node.withdraw(now, group, stays));
+    mesh.remove(0, group, 5);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!([2, 5].map(|it| mesh.inbox(it, group).len()), [1, 0]);
+    assert!(questions(&mesh, 0, group).is_empty());
+}
+
+/// It would put people out of the side that they are with.
+#[test]
+fn a_removal_of_someone_who_is_with_the_other_side_does_not_put_them_out_there() {
+    for restarts in [false, true] {
+        let (mut mesh, group) = listed_on_both_sides(Script::remove_for_cause);
+        mesh.heal();
+        mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
+        restarts.then(|| mesh.restart(3, NodeFault::Kill));
+        mesh.remove(3, group, 2);
+        mesh.run_for(secs(60));
+        assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2, 3]));
+    }
+}
+
+#[test]
+fn the_other_side_is_asked_about_the_removal_of_a_second_seat_too() {
+    let (mut mesh, group) = listed_on_both_sides(Script::remove_for_cause);
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    mesh.restart(3, NodeFault::Kill);
+    for founder in 0..2 {
+        mesh.remove(founder, group, 2);
+        mesh.run_for(secs(5));
+        mesh.add(founder, group, 2);
+    }
+    mesh.run_for(secs(20));
+    mesh.restart(3, NodeFault::Kill);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(questions(&mesh, 0, group), NodeSet::from([2]));
+}
+
+#[test]
+fn a_removal_of_someone_who_has_been_invited_again_counts_on_neither_side() {
+    for remove in EITHER_WAY {
+        let (mut mesh, group) = listed_on_both_sides(remove);
+        mesh.remove(3, group, 2);
+        mesh.run_for(secs(5));
+        mesh.add(1, group, 2);
+        mesh.heal();
+        mesh.run_for(secs(60));
+        for view in (0..4).map(|node| mesh.group(node, group).unwrap()) {
+            assert!(
+                view.members.iter().any(|it| it.id == mesh.person(2)) && view.questions.is_empty()
+            );
+        }
+    }
+}
+
+/// Node 3's own side is then gone, and it goes over to the other.
+#[test]
+fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_falls() {
+    let (mut mesh, group) = listed_on_both_sides(Script::remove_for_cause);
+    mesh.remove(3, group, 2);
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| questions(mesh, 0, group).contains(2));
+    (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
+    mesh.remove(1, group, 3);
+    mesh.run_for(secs(1));
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 3]));
+    assert_eq!(mesh.roster(3, group), NodeSet::from([0, 3]));
+}
+
+#[test]
+#[should_panic(expected = "it lists the side that is gone")]
+fn known_issue_someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
+    for (gone, founder) in [([0, 3], 1), ([1, 4], 0)] {
+        let (mut mesh, group) = out_on_both_sides();
+        gone.into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+        let founder = mesh.person(founder);
+        mesh.run_for(secs(600));
+        let members = mesh.group(2, group).unwrap().members;
+        assert!(members.iter().any(|it| it.id == founder), "it lists the side that is gone");
+    }
 }

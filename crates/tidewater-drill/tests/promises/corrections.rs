@@ -194,8 +194,7 @@ fn a_correction_that_names_too_many_versions_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "still unable")]
-fn known_issue_an_acknowledgement_from_an_old_disk_overrides_an_unable_that_it_has_forgotten() {
+fn an_acknowledgement_from_an_old_disk_overrides_an_unable_that_it_has_forgotten() {
     let (mut mesh, group) = settled(3, 3);
     let order = send(&mut mesh, 0, group, "evacuate", &[]);
     mesh.inflict(1, NodeFault::Backup);
@@ -207,4 +206,22 @@ fn known_issue_an_acknowledgement_from_an_old_disk_overrides_an_unable_that_it_h
     mesh.heal();
     mesh.run_for(secs(60));
     assert_eq!(counts(&mut mesh, group, order), [1, 0, 1], "still unable");
+}
+
+#[test]
+fn an_acknowledgement_just_after_a_start_undoes_no_later_unable_even_from_a_backup() {
+    for is_restored in [false, true] {
+        let (mut mesh, group) = settled(3, 3);
+        let order = send(&mut mesh, 0, group, "evacuate", &[]);
+        mesh.partition([0..1, 1..2, 2..3]);
+        mesh.restart(1, NodeFault::Kill);
+        acknowledge(&mut mesh, 1, group, order);
+        mesh.inflict(1, NodeFault::Backup);
+        decline(&mut mesh, 1, group, order);
+        mesh.heal();
+        mesh.run_for(secs(60));
+        is_restored.then(|| mesh.restart(1, NodeFault::Restore));
+        mesh.run_for(secs(60));
+        assert_eq!(counts(&mut mesh, group, order), [0, 1, 1]);
+    }
 }

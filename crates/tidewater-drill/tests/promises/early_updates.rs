@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId, UpdateId,
-    api::{Refusal, UpdateState},
+    api::{Happening, Refusal, UpdateState},
     ledger::settings::Setting,
 };
 use tidewater_drill::{
@@ -101,20 +101,44 @@ fn an_invitation_that_waits_does_not_undo_a_later_leave() {
     mesh.converge(group, 0..3);
 }
 
-#[test]
-#[should_panic(expected = "the invitation came after the removal")]
-fn known_issue_nor_is_it_if_another_member_has_removed_its_guest_meanwhile() {
-    let is_applied = |remover| {
-        let (mut mesh, group, join) = invites_unaware_of_a_removal_by(remover);
-        mesh.run_for(secs(10));
-        mesh.update(0, group, join) == UpdateState::Applied
+/// Node 0 has never called its invitation anything but pending, and asks about its guest.
+#[track_caller]
+fn check_waits_for_a_tap(mesh: &Script, group: GroupId, join: UpdateId) {
+    let word = |it| match it {
+        Happening::Update(it) if it.id == join => Some(it.state),
+        _ => None,
     };
-    assert!(is_applied(1) & is_applied(3), "the invitation came after the removal");
+    assert!(
+        mesh.events(0, group).into_iter().filter_map(word).all(|it| it == UpdateState::Pending)
+    );
+    assert_eq!(mesh.group(0, group).unwrap().waiting_singly, [mesh.person(3)]);
+    assert!(
+        mesh.events(0, group).contains(&Happening::Asked) && !mesh.roster(1, group).contains(3)
+    );
+}
+
+#[track_caller]
+fn check_is_applied_at_a_tap(mut mesh: Script, group: GroupId, join: UpdateId) {
+    check_waits_for_a_tap(&mesh, group, join);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(5));
+    crate::let_in_all(&mut mesh, 0, group);
+    mesh.converge(group, 0..4);
+    assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+    assert_eq!(mesh.group(0, group).unwrap().waiting_singly, []);
 }
 
 #[test]
-#[should_panic(expected = "the invitation came after the leave")]
-fn known_issue_a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat() {
+fn an_early_invitation_of_someone_who_has_been_removed_or_has_left_meanwhile_waits_for_a_tap() {
+    for remover in [1, 3] {
+        let (mut mesh, group, join) = invites_unaware_of_a_removal_by(remover);
+        mesh.run_for(secs(10));
+        check_is_applied_at_a_tap(mesh, group, join);
+    }
+}
+
+#[test]
+fn a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat_at_a_tap() {
     let (mut mesh, group) = settled(4, 3);
     mesh.inflict(0, NodeFault::Kill);
     mesh.add(1, group, 3);
@@ -122,9 +146,22 @@ fn known_issue_a_guest_who_came_and_left_while_their_inviter_was_off_gets_a_seat
     mesh.remove(3, group, 3);
     mesh.run_for(secs(10));
     mesh.inflict(0, NodeFault::Start);
-    mesh.add(0, group, 3);
+    let join = mesh.add(0, group, 3);
     mesh.run_for(secs(20));
-    assert!(mesh.roster(1, group).contains(3), "the invitation came after the leave");
+    check_is_applied_at_a_tap(mesh, group, join);
+}
+
+#[test]
+fn an_invitation_waits_for_no_tap_once_its_user_has_said_no_or_another_has_let_the_guest_in() {
+    for is_let_in in [false, true] {
+        let (mut mesh, group, join) = invites_unaware_of_a_removal_by(1);
+        mesh.run_for(secs(10));
+        _ = if is_let_in { mesh.add(2, group, 3) } else { mesh.remove(0, group, 3) };
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.update(0, group, join), UpdateState::Refused(Refusal::AlreadyDone));
+        assert_eq!(mesh.group(0, group).unwrap().waiting_singly, []);
+        assert_eq!(mesh.roster(0, group).contains(3), is_let_in);
+    }
 }
 
 /// Node 0 is put back to before node 3 was ever in. It has removed them since, and invites them at once.
@@ -537,4 +574,26 @@ fn a_longer_time_to_keep_holds_too_if_the_last_answer_ends_the_doubt() {
     mesh.heal();
     mesh.run_for(secs(20));
     assert_eq!(mesh.group(1, group).unwrap().keep_s, Some(86_400));
+}
+
+#[test]
+fn what_is_asked_for_in_a_seat_that_the_disk_does_not_know_of_outlasts_a_further_restart() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.add(1, group, 0);
+    mesh.partition([0..1, 1..4]);
+    mesh.inflict(0, NodeFault::Start);
+    let removal = mesh.remove(0, group, 3);
+    for text in ["first", "second"] {
+        mesh.send(0, group, text);
+        mesh.run_for(secs(2));
+        mesh.restart(0, NodeFault::Kill);
+    }
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(1, group), ["first", "second"]);
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
+    assert_eq!(mesh.inbox(3, group), [""; 0]);
 }

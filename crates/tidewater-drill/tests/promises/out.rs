@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId, PersonId, UpdateId,
-    api::{FallenRemoval, Happening, Refusal, Standing, UpdateState},
+    api::{FallenRemoval, Happening, Refusal, SeatState, Standing, UpdateState},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{secs, settled, settled_on, unite};
+use crate::{camps::Remove, secs, settled, settled_on, unite};
 
 const LOST_SEAT: UpdateState = UpdateState::Refused(Refusal::StarterLostSeat);
 
@@ -132,12 +132,19 @@ fn two_rivals_who_invite_each_other_at_once_end_in_one_group() {
 /// Node 3 would take neither removal from node 2, which is gone. It lists node 4, who has both.
 #[test]
 fn a_ring_of_removals_holds_on_the_word_of_someone_whom_it_has_put_out() {
+    let (mut mesh, group) = ring_of_removals(Script::remove);
+    mesh.wait_for(secs(10), |mesh| {
+        (3..5).all(|it| mesh.standing(it, group) == Some(Standing::Out))
+    });
+}
+
+fn ring_of_removals(remove: Remove) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 5);
     mesh.inflict(0, NodeFault::Destroy);
     mesh.partition([NodeSet::from([1, 3]), NodeSet::from([2, 4])]);
-    mesh.remove(1, group, 2);
-    mesh.remove(2, group, 3);
-    mesh.remove(2, group, 4);
+    for (by, whom) in [(1, 2), (2, 3), (2, 4)] {
+        remove(&mut mesh, by, group, whom);
+    }
     mesh.run_for(secs(5));
     assert_eq!(mesh.standing(4, group), Some(Standing::Out));
     mesh.partition([1..3, 3..4, 4..5]);
@@ -145,9 +152,7 @@ fn a_ring_of_removals_holds_on_the_word_of_someone_whom_it_has_put_out() {
     mesh.inflict(1, NodeFault::Destroy);
 
     mesh.heal();
-    mesh.wait_for(secs(10), |mesh| {
-        (3..5).all(|it| mesh.standing(it, group) == Some(Standing::Out))
-    });
+    (mesh, group)
 }
 
 /// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
@@ -484,9 +489,18 @@ fn the_removal_of_the_last_other_member_is_settled_only_once_a_later_one_holds_i
 
 #[test]
 fn removals_by_someone_who_was_being_removed_are_not_told_again_at_a_later_invitation() {
+    check_told_only_once(Script::remove);
+}
+
+#[test]
+fn several_fallen_removals_of_one_person_are_told_only_once() {
+    check_told_only_once(Script::remove_for_cause);
+}
+
+fn check_told_only_once(remove: Remove) {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..2, 2..4]);
-    mesh.remove(0, group, 3);
+    remove(&mut mesh, 0, group, 3);
     for _ in 0..3 {
         mesh.remove(3, group, 2);
         mesh.run_for(secs(5));
@@ -505,4 +519,60 @@ fn removals_by_someone_who_was_being_removed_are_not_told_again_at_a_later_invit
     mesh.add(0, group, 2);
     mesh.run_for(secs(60));
     assert_eq!(told(&mesh), before, "it is told again");
+}
+
+#[test]
+fn someone_who_is_out_is_told_of_a_removal_that_only_a_summary_shows() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.remove(0, group, 2);
+    mesh.inflict(2, NodeFault::Destroy);
+    for count in 0..1200 {
+        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 20);
+    }
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(600), |mesh| mesh.group(3, group).unwrap().members.len() == 2);
+    let told = mesh.events(3, group).into_iter().filter_map(|it| match it {
+        Happening::Seat(it) if it.person == mesh.person(2) => Some((it.state, it.by)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(told), [(SeatState::Removed, PersonId::default())]);
+}
+
+/// Node 3 has heard of the first removal, and node 2 of the second. Node 0 could say which is right.
+#[test]
+fn a_guest_whose_join_was_overturned_is_back_although_the_only_witness_is_gone() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([0..1, 1..2, 2..4]);
+    mesh.add(2, group, 3);
+    mesh.remove_for_cause(1, group, 2);
+    mesh.remove_for_cause(0, group, 1);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 2..4));
+    mesh.partition([[0, 2], [1, 3]]);
+    mesh.wait_for(secs(60), |mesh| {
+        mesh.standing(3, group) == Some(Standing::Out) && !mesh.roster(2, group).contains(1)
+    });
+    (0..2).for_each(|node| mesh.inflict(node, NodeFault::Destroy));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 2..4));
+    assert_eq!(mesh.group(3, group).unwrap().questions, [mesh.person(2)]);
+}
+
+#[test]
+fn whoever_is_told_of_a_members_fallen_removal_is_asked_before_writing_to_that_person() {
+    let (mesh, group) = a_side_falls([1, 3], 0, true);
+    assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
+    assert!(mesh.group(1, group).unwrap().questions.contains(&mesh.person(4)), "it is not asked");
+}
+
+/// Node 3 would take neither removal by node 2, and node 2 has given them up. Nodes 0 and 1, who
+/// could say which side is right, are gone.
+#[test]
+fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again() {
+    let (mut mesh, group) = ring_of_removals(Script::remove_for_cause);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
+    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
 }

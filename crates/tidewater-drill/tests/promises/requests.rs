@@ -346,8 +346,7 @@ fn a_message_that_is_refused_accepts_no_request() {
 }
 
 #[test]
-#[should_panic(expected = "its own node has left")]
-fn known_issue_an_invitation_is_heard_by_someone_who_deleted_the_group_in_a_second_fallen_seat() {
+fn an_invitation_is_heard_by_someone_who_deleted_the_group_in_a_second_fallen_seat() {
     invite_after_two_seats_on_the_other_side(true);
 }
 

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use tidewater_core::{GroupId, api::Standing};
+use tidewater_core::{
+    GroupId,
+    api::{Error, Standing},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{Between, LinkKeys, NodeFault, NodeSet},
@@ -250,6 +253,10 @@ fn a_further_restart_does_not_end_the_wait() {
 
 /// The invitation that brought node 0 back had not seen it leave, so it takes one that has.
 fn invite_again_and_judge(mesh: &mut Script, group: GroupId) {
+    let content = tidewater_core::api::Content { text: SECRET.into(), ..Default::default() };
+    let refusal = crate::refusal(mesh, 0, |node, now| node.send(now, group, content, None));
+    let is_hidden = mesh.group(0, group).is_none();
+    assert_eq!(refusal, if is_hidden { Error::UnknownGroup } else { Error::NotAMember });
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(0));
     mesh.run_for(secs(10));

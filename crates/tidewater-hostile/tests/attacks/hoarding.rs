@@ -217,6 +217,8 @@ fn a_schism_that_comes_and_goes_does_not_fill_the_reserve_and_the_last_word_is_t
     for restarts in [false, true] {
         let mut siege = Siege::start(4, 4);
         let (mut thief, id, victim) = (siege.expel(3), siege.id, siege.person(0));
+        thief.forger.remove(victim);
+        crate::lost::offer(&mut siege, &mut thief, 0..1);
         set_spare(&mut siege, 0, 0);
         for you_stand in [false, true].into_iter().cycle().take(21) {
             for _ in 0..2 {

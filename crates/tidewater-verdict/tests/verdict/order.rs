@@ -290,7 +290,7 @@ fn a_removal_stays_applied_if_its_starter_and_its_side_have_new_addresses() {
         story.fault(Fault::Roam { nodes: vec![1, 2, 3], to: 0, new_address: true });
         [1, 2]
     });
-    assert!(!story.finds(Clause::UntrueWord));
+    story.breaks(&[Clause::WrongRoster, Clause::SilentSchism]);
 }
 
 #[test]
@@ -304,7 +304,7 @@ fn a_removal_stays_applied_if_its_starter_has_met_nobody_who_is_left_on_its_side
         [1, 2].into_iter().for_each(|node| story.tell(node, Happening::Standing(Standing::Out)));
         [4, 5]
     });
-    assert!(!story.finds(Clause::UntrueWord));
+    story.breaks(&[Clause::WrongRoster]);
 }
 
 /// Only node 2 took the removal, and it is out without knowing. Neither side of the schism has it.
@@ -328,7 +328,7 @@ fn a_removed_node_whose_address_is_lost_does_not_make_a_removal_true() {
     story.fault(Fault::Roam { nodes: vec![3], to: 0, new_address: true });
     story.fault(Fault::Heal);
     story.say(removal, UpdateState::Applied);
-    assert!(story.finds(Clause::UntrueWord));
+    story.breaks(&[Clause::WrongRoster, Clause::SilentSchism, Clause::UntrueWord]);
 }
 
 #[test]

@@ -298,11 +298,6 @@ impl Story {
         report
     }
 
-    /// Whether this clause is broken, whatever else is.
-    pub fn finds(self, clause: Clause) -> bool {
-        self.judge().diagnostics.broken.contains_key(&clause)
-    }
-
     #[track_caller]
     pub fn holds(self) -> Report {
         self.breaks(&[])

@@ -106,6 +106,9 @@ impl Book {
         self.report_news(records, me, (grown, &before), &new);
         self.report_seats(records, me, (grown, &before), &new, &people);
         self.ask_about_missed(records, me, (old.as_ref(), before.len), &new);
+        if before.len > 0 {
+            self.ask_about_fallen(records, me, &new);
+        }
         self.note_recalls(records, &new);
         self.note_told(people);
         old.filter(|_| is_anew).inspect(|old| self.on_started_over(records, me, old));

@@ -87,6 +87,8 @@ pub struct Book {
     ledger: Ledger,
     aside: Aside,
     unrecalled: Unrecalled,
+    /// The fallen removals that a recall of an earlier seat has stood for.
+    told: Vec<UpdateId>,
     /// Those who are in question only on the word of a ledger that is apart, with its heads.
     unlinked: Unlinked,
     /// This node's updates that the only group in its reach [refuses](refused).
@@ -155,6 +157,7 @@ impl Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
             unrecalled: Unrecalled::load(group, records),
+            told: records.get(&recalls::told_key(group)).unwrap_or_default(),
             unlinked: Unlinked::load(group, records),
             refused: refused::load(group, records),
             history,
@@ -187,6 +190,20 @@ impl Book {
         let founding = base.and_then(|base| base.official.updates.first().cloned());
         let join = founding.or_else(|| self.history.get(records, &self.ledger, id))?;
         join.invites().iter().any(|it| it.profile.person == person).then_some(join.author)
+    }
+
+    /// The first joins on the disk of this person's seats before the latest, each with its generation.
+    pub fn earlier_joins(&self, records: &Records, person: PersonId) -> Vec<(u32, UpdateId)> {
+        let latest = self.seats.get(person).map_or(0, |it| it.generation);
+        let join = |update: SignedUpdate| {
+            let invite = update
+                .invites()
+                .iter()
+                .find(|it| it.profile.person == person && it.generation < latest)?;
+            Some((invite.generation, update.id()))
+        };
+        let updates = (latest > 0).then(|| self.history.updates(records)).into_iter().flatten();
+        updates.filter_map(join).take(tuning::MOST_REPORTS).collect()
     }
 
     /// Erases a ledger that could not be loaded, so that it can be fetched anew.
@@ -345,6 +362,18 @@ impl Book {
         };
         let account = self.account(me, peer);
         self.metered(now, account, |book| book.change(records, me, take)).unwrap_or_default()
+    }
+
+    /// See [`Ledger::take_seat_back`]. Returns the updates that are new.
+    pub fn take_seat_back(
+        &mut self,
+        records: &mut Records,
+        now: Instant,
+        (me, peer): (PersonId, PersonId),
+        offer: &Offer,
+    ) -> Vec<SignedUpdate> {
+        let take = |ledger: &mut Ledger, _: &Records| ledger.take_seat_back(me, peer, offer);
+        self.metered(now, me, |book| book.change(records, me, take)).unwrap_or_default()
     }
 
     /// Drops what a member refuses: see [`Ledger::give_way`].

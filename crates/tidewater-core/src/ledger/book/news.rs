@@ -96,7 +96,18 @@ impl Book {
         }
     }
 
-    /// The same for these people's seats.
+    /// What has become of the seat that the client last heard of, if only a summary shows that it is gone.
+    /// That does not say who removed it.
+    fn gone_by_summary(&self, person: PersonId) -> Option<(PersonId, u32, SeatState, PersonId)> {
+        let (seats, Seat { generation, inviter, .. }) = (self.seats(), self.people.told[&person]);
+        if seats.had_ended(person, generation, |_| false) {
+            return Some((person, generation, SeatState::Removed, PersonId::default()));
+        }
+        let is_set_aside = !seats.names(person) && seats.get(person)?.generation >= generation;
+        is_set_aside.then_some((person, generation, SeatState::Overturned, inviter))
+    }
+
+    /// Tells the client what a change has done to these people's seats.
     pub(super) fn report_seats(
         &self,
         records: &mut Records,
@@ -154,6 +165,10 @@ impl Book {
                 tracing::debug!(?person, generation, cause = ?update.cause(), is_kept_out, "removed");
                 tell(person, generation, SeatState::Removed, update.author);
             }
+        }
+        let replaced = before.standing.iter().filter(|_| grown.digest() != self.digest());
+        for (person, generation, state, by) in replaced.filter_map(|&it| self.gone_by_summary(it)) {
+            tell(person, generation, state, by);
         }
         let gist = |seat: &Seat| (seat.generation, seat.state);
         for &person in people {

@@ -1,6 +1,6 @@
 //! The members about whom the user is asked, because a removal that this node had applied is lacking.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Aside, Book};
 use crate::{
@@ -40,6 +40,61 @@ impl Book {
         if is_changed {
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }
+    }
+
+    /// Makes a question, once, of each member whom a cleared member has removed in a ledger that is refused.
+    /// That member calls the removal applied, and could have made it here too.
+    pub fn ask_about_refused(&mut self, records: &mut Records, me: PersonId, theirs: &Ledger) {
+        // A ledger that is apart may be made up, or only old.
+        if theirs.listed().next().is_none_or(|(root, _)| !self.has_all(records, &[root])) {
+            return;
+        }
+        let removal = |(id, update): (_, &SignedUpdate)| {
+            let (person, _) = update.ends().filter(|it| ![me, update.author].contains(&it.0))?;
+            let is_lacked = self.seats.stands(person) && !theirs.seats.stands(person);
+            (is_lacked && self.may_remove(update.author) && !self.has_all(records, &[id]))
+                .then_some((person, id))
+        };
+        for (person, id) in BTreeMap::from_iter(theirs.listed().filter_map(removal)) {
+            let key = Key::of(Table::Aside, self.group).and("elsewhere").and(person.0);
+            if let Some(seat) = self.seats.standing_seat(person)
+                && records.get(&key) != Some(vec![id])
+                && !records.has(&self.dropped_key(id))
+            {
+                records.put(&key, &vec![id]);
+                self.raise_question((person, seat.generation));
+                records.put(&Key::of(Table::Aside, self.group), &self.aside);
+            }
+        }
+    }
+
+    /// The same for the fallen removals of cleared members that these new updates are the first to recall.
+    pub(super) fn ask_about_fallen(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        new: &[SignedUpdate],
+    ) {
+        for update in new {
+            if let Action::Recall { person, generation, by } = update.action
+                && ![person, by].contains(&me)
+                && self.may_remove(by)
+                && !self
+                    .aside
+                    .untold
+                    .iter()
+                    .any(|it| it.removes(person) && records.has(&self.dropped_key(it.id())))
+                && !self.seats.has_ended(person, generation)
+                && self.graph.entries[self.recalled[&(person, generation)]].update == *update
+            {
+                self.raise_question((person, generation));
+                records.put(&Key::of(Table::Aside, self.group), &self.aside);
+            }
+        }
+    }
+
+    fn may_remove(&self, person: PersonId) -> bool {
+        self.seats.clears(person) && self.may_invite(person)
     }
 
     /// Makes a question of a member whom `theirs` gives no seat, until that turns out to be merely old.
@@ -91,7 +146,7 @@ impl Book {
     pub fn dropped_removals(&self) -> impl Iterator<Item = (PersonId, u32)> {
         let asked = self.questions().filter(|&person| !self.unlinked.has(person));
         let asked = asked.map(|person| (person, self.aside.questions[&person]));
-        asked.chain(self.untold().filter_map(|removal| removal.ends()))
+        asked.chain(self.undone().filter_map(|removal| removal.ends()))
     }
 
     /// Whether an invitation of this person by `me` may have followed another removal than the ledger

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::{Before, Book};
 use crate::{
-    ids::{PersonId, UpdateId},
+    ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger,
         update::{self, Action, SignedUpdate, Update},
@@ -34,6 +34,7 @@ impl Book {
         for update in new {
             if let Action::Recall { person, generation, .. } = update.action {
                 records.put(&self.recalled_key(person), &generation);
+                self.note_told_with(records, (person, generation));
             } else if let Some((person, _)) = update.ends().filter(|it| it.0 != update.author)
                 && let Some(generation) = records.get(&self.recalled_key(person))
                 && (self.recalled.get(&(person, generation)))
@@ -41,6 +42,19 @@ impl Book {
             {
                 records.delete(&self.recalled_key(person));
             }
+        }
+    }
+
+    /// The recall of this seat stands for the removals of later ones that fell with it.
+    fn note_told_with(&mut self, records: &mut Records, (person, generation): (PersonId, u32)) {
+        let is_told = |it: &&SignedUpdate| {
+            it.ends().is_some_and(|it| it.0 == person && it.1 > generation)
+                || self.told.contains(&it.id())
+        };
+        let told = Vec::from_iter(self.aside.untold.iter().filter(is_told).map(|it| it.id()));
+        if self.told != told {
+            records.put(&told_key(self.group), &told);
+            self.told = told;
         }
     }
 
@@ -58,6 +72,11 @@ impl Book {
 
     /// The fallen removals that the group has yet to be told of: see [`Ledger::recall_of`].
     pub(super) fn untold(&self) -> impl Iterator<Item = &SignedUpdate> {
+        self.undone().filter(|removal| !self.told.contains(&removal.id()))
+    }
+
+    /// The same, with those that a recall of an earlier seat has stood for.
+    pub(super) fn undone(&self) -> impl Iterator<Item = &SignedUpdate> {
         self.aside.untold.iter().filter(|removal| self.recall_of(removal).is_some())
     }
 
@@ -173,4 +192,8 @@ impl Book {
         let removals = dropped.map(|it| &it.update).filter(|it| it.ends().is_some_and(is_undone));
         unrecalled.on_dropped(records, ledger, removals);
     }
+}
+
+pub(super) fn told_key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("told")
 }

@@ -6,7 +6,7 @@
 use super::Book;
 use crate::{
     ids::{GroupId, PersonId, UpdateId},
-    ledger::Ledger,
+    ledger::{Ledger, update::SignedUpdate},
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -18,21 +18,24 @@ impl Book {
         self.refused.contains(&id) && !self.roots.viewer.is_some_and(|me| self.seats.stands(me))
     }
 
-    /// This node is out, and hears no member but a peer with this other ledger.
-    pub fn on_stranded(
+    /// See [`Ledger::refused_by`]. It takes time, and all of this ledger from where `theirs` begins.
+    pub fn refused_by(
         &mut self,
-        records: &mut Records,
         now: Instant,
         me: PersonId,
-        theirs: (PersonId, Ledger),
-    ) {
-        if let Some(mut refused) = self.metered(now, me, |book| book.refused_by(theirs, me)) {
-            // It may have been told of some by another side.
-            refused.retain(|id| !self.refused.contains(id));
-            refused.extend(&self.refused);
-            refused.truncate(tuning::MOST_REPORTS);
-            self.set_refused(records, refused);
-        }
+        (peer, theirs): (PersonId, &Ledger),
+    ) -> Option<Vec<SignedUpdate>> {
+        self.holds(theirs.listed().next()?.0).then_some(())?;
+        self.metered(now, me, |book| book.ledger.refused_by((peer, theirs.clone()), me))
+    }
+
+    /// This node is out, and hears no member but one who refuses these updates.
+    pub fn on_stranded(&mut self, records: &mut Records, me: PersonId, updates: &[SignedUpdate]) {
+        let own = updates.iter().rev().filter(|it| it.author == me).map(|it| it.id());
+        // It may have been told of some by another side.
+        let refused =
+            own.filter(|id| !self.refused.contains(id)).chain(self.refused.iter().copied());
+        self.set_refused(records, refused.take(tuning::MOST_REPORTS).collect());
     }
 
     /// A member has this node's very ledger.

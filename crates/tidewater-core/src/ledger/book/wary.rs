@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use super::Book;
 use crate::{
     ids::{GroupId, PersonId},
-    ledger::{Ledger, seats::cleared::Roots},
+    ledger::{Ledger, seats::cleared::Roots, waiting::reach},
     records::{Key, Records, Table},
 };
 
@@ -48,6 +48,19 @@ impl Book {
     pub fn get_to_know(&mut self, records: &mut Records, people: impl Iterator<Item = PersonId>) {
         let known = self.roots.known.as_ref().map(|it| it.iter().copied().chain(people).collect());
         self.set_known(records, known);
+    }
+
+    /// The seats of the strangers who have come through this person, whose removal this node has given up.
+    ///
+    /// That removal had seen none of them. A new one would seem to bear them out, so it comes with a hold.
+    pub fn strangers_behind(&self, me: PersonId, person: PersonId) -> Vec<(PersonId, u32)> {
+        let Some(known) = self.roots.known.as_ref().filter(|_| self.is_in_question(person)) else {
+            return Vec::new();
+        };
+        let steps =
+            self.seats.invitations().filter(|(_, guest)| *guest != me && !known.contains(guest));
+        let guests = reach([person].into_iter(), steps).into_iter().filter(|&it| it != person);
+        guests.filter_map(|it| Some((it, self.seats.standing_seat(it)?.generation))).collect()
     }
 
     /// It is wary no more once it is a member, and has nobody left to ask about.
