@@ -12,6 +12,7 @@ The other readers got the message later, and refused the key. The heir compared 
 ## Fix
 
 An heir who is given a message without its key greets the sender, once in a run. The door is as it was.
+A first try only put the sender among those to be greeted. That mended the group of ten, and failed for three senders of four in one of forty. It now tells the sender at once too.
 
 ## What is left
 
