@@ -57,6 +57,7 @@ class Arrival(NamedTuple):
 @dataclass
 class Log:
     person: str = ""
+    started_at: float = 0
     kept: dict[str, tuple[float, Arrival | None]] = field(default_factory=dict)
     shown: dict[str, float] = field(default_factory=dict)
     tries: dict[tuple[str, str], list[Try]] = field(default_factory=lambda: defaultdict(list))
@@ -86,15 +87,19 @@ class Usage(NamedTuple):
     flushes: int
 
 
+def read_time(line: str) -> float:
+    return datetime.fromisoformat(line[:27]).timestamp() * 1e3
+
+
 def read_log(path: Path) -> Log:
     log, came_at, arrival = Log(), 0.0, None
     for line in path.read_text().splitlines():
-        head, _, said = line.partition(" hops: ")
+        said = line.partition(" hops: ")[2]
         if not said:
             if started := re.search(r"started id=(\w{8})", line):
-                log.person = started[1]
+                log.person, log.started_at = started[1], read_time(line)
             continue
-        at = datetime.fromisoformat(head[:27]).timestamp() * 1e3
+        at = read_time(line)
         match said.split():
             case ["reads", waited]:
                 came_at = at - int(waited) / 1e3
@@ -141,7 +146,8 @@ def follow(logs: dict[str, Log], log: Log, author: Log, reading: Reading) -> Non
 
 def read_readings(history: Path, logs: dict[str, Log]) -> tuple[list[Reading], float, float]:
     """All that can be followed, quickest first, and when the load began and ended by the wall clock."""
-    nodes, calls, sends, seen, phases = [], {}, {}, [], {}
+    nodes: list[Log] = []
+    calls, sends, seen, phases = {}, {}, [], {}
     with history.open() as lines:
         for line in lines:
             if '{"event"' in line and '"shown"' not in line:
@@ -162,6 +168,8 @@ def read_readings(history: Path, logs: dict[str, Log]) -> tuple[list[Reading], f
     readings = []
     for at, log, message in seen:
         due, author = sends[message]
+        if origin + due < max(log.started_at, author.started_at) < origin + at:
+            continue
         reading = Reading(at - due, origin + due, message, defaultdict(float), [])
         kept_at, shown_at = log.kept[message][0], log.shown[message]
         durable_at = min(log.durable_at(kept_at), shown_at)

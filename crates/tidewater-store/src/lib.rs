@@ -11,7 +11,8 @@
 //!                              journal-N               rows.db        files in DIR/store/
 //! ```
 //!
-//! - A **sync** appends one sealed record to the *journal*: two copies, one `fdatasync`.
+//! - A **sync** appends one sealed record to the *journal*: two copies, one `fdatasync`. A [light](Flush::light) one
+//!   waits for the first copy only.
 //! - A **fold** moves a whole journal's changes into the SQLCipher *database* in one transaction,
 //!   and removes that journal. It runs on its own thread, about once a minute on a busy node.
 //! - A **read** looks through the *layers* of changes that are not folded yet, and then into the
@@ -38,6 +39,7 @@ mod block;
 mod changes;
 mod cipher;
 mod database;
+mod direct;
 mod engine;
 mod error;
 mod folder;

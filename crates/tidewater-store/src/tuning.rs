@@ -22,6 +22,9 @@ const FOLD_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs
 /// system has no new size or blocks to make durable.
 pub(crate) const STRIPE_BYTES: usize = 16 << 10;
 
+/// What a bad sector spoils, and a multiple of any disk's sector.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
 /// What a page of 4,096 holds beside SQLCipher's 80 bytes and SQLite's own.
 pub(crate) const BLOCK_BYTES: usize = 3976;
 

@@ -88,13 +88,22 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-int fsync(int fd) {
+static void begin_sync(int fd) {
     char path[PATH_MAX];
     int log = open(control(path, "syncs"), O_WRONLY | O_CREAT | O_APPEND, 0600);
     dprintf(log, "%s\n", path_of(fd, path));
     close(log);
     for (long hangs = 0; read_control("hang", &hangs, &hangs) && hangs;) usleep(10000);
+}
+
+int fsync(int fd) {
+    begin_sync(fd);
     return REAL(fsync)(fd);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
+    if (fcntl(fd, F_GETFL) & O_DSYNC) begin_sync(fd);
+    return REAL(pwrite64)(fd, bytes, length, offset);
 }
 
 int fdatasync(int fd) { return fsync(fd); }

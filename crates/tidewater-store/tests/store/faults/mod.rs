@@ -22,7 +22,7 @@ use tempfile::TempDir;
 use tidewater_store::Store;
 
 use crate::workload::contents;
-use crate::{KEY, snapshot};
+use crate::{KEY, STRIPE, snapshot};
 
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/store/faults/shim.c");
@@ -127,6 +127,23 @@ fn a_power_cut_at_any_point_keeps_every_sync_and_tears_none() {
             assert_survives(files, chance, &mut rng, syncs.clone(), line);
         }
     });
+}
+
+#[test]
+fn a_full_sync_makes_the_second_copies_of_earlier_light_ones_durable() {
+    let (run, dir) = (Run::healthy(), tempfile::tempdir().unwrap());
+    run.replay(|files, _, line| {
+        if line == Note::Durable(15).to_string() {
+            files.lose_power(dir.path(), 0.0, &mut Rng::new());
+        }
+    });
+    for (path, mut bytes) in snapshot(dir.path()) {
+        if path.to_string_lossy().contains("journal-") {
+            bytes.chunks_mut(STRIPE).step_by(2).for_each(|first_copy| first_copy.fill(0));
+            fs::write(dir.path().join(path), bytes).unwrap();
+        }
+    }
+    assert!(contents(&Store::open(&dir.path().join("data"), &KEY).unwrap()) == state_after(15));
 }
 
 #[test]

@@ -91,6 +91,12 @@ impl FileSystem {
                 }
             }
             ["sync", _] => unsynced.drain(..).for_each(|step| durable.apply(&step)),
+            ["sync-range", _, start, length] => {
+                let start: usize = start.parse().unwrap();
+                let range = start..start + length.parse::<usize>().unwrap();
+                let is_in = |it: &mut Step| matches!(it, Step::Write { offset, .. } if range.contains(offset));
+                unsynced.extract_if(.., is_in).for_each(|step| durable.apply(&step));
+            }
             // As Linux does: the data stays readable, but no later sync will write it.
             ["failed-sync", _] if !*is_folder => {
                 unsynced.retain(|step| !matches!(step, Step::Write { .. }));

@@ -10,7 +10,9 @@ use tidewater_store::{Error, Store};
 use crate::KEY;
 use crate::workload::{Model, Write, contents};
 
-pub const SYNCS: usize = 12;
+pub const SYNCS: usize = 17;
+/// These are short, so that they share pages with each other and with the full one between them.
+const LIGHT: [usize; 4] = [13, 14, 16, 17];
 
 /// What the child adds to the shim's log.
 pub enum Note {
@@ -50,6 +52,9 @@ impl fmt::Display for Note {
 
 /// The writes of sync number `n`, from 1. Each makes a state that no other does.
 fn writes(n: usize) -> Vec<Write> {
+    if n >= LIGHT[0] {
+        return vec![Write::Put(b"syncs".to_vec(), vec![n as u8; 1100])];
+    }
     let mut rng = Rng::with_seed(n as u64);
     let mut writes: Vec<_> = (0..3).map(|_| Write::draw(&mut rng)).collect();
     writes.push(Write::Put(b"syncs".to_vec(), vec![n as u8; 500 * n]));
@@ -113,7 +118,7 @@ fn run_until_closed(dir: &Path) -> Result<usize, Error> {
 fn sync(store: &Store, n: usize) -> Result<(), Error> {
     writes(n).iter().for_each(|write| write.apply(&mut *store.disk()));
     Note::Begun(n).log();
-    store.commit().wait()?;
+    if LIGHT.contains(&n) { store.commit().light() } else { store.commit() }.wait()?;
     Note::Durable(n).log();
     Ok(())
 }

@@ -123,6 +123,12 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
         }
         fputc('\n', log_file);
     }
+    written = leave(allowed ? written : -1);
+    if (written <= 0 || !(fcntl(fd, F_GETFL) & O_DSYNC)) return written;
+    // It syncs its own bytes and no others. That counts as a call, and can fail by itself.
+    allowed = enter();
+    if (allowed) fprintf(log_file, "sync-range %llu %lld %zd\n", inode(fd), (long long)offset, written);
+    else fprintf(log_file, "failed-sync %llu\n", inode(fd));
     return leave(allowed ? written : -1);
 }
 
