@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::{process::setpriority_process, thread::gettid};
 use tidewater_verdict::history::{Offered, Vain};
 use tokio::{
     runtime::{self, Runtime},
@@ -32,6 +33,9 @@ use crate::{
 
 /// Enough for the events of a thousand nodes, and few enough to leave them the machine.
 const MOST_CLIENT_THREADS: usize = 8;
+/// Each stands for over a hundred clients. With one process's share of busy cores, it would read their
+/// events seconds late. This gives it nine shares, if the drill runs as root.
+const CLIENT_NICENESS: i32 = -10;
 
 /// Unmodified `tidewater` processes. Faults and errands go through its [`Runner`] methods.
 ///
@@ -69,6 +73,7 @@ impl Fleet {
             keepers: JoinSet::new(),
             runtime: runtime::Builder::new_multi_thread()
                 .worker_threads(threads)
+                .on_thread_start(|| _ = setpriority_process(Some(gettid()), CLIENT_NICENESS))
                 .enable_all()
                 .build()?,
             machines,

@@ -109,6 +109,8 @@ impl Drop for FaketimeLitter {
 pub fn tether(parent: i32, preload: Option<&Path>, command: &[OsString]) -> Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(process::getppid() == Pid::from_raw(parent), "the drill has ended already");
+    // The thread that has started this has a higher priority than a node is to have.
+    process::setpriority_process(None, process::getpriority_process(process::getppid())?)?;
     let (program, arguments) = command.split_first().context("no program was named")?;
     let preload = preload.map(|library| ("LD_PRELOAD", library));
     Err(std::process::Command::new(program).args(arguments).envs(preload).exec().into())
