@@ -28,9 +28,8 @@ impl Direct {
         None
     }
 
-    /// Writes from the start of a page, with zeros to the end of the last.
-    pub fn write_pages(&self, bytes: &[u8], offset: usize) -> io::Result<()> {
-        let length = bytes.len().next_multiple_of(PAGE_BYTES);
+    /// Writes `bytes` and then zeros, `length` in all. That and the `offset` must be whole pages.
+    pub fn write_pages(&self, bytes: &[u8], offset: usize, length: usize) -> io::Result<()> {
         let mut room = vec![0; length + PAGE_BYTES];
         let start = room.as_ptr().align_offset(PAGE_BYTES);
         let pages = &mut room[start..][..length];

@@ -22,6 +22,9 @@ const FOLD_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs
 /// system has no new size or blocks to make durable.
 pub(crate) const STRIPE_BYTES: usize = 16 << 10;
 
+/// Light syncs double the file, by up to this at a time. Each piece of a file costs the disk a request to free.
+pub(crate) const MOST_GROWTH_BYTES: usize = 16 * STRIPE_BYTES;
+
 /// What a bad sector spoils, and a multiple of any disk's sector.
 pub(crate) const PAGE_BYTES: usize = 4096;
 

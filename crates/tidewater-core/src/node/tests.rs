@@ -17,3 +17,27 @@ fn lives_that_start_from_one_disk_share_no_cursor_among_two_million_events_each(
     cursors.sort_unstable();
     assert!(cursors.windows(2).all(|pair| pair[1] - pair[0] > 2_000_000), "{cursors:?}");
 }
+
+#[test]
+fn only_a_sync_that_nothing_but_a_showing_waits_for_may_be_light() {
+    let now = Now { instant: Instant::default(), unix_s: 0 };
+    let (identity, config) =
+        (Identity::from_secret(&[1; 32]), Config::new(([127, 0, 0, 1], 9).into()));
+    let mut node = Node::open(identity, Box::<Rows>::default(), config, [1; 32], now).unwrap();
+    let sync = |node: &mut Node| {
+        let (is_light, mark) = (node.syncs_only_to_show(), node.begin_sync());
+        node.synced(now, mark);
+        is_light
+    };
+    let group = node.create_group(now, "River").unwrap();
+    assert!(!sync(&mut node));
+    node.send(now, group, Content { text: "Go".into(), ..Content::default() }, None).unwrap();
+    assert!(!sync(&mut node), "its own message");
+    let mut events = std::iter::from_fn(|| node.poll_event());
+    let shown = events.find(|it| matches!(it.what, api::Happening::Shown(_))).unwrap().what;
+    node.cx.records.emit(group, shown.clone());
+    assert!(sync(&mut node));
+    node.cx.records.emit(group, shown);
+    node.cx.records.sync_soon();
+    assert!(!sync(&mut node), "a message and its receipt");
+}

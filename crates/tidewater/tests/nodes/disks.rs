@@ -215,6 +215,22 @@ fn a_node_whose_disk_lied_about_its_last_syncs_keeps_the_rest_and_doubts_itself(
 }
 
 #[test]
+fn no_message_is_shown_that_a_hanging_disk_lacks() {
+    // Only three readers are asked for a receipt, so the syncs of the others are light.
+    let (base, readers) = (Node::start(), [(); 5].map(|()| Shimmed::start()));
+    let group = base.found(&readers.each_ref().map(|it| &it.node));
+    readers.iter().for_each(|it| it.node.accept(group));
+    base.await_saved(group, base.send(group, "first"));
+    readers.iter().for_each(|it| it.node.await_inbox(&["first"]));
+    readers.iter().for_each(|it| it.control("hang", 1));
+    base.send(group, "second");
+    std::thread::sleep(Duration::from_secs(1));
+    readers.iter().for_each(|it| assert_eq!(it.node.inbox(), ["first"]));
+    readers.iter().for_each(|it| it.control("hang", 0));
+    readers.iter().for_each(|it| it.node.await_inbox(&["first", "second"]));
+}
+
+#[test]
 fn no_view_has_a_removal_that_a_hanging_disk_lacks() {
     let (base, medic, boat) = (Node::start(), Node::start(), Shimmed::start());
     boat.node.accept(base.found(&[&boat.node]));
