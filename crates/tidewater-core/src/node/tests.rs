@@ -34,7 +34,7 @@ fn only_a_sync_that_nothing_but_a_showing_waits_for_may_be_light() {
     node.send(now, group, Content { text: "Go".into(), ..Content::default() }, None).unwrap();
     assert!(!sync(&mut node), "its own message");
     let mut events = std::iter::from_fn(|| node.poll_event());
-    let shown = events.find(|it| matches!(it.what, api::Happening::Shown(_))).unwrap().what;
+    let shown = api::Happening::Shown(events.find_map(|it| it.what.message().cloned()).unwrap());
     node.cx.records.emit(group, shown.clone());
     assert!(sync(&mut node));
     node.cx.records.emit(group, shown);
