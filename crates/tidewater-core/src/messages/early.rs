@@ -4,7 +4,7 @@
 //! one may have died with its holders, so the reader is kept waiting only for a while: then the
 //! sender's messages that are here fall *due*, and the inbox offers them ahead.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ pub struct Waiting {
     has_any: bool,
     /// When each sender's fall due.
     due_at: BTreeMap<PersonId, Instant>,
+    /// By how much that is brought forward.
+    pub haste: Duration,
 }
 
 impl Waiting {
@@ -47,7 +49,8 @@ impl Waiting {
         let senders = std::iter::successors(next(&all), after);
         let due_at = senders.map(|sender| (sender, now + tuning::URGENT_GAP_PATIENCE)).collect();
         let withheld = records.get(&Waiting::count_key(group)).unwrap_or(0);
-        Waiting { group, withheld, has_any: Waiting::is_any_filed(group, records), due_at }
+        let has_any = Waiting::is_any_filed(group, records);
+        Waiting { group, withheld, has_any, due_at, haste: Duration::ZERO }
     }
 
     /// How many the reader has not been offered.
@@ -56,7 +59,8 @@ impl Waiting {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.due_at.values().min().copied()
+        let first = self.due_at.values().min()?;
+        Some(Instant(first.0.saturating_sub(self.haste.as_micros() as u64)))
     }
 
     /// Files a message under the one that it lacks.
@@ -119,7 +123,7 @@ impl Waiting {
 
     /// The next message that has been withheld for long enough. It stays filed.
     pub fn next_due(&mut self, records: &mut Records, now: Instant) -> Option<Place> {
-        while let Some((&sender, _)) = self.due_at.iter().find(|&(_, &at)| at <= now) {
+        while let Some((&sender, _)) = self.due_at.iter().find(|&(_, &at)| at <= now + self.haste) {
             if let Some(early) = self.first_withheld(records, sender) {
                 self.release(records, &early);
                 return Some(early.place);

@@ -1,8 +1,8 @@
 //! One message under two numbers.
 //!
 //! A client may retry a send after its node has lost its disk. If the user has passed over all who hold
-//! the first sealing, the node can't know of that, and seals another under the same ID. So it marks what
-//! may be a *repeat*, and a reader gives only the one that comes first.
+//! the first sealing, or that is far back in a long backlog, the node can't know of it, and seals another under
+//! the same ID. So it marks what may be a *repeat*, and a reader gives only the one that comes first.
 
 use super::sealed::{Body, Envelope};
 use crate::{
@@ -12,8 +12,8 @@ use crate::{
     tuning,
 };
 
-/// The user of a node that has lost its disk goes on without some members.
-pub fn note_passed_over(records: &mut Records, group: GroupId, unix_s: u64) {
+/// The user of a node that has lost its disk goes on without some members, or the node without some of its messages.
+pub fn note_gap(records: &mut Records, group: GroupId, unix_s: u64) {
     records.put(&passed_over_key(group), &unix_s);
 }
 

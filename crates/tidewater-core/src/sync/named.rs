@@ -17,18 +17,23 @@ use crate::{
 };
 
 /// The names of some messages, oldest epoch first.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Names(pub BTreeSet<Place>);
 
 impl Names {
     /// The first of those that a peer has listed.
     pub fn decode(shelves: &[Wanted]) -> Names {
+        Names::first(tuning::RECENT_MESSAGES, shelves)
+    }
+
+    /// The same with another bound.
+    pub fn first(most: usize, shelves: &[Wanted]) -> Names {
         let none = Ranges::default();
         let runs = shelves.iter().flat_map(|it| it.held.iter().map(|held| (it.epoch, held)));
         let places = runs.flat_map(|(epoch, &Held { sender, run, ref counts })| {
             counts.without(&none).map(move |count| (epoch, sender, Number { run, count }))
         });
-        Names(places.take(tuning::RECENT_MESSAGES).collect())
+        Names(places.take(most).collect())
     }
 
     /// Their form on the wire.

@@ -5,7 +5,10 @@
 //! goes on until those are back. They may have expired, or follow one that is lost. So it is also
 //! enough that all has been fetched which that member has to give.
 //!
-//! Anyone can say that. So a node that knows of no loss has the member show one such message, which
+//! They come back in their turn, so after all that came before. Behind a long backlog that takes too long.
+//! The [last for each reader](super::latest::last_own) are then fetched first, and the next message follows those.
+//!
+//! Anyone can say that it has some. So a node that knows of no loss has the member show one such message, which
 //! bears its own signature. That puts it in doubt, and without that it waits only for a while.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -19,11 +22,20 @@ use crate::{
 #[derive(Default)]
 pub struct Returns {
     holders: BTreeMap<PersonId, Holder>,
+    /// The messages that the next one follows, though their turn has not come.
+    followed: Vec<Number>,
+    /// The most messages that anyone who has named those shares with this node. A member who shares
+    /// more may know of a reader's last that the others have never held.
+    most_shared: u64,
 }
 
 #[derive(Default)]
 struct Holder {
     ends: Vec<Number>,
+    /// How many messages it has said that the two share.
+    shared: u64,
+    /// Whether it has been asked for the last ones.
+    is_asked_for_last: bool,
     /// The pulls from it that have come to their end since it first answered.
     pulls: u8,
     /// How long the node had listened when it first asked for a proof,
@@ -36,9 +48,28 @@ struct Holder {
 
 impl Returns {
     /// A member has answered this start.
-    pub fn on_answer(&mut self, peer: PersonId, ends: &[Number]) {
-        self.holders.entry(peer).or_default().ends =
-            ends.iter().copied().take(tuning::LATEST_RUNS).collect();
+    pub fn on_answer(&mut self, peer: PersonId, ends: &[Number], shared: u64) {
+        let holder = self.holders.entry(peer).or_default();
+        holder.ends = ends.iter().copied().take(tuning::LATEST_RUNS).collect();
+        holder.shared = shared;
+    }
+
+    /// The next holder to ask for the last ones: whoever shares most, of those who are `far_ahead`.
+    pub fn next_to_ask(&mut self, far_ahead: impl Fn(PersonId, u64) -> bool) -> Option<PersonId> {
+        let unasked =
+            self.holders.iter_mut().filter(|(_, it)| it.has_more() && !it.is_asked_for_last);
+        let (&peer, holder) = unasked.max_by_key(|(_, it)| it.shared)?;
+        holder.is_asked_for_last = far_ahead(peer, holder.shared);
+        holder.is_asked_for_last.then_some(peer)
+    }
+
+    /// The next message will follow these, which are all that this holder has named.
+    pub fn on_followed(&mut self, peer: PersonId, ends: Vec<Number>) {
+        self.followed.extend(ends);
+        self.followed.sort_unstable();
+        self.followed.dedup();
+        let shared = self.holders.get(&peer).map_or(0, |it| it.shared);
+        self.most_shared = self.most_shared.max(shared);
     }
 
     pub fn has_answered(&self, peer: PersonId) -> bool {
@@ -57,7 +88,10 @@ impl Returns {
 
     /// All such peers, given which messages are back by now.
     pub fn holders(&mut self, is_back: impl Fn(Number) -> bool) -> Vec<PersonId> {
-        self.holders.values_mut().for_each(|holder| holder.ends.retain(|&end| !is_back(end)));
+        for Holder { ends, shared, .. } in self.holders.values_mut() {
+            let followed = if *shared <= self.most_shared { &self.followed[..] } else { &[] };
+            ends.retain(|end| !followed.contains(end) && !is_back(*end));
+        }
         self.holders.iter().filter(|(_, it)| it.has_more()).map(|(&peer, _)| peer).collect()
     }
 
@@ -91,7 +125,7 @@ impl Returns {
 
     /// The listening has ended.
     pub fn clear(&mut self) {
-        self.holders.clear();
+        *self = Returns::default();
     }
 }
 

@@ -17,3 +17,9 @@ pub const REMEMBERED_LEDGERS: usize = 32;
 /// How long a member has to show that it holds a message of this node's, when air is short. At 2 kbit/s
 /// an honest one can need over a minute.
 pub const STRAINED_PROOF_LIMIT: Duration = s(180);
+/// A backlog of more messages than this is long: with the usual ones it takes over one batch.
+pub const LONG_BACKLOG: u64 = 128;
+/// So many of its last messages go first, which fill a large screen.
+pub const LAST_SCREEN: usize = 64;
+/// So do this many urgent ones, which take about two seconds of the reference link.
+pub const LATEST_URGENT: usize = 1024;

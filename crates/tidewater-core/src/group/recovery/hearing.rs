@@ -8,6 +8,7 @@ use super::{
     doubt::Doubt,
     leavers::Leavers,
     listening::{Facts, Listening, Voice},
+    newest,
 };
 use crate::{
     context::Context,
@@ -80,7 +81,13 @@ impl Hearing {
     }
 
     /// Hands the listening what a hello has for it.
-    pub fn listen_to(&mut self, common: &mut Common, ledger: Sighting, hello: &Hello) {
+    pub fn listen_to(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        ledger: Sighting,
+        hello: &Hello,
+    ) {
         let Some(listening) = &mut self.listening else { return };
         if hello.echo == Some(self.challenge) {
             let voice = hello.listening.map_or(Voice::Sure, |_| Voice::Listening);
@@ -89,8 +96,10 @@ impl Hearing {
             // Someone who has only just lost their seat may be the one holder.
             let is_awaited = common.doubt.as_ref().is_some_and(|it| it.awaits(ledger.peer));
             if common.seats(ledger.peer) || is_awaited || self.leavers.has(ledger.peer) {
-                common.sync.returns.on_answer(ledger.peer, &hello.yours);
+                common.sync.returns.on_answer(ledger.peer, &hello.yours, hello.tally.count);
             }
+            let held = common.mail.archive.total_for(ledger.peer).count;
+            newest::on_backlog(cx, common, ledger.peer, hello.tally.count.saturating_sub(held));
         }
         let book = &common.keys.book;
         if let Some(pool) = hello.pool.as_ref().filter(|_| !common.is_small())
@@ -105,7 +114,7 @@ impl Hearing {
     pub fn on_erased(&mut self, common: &mut Common, peer: PersonId, echo: Option<Run>) {
         // They hold nothing, like anyone who has lost a disk.
         if self.listening.is_some() && self.leavers.has(peer) && echo == Some(self.challenge) {
-            common.sync.returns.on_answer(peer, &[]);
+            common.sync.returns.on_answer(peer, &[], 0);
         }
         if let Some((listening, doubt)) = self.listening.as_mut().zip(common.doubt.as_mut())
             && !common.keys.book.seats().stands(peer)
@@ -278,6 +287,7 @@ fn follow_up(cx: &mut Context, common: &mut Common, holders: &[PersonId], is_tur
         let pull = Box::new(Pull::new(Tally::unknown(), cx.now, false));
         common.emit(cx, GroupOutput::Fetch(holder, Want::Messages(pull)));
     }
+    newest::ask_for_own(cx, common);
     if is_turn_to_pool {
         common.emit(cx, GroupOutput::Rumour);
     }

@@ -9,11 +9,13 @@
 //! | [`leavers`] | Former members may be the only holders of its last messages. |
 //! | [`giver`] | An empty disk has its ledger on one peer's word. |
 //! | [`past`] | It then fetches what came before that. |
+//! | [`newest`] | Urgent messages, the last screen and its own last do not wait for a long backlog. |
 
 pub(crate) mod doubt;
 pub(super) mod giver;
 pub(super) mod hearing;
 mod leavers;
 pub(super) mod listening;
+pub(super) mod newest;
 pub(super) mod past;
 pub(super) mod reminders;

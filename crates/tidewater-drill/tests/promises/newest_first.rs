@@ -1,0 +1,183 @@
+//! What must not wait for a long backlog: urgent messages, the last screen, and a lost life's last words.
+
+use tidewater_core::{
+    GroupId,
+    api::{Content, Happening},
+    codec,
+    wire::{Answer, Frame, Talk},
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{has, late, ms, numbered, quick_link, reference_link, secs, settled, shown, tap};
+
+const AWAY: NodeIndex = 3;
+
+/// Nodes 0 and 1 write these messages. A thousand take four seconds of the reference link.
+fn chat(mesh: &mut Script, group: GroupId, numbers: std::ops::Range<usize>) {
+    for number in numbers {
+        mesh.send(number as NodeIndex % 2, group, &numbered(number, 700));
+        mesh.run_for(ms(100));
+    }
+}
+
+fn order(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) {
+    let content = Content { text: text.to_owned(), urgent: true, ..Content::default() };
+    mesh.command(by, |node, now| node.send(now, group, content, Some(text)));
+}
+
+/// Starts a node on the reference link, and lets it find its group.
+fn come_back(mesh: &mut Script, node: NodeIndex, group: GroupId) {
+    mesh.run_for(secs(5));
+    mesh.set_link(reference_link());
+    mesh.inflict(node, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.group(node, group).is_some());
+}
+
+/// The numbers of one sender's messages in a node's inbox.
+fn numbers(mesh: &Script, node: NodeIndex, group: GroupId, sender: usize) -> Vec<usize> {
+    let inbox = mesh.inbox(node, group);
+    let numbers = inbox.iter().filter_map(|it| it.trim_end_matches('~').parse().ok());
+    numbers.filter(|number| number % 2 == sender).collect()
+}
+
+#[test_case::test_matrix([1, 30])]
+fn urgent_messages_and_the_last_screen_come_in_three_seconds_behind_a_long_backlog(epochs: usize) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    for step in 0..30 {
+        order(&mut mesh, 0, group, &format!("order {step}"));
+        chat(&mut mesh, group, 100 * step..100 * (step + 1));
+        mesh.commit(2, group, u32::from(step + 1 < epochs));
+    }
+    come_back(&mut mesh, AWAY, group);
+    mesh.run_for(secs(3));
+    let orders = (0..30).map(|step| format!("order {step}"));
+    let given = [mesh.ahead(AWAY, group), mesh.inbox(AWAY, group)].concat();
+    for text in orders.clone().chain((2940..3000).map(|it| numbered(it, 700))) {
+        assert!(given.contains(&text), "{text:.12} has not come");
+    }
+    mesh.send(1, group, "live");
+    mesh.run_for(secs(2));
+    assert!(has(&mesh, AWAY, group, "live") && mesh.inbox(AWAY, group).len() < 2000);
+
+    mesh.run_for(secs(40));
+    for sender in 0..2 {
+        assert_eq!(numbers(&mesh, AWAY, group, sender), Vec::from_iter((sender..3000).step_by(2)));
+    }
+    assert_eq!(shown(&mesh, AWAY, group, "order"), Vec::from_iter(orders));
+    assert!(mesh.ahead(AWAY, group).len() < 100, "the backlog itself was offered ahead");
+}
+
+#[test]
+fn the_latest_order_of_each_of_eight_groups_comes_in_three_seconds() {
+    let mut mesh = Script::start(4);
+    let groups = [(); 8].map(|()| mesh.create_group(0..4));
+    mesh.run_for(secs(5));
+    mesh.inflict(AWAY, NodeFault::Kill);
+    for group in groups {
+        chat(&mut mesh, group, 0..300);
+        order(&mut mesh, 0, group, "evacuate");
+        chat(&mut mesh, group, 300..340);
+        (0..64).for_each(|number| _ = mesh.send(2, group, &format!("screen {number}")));
+    }
+    come_back(&mut mesh, AWAY, groups[0]);
+    mesh.run_for(secs(3));
+    for group in groups {
+        assert!(has(&mesh, AWAY, group, "evacuate") && has(&mesh, AWAY, group, "screen 63"));
+    }
+}
+
+#[test]
+fn a_removed_member_is_named_no_urgent_message_from_after_its_removal() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    chat(&mut mesh, group, 0..1000);
+    order(&mut mesh, 0, group, "for all");
+    mesh.run_for(secs(1));
+    let last_height = crate::head(&mesh, 0, group).height;
+    mesh.remove(0, group, AWAY);
+    mesh.run_for(secs(1));
+    order(&mut mesh, 0, group, "secret");
+    come_back(&mut mesh, AWAY, group);
+    let frames = tap(&mut mesh, AWAY);
+    mesh.run_for(secs(20));
+    let names = |bytes: Vec<u8>| match codec::decode(&bytes) {
+        Some(Frame::Talk(_, Talk::Answer(_, Answer::Latest(shelves)))) => shelves,
+        _ => Vec::new(),
+    };
+    let heights = frames.try_iter().flat_map(names).map(|shelf| shelf.epoch.height);
+    assert_eq!(heights.max(), Some(last_height));
+    assert!(has(&mesh, AWAY, group, "for all") && !has(&mesh, AWAY, group, "secret"));
+}
+
+#[test_case::test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+fn an_order_goes_out_in_three_seconds_after_a_lost_disk_behind_a_long_history(loss: NodeFault) {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Backup);
+    chat(&mut mesh, group, 0..3000);
+    // This reader will be given the order before the last of what came before it.
+    mesh.inflict(AWAY, NodeFault::Kill);
+    chat(&mut mesh, group, 3000..4000);
+    mesh.run_for(secs(1));
+    mesh.inflict(0, loss);
+    come_back(&mut mesh, 0, group);
+    mesh.inflict(AWAY, NodeFault::Start);
+    order(&mut mesh, 0, group, "4000");
+    mesh.run_for(secs(3));
+    assert!(mesh.inbox(1, group).last().unwrap() == "4000", "it has not gone out");
+
+    mesh.send(0, group, "4002");
+    mesh.run_for(secs(60));
+    mesh.send(0, group, "4004");
+    mesh.run_for(secs(3));
+    for reader in [1, AWAY] {
+        assert_eq!(numbers(&mesh, reader, group, 0), Vec::from_iter((0..=4004).step_by(2)));
+        assert_eq!(late(&mesh, reader, group), [""; 0]);
+    }
+}
+
+/// The sender's last messages do not list that reader, so they don't say what it has to be shown first.
+#[test]
+fn a_reader_who_was_out_meanwhile_is_shown_a_wiped_senders_old_message_before_its_new_one() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    mesh.send(0, group, "said before");
+    mesh.run_for(secs(1));
+    mesh.remove(0, group, AWAY);
+    mesh.run_for(secs(1));
+    chat(&mut mesh, group, 0..4000);
+    mesh.inflict(0, NodeFault::Wipe);
+    come_back(&mut mesh, 0, group);
+    mesh.wait_for(secs(3), |mesh| mesh.group(0, group).unwrap().waiting.is_none());
+    mesh.add(0, group, AWAY);
+    mesh.send(0, group, "said after");
+    mesh.run_for(secs(2));
+    let sealed = tidewater_core::forensics::sealed_messages(mesh.disk(0), group);
+    let last = sealed.iter().max_by_key(|it| it.envelope.epoch).unwrap();
+    let [(reader, _)] = last.envelope.except[..] else { panic!("one reader has another past") };
+    assert_eq!(Vec::from_iter(last.envelope.after_for(reader).iter().map(|it| it.count)), [1]);
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(AWAY, group), ["said before", "said after"]);
+}
+
+#[test]
+fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once() {
+    let (mut mesh, group) = settled(3, 3);
+    chat(&mut mesh, group, 0..3000);
+    let content = Content { text: "once".to_owned(), ..Content::default() };
+    let send = |mesh: &mut Script| {
+        mesh.command(0, |node, now| node.send(now, group, content.clone(), Some("key")))
+    };
+    let id = send(&mut mesh);
+    chat(&mut mesh, group, 3000..3100);
+    mesh.inflict(0, NodeFault::Wipe);
+    come_back(&mut mesh, 0, group);
+    assert_eq!(send(&mut mesh), id);
+    mesh.send(0, group, "once more");
+    mesh.run_for(secs(3));
+    assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
+    mesh.set_link(quick_link());
+    mesh.run_for(secs(30));
+    assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
+}
