@@ -33,6 +33,8 @@ pub struct Bookmark {
     pub is_out: bool,
     /// If the pages before had a [`Start`]: its root, and how much of its summary has come.
     pub start: Option<(UpdateId, u32)>,
+    /// Whether the page is to be short, so that it soon shows whether the rest is worth waiting for.
+    pub is_sample: bool,
 }
 
 /// Marks a page of a ledger that is sent whole from one update on: a waist, or one that its receiver has.

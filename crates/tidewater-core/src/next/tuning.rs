@@ -25,8 +25,8 @@ pub const KEYS_FIRST_PRICE: u32 = 3;
 pub const KEYS_FIRST_CREDIT: Duration = s(120);
 /// Meanwhile a listener asks this many members at a time.
 pub const LISTENED_AT_ONCE: usize = 3;
-/// Otherwise it asks this many in a round trip. With their handshakes that is 25 ms of a 2 Mbit/s radio.
-pub const ASKED_AT_ONCE: usize = 16;
+/// Otherwise this many questions are on their way. With their handshakes that is two thirds of a 2 Mbit/s radio.
+pub const ASKED_AT_ONCE: usize = 48;
 /// The first wait before a member is asked for keys again is no longer than this.
 pub const KEYS_BACKOFF: Duration = ms(200);
 

@@ -29,6 +29,8 @@ pub struct Ledgers {
     /// Those that were fetched, with this node's digest afterwards. While neither has changed
     /// there is nothing more to be had.
     fetched: VecDeque<(Sighting, LedgerDigest)>,
+    /// People without a seat who are halfway through a ledger, each with a member's update from it.
+    bearers: VecDeque<(PersonId, UpdateId)>,
 }
 
 impl Ledgers {
@@ -47,6 +49,18 @@ impl Ledgers {
         self.fetched.retain(|&(it, then)| then == mine.digest() && it != theirs);
         self.fetched.truncate(tuning::REMEMBERED_LEDGERS + 2 * mine.seats().all().count());
         self.fetched.push_front((theirs, mine.digest()));
+    }
+
+    /// A page from someone without a seat has had this update of a member's, which is new.
+    pub fn on_news(&mut self, peer: PersonId, update: UpdateId) {
+        self.bearers.retain(|it| it.0 != peer);
+        self.bearers.truncate(tuning::REMEMBERED_LEDGERS);
+        self.bearers.push_front((peer, update));
+    }
+
+    /// The last such update.
+    pub fn news_from(&self, peer: PersonId) -> Option<UpdateId> {
+        self.bearers.iter().find(|it| it.0 == peer).map(|it| it.1)
     }
 
     /// What was refused has to be looked at again.

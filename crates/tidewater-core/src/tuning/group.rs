@@ -69,12 +69,17 @@ pub const MOST_HEARD_IN_PERSON: usize = 36;
 pub const LISTEN_TRIPS: u32 = 16;
 /// or this on a fast one; and this long for a ledger that is on its way.
 pub const LISTEN_LIMITS: (Duration, Duration) = (s(4), s(20));
-/// Messages wait this long for one whose pages keep coming: about 5 MB at 64 kbit/s. Anyone who knows
-/// the group's ID can send such pages, so there has to be a limit.
+/// Messages wait this long for one whose pages keep coming: about 5 MB at 64 kbit/s. A member could
+/// send pages without end, so there has to be a limit.
 pub const GATHERING_LIMIT: Duration = s(600);
 /// A listener wakes this often, so that it can tell time in which it was suspended. A small part of
 /// the limits, since that much of each suspension is counted.
 pub const LISTEN_STEP: Duration = ms(500);
+/// An answer to a listener names up to this many heads, so that it need not ask for a ledger that it holds.
+pub const MOST_HEADS_SHOWN: usize = 8;
+/// The round trips for which a frame may outlive its sender's disk: as long as that one then takes to
+/// be found, fetch the group and answer.
+pub const LAST_WORD_TRIPS: u32 = 3;
 /// Listeners pool this many times within the shorter limit, at first. The largest group takes five.
 pub const POOL_ROUNDS: u32 = 16;
 /// The shortest wait when half of those who answer have just started too: two knocks.

@@ -99,5 +99,7 @@ pub const CLAIM_WAITS: (Duration, Duration) = (s(30 * 60), s(60 * 60));
 
 /// One page of a ledger, unless one update is longer: two seconds of the thinnest pipe.
 pub const LEDGER_PAGE_BYTES: usize = 64_000;
+/// The first that a listener asks of someone whom it does not clear: two seconds at 8 kbit/s.
+pub const SAMPLE_PAGE_BYTES: usize = 2000;
 /// A member who has not taken this node's ledger for this long, though in touch, has refused it.
 pub const REFUSAL_WAIT: Duration = s(3);

@@ -48,7 +48,7 @@ fn topic_of(item: &Item) -> &'static str {
 
 fn kind_of(talk: &Talk) -> (&'static str, &'static str) {
     match talk {
-        Talk::Hello(Hello { reminder: Some(it), .. }) if it.is_in_doubt => ("hello", "doubt"),
+        Talk::Hello(Hello { reminder: Some(it), .. }) if it.lost_ms.is_some() => ("hello", "doubt"),
         Talk::Hello(Hello { listening: Some(_), .. }) => ("hello", "listening"),
         Talk::Hello(Hello { echo: Some(_), .. }) => ("hello", "echo"),
         Talk::Hello(Hello { seat: None, .. } | Hello { you_stand: false, .. }) => {

@@ -7,7 +7,8 @@
 //!
 //! The answers do not come all at once. Between two of them a removal may pass to someone who has been
 //! heard, from someone who then loses it. One who drops it says so in its answer. One who loses its
-//! disk is in doubt itself, and one who dies is passed over. After either, everyone is heard once more.
+//! disk is in doubt itself, and one who dies is passed over. So whoever was asked before that
+//! is heard once more.
 //!
 //! A summary has only the IDs of those who have left. Each of them is *hidden*, and waited for, until the
 //! [past](crate::ledger::backfill) has come and shows who they are, and whether they can be a witness.
@@ -27,6 +28,7 @@ use crate::{
     ids::{GroupId, PersonId},
     ledger::{Ledger, LedgerDigest, book::Book, update::Update},
     records::{Key, Records, Table},
+    time::Instant,
     tuning,
 };
 
@@ -56,8 +58,10 @@ pub struct Row {
 pub struct Doubt {
     group: GroupId,
     row: Row,
-    /// Those who have answered since everyone was last asked, and whose ledgers are here.
-    heard: BTreeSet<PersonId>,
+    /// When each was first asked the present question. No answer to it is older than that.
+    asked: BTreeMap<PersonId, Instant>,
+    /// Those who have answered, and whose ledgers are here, each with when it had been asked.
+    heard: BTreeMap<PersonId, Instant>,
     /// The rest, and the ledger by which that was worked out.
     owed: Vec<PersonId>,
     ledger: Option<LedgerDigest>,
@@ -67,8 +71,8 @@ pub struct Doubt {
     searched_from: Option<u32>,
     /// Those who have answered that they are in doubt too.
     fellows: BTreeSet<PersonId>,
-    /// Whether an answer so far may be older than a removal that its giver alone now holds.
-    is_outdated: bool,
+    /// An answer from before then may be older than a removal that its giver alone now holds.
+    outdated_until: Option<Instant>,
 }
 
 impl Doubt {
@@ -114,8 +118,20 @@ impl Doubt {
     }
 
     fn new(group: GroupId, row: Row) -> Doubt {
-        let (heard, owed, ledger, hidden, searched_from, fellows, is_outdated) = Default::default();
-        Doubt { group, row, heard, owed, ledger, hidden, searched_from, fellows, is_outdated }
+        let (asked, heard, owed, ledger, hidden, searched_from, fellows) = Default::default();
+        let outdated_until = None;
+        Doubt {
+            group,
+            row,
+            asked,
+            heard,
+            owed,
+            ledger,
+            hidden,
+            searched_from,
+            fellows,
+            outdated_until,
+        }
     }
 
     /// It is settled.
@@ -173,7 +189,7 @@ impl Doubt {
         let room = MAX_MEMBERS.saturating_sub(self.row.left_behind.len());
         self.row.left_behind.extend(people.iter().take(room));
         records.put(&key(self.group), &self.row);
-        self.heard.retain(|it| !people.contains(it));
+        self.heard.retain(|it, _| !people.contains(it));
     }
 
     /// Whether this person stood only in a ledger that this node has given up.
@@ -187,32 +203,54 @@ impl Doubt {
         records.put(&key(self.group), &self.row);
     }
 
+    /// This person is being asked.
+    pub fn on_asked(&mut self, now: Instant, person: PersonId) {
+        self.asked.entry(person).or_insert(now);
+    }
+
+    /// Whether they have been asked the present question.
+    pub fn has_asked(&self, person: PersonId) -> bool {
+        self.asked.contains_key(&person)
+    }
+
     /// This person has answered, and all that may be taken of their ledger is here.
     pub fn on_heard(&mut self, person: PersonId) {
-        self.heard.insert(person);
+        self.heard.insert(person, self.asked.get(&person).copied().unwrap_or_default());
         self.ledger.take_if(|_| self.hidden.remove(&person));
         self.owed.retain(|&it| it != person);
     }
 
-    /// This person's answer says that it is in doubt too.
-    pub fn on_fellow(&mut self, person: PersonId) {
-        self.is_outdated |= self.awaits(person) && self.fellows.insert(person);
+    /// This person's answer says that it has lost its memory too. Whatever it had passed on had arrived by then.
+    pub fn on_fellow(&mut self, person: PersonId, silent_since: Instant) {
+        if self.awaits(person) && self.fellows.insert(person) {
+            self.outdated_until = self.outdated_until.max(Some(silent_since));
+        }
     }
 
-    /// Whether everyone has been heard, and must be once more.
-    pub fn needs_another_round(&self) -> bool {
+    /// Once everyone has been heard, strikes out the answers that are outdated, and gives those who
+    /// must now be asked a new question.
+    pub fn begin_another_round(&mut self) -> Vec<PersonId> {
         let is_only_a_fellow = self.heard.len() == 1 && self.row.passed_over.is_empty();
-        self.is_outdated && self.owed.is_empty() && !self.heard.is_empty() && !is_only_a_fellow
+        let is_due = |_: &mut Instant| self.owed.is_empty() && !is_only_a_fellow;
+        let Some(until) = self.outdated_until.take_if(is_due) else { return Vec::new() };
+        let outdated =
+            Vec::from_iter(self.heard.extract_if(.., |_, at| *at <= until).map(|it| it.0));
+        if !outdated.is_empty() {
+            (self.asked, self.ledger) = Default::default();
+        }
+        outdated
     }
 
     /// The answers so far count no more.
     pub fn forget_answers(&mut self) {
-        (self.heard, self.ledger, self.is_outdated) = Default::default();
+        (self.heard, self.ledger, self.outdated_until) = Default::default();
     }
 
     /// The user will not wait for this person.
-    pub fn pass_over(&mut self, records: &mut Records, person: PersonId) {
-        self.is_outdated |= self.awaits(person) && !self.heard.is_empty();
+    pub fn pass_over(&mut self, records: &mut Records, now: Instant, person: PersonId) {
+        if self.awaits(person) && !self.heard.is_empty() {
+            self.outdated_until = Some(now);
+        }
         self.row.passed_over.insert(person);
         if self.hidden.remove(&person) && self.hidden.is_empty() {
             self.row.unsearched = 0;
@@ -259,8 +297,9 @@ impl Doubt {
         let lately = ended(book).filter(|&seat| self.may_be_witness(cx, book, reports, seat));
         let mut lately = Vec::from_iter(lately.map(|(person, _)| person));
         let Row { unsearched, left_behind, passed_over, .. } = &self.row;
-        let is_owed =
-            |it: &PersonId| *it != cx.me && !self.heard.contains(it) && !passed_over.contains(it);
+        let is_owed = |it: &PersonId| {
+            *it != cx.me && !self.heard.contains_key(it) && !passed_over.contains(it)
+        };
         let most = if *unsearched > 0 { tuning::MOST_HIDDEN_NAMED } else { 0 };
         let hidden = book.summarised().filter(|it| !book.people().contains_key(it));
         self.hidden = hidden.filter(is_owed).take(most).collect();

@@ -17,7 +17,11 @@ use crate::{
     ledger::book::Book,
     messages::tally::Tally,
     seam::{Class, GroupOutput, GroupView, Output, Reach, View},
-    sync::{Topic, Want, ledgers::Sighting, pull::Pull},
+    sync::{
+        Topic, Want,
+        ledgers::{Ledgers, Sighting},
+        pull::Pull,
+    },
     time::Instant,
     tuning,
     wire::{Hello, Talk},
@@ -61,6 +65,13 @@ impl Hearing {
             doubt.forget_answers();
             listening.passed_over.clone_from(doubt.passed_over());
         }
+    }
+
+    /// The same for a disk that has just been found to be an image. No earlier answer counts.
+    pub fn listen_again(&mut self, cx: &mut Context, common: &mut Common) {
+        self.listen(cx.now, common, false);
+        self.unheld.clear();
+        self.challenge = cx.rng.random();
     }
 
     /// The same for a group that has just been fetched.
@@ -111,7 +122,13 @@ impl Hearing {
     }
 
     /// Someone who is out has deleted the group.
-    pub fn on_erased(&mut self, common: &mut Common, peer: PersonId, echo: Option<Run>) {
+    pub fn on_erased(
+        &mut self,
+        now: Instant,
+        common: &mut Common,
+        peer: PersonId,
+        echo: Option<Run>,
+    ) {
         // They hold nothing, like anyone who has lost a disk.
         if self.listening.is_some() && self.leavers.has(peer) && echo == Some(self.challenge) {
             common.sync.returns.on_answer(peer, &[], 0);
@@ -123,7 +140,7 @@ impl Hearing {
         {
             listening.on_answer(peer, Voice::Out);
             listening.on_ledger_held(peer);
-            doubt.on_fellow(peer);
+            doubt.on_fellow(peer, now);
             doubt.on_heard(peer);
         }
     }
@@ -164,20 +181,18 @@ impl Hearing {
         }
     }
 
-    /// Asks everyone once more, if the doubt calls for that.
+    /// Asks some once more, if the doubt calls for that.
     fn begin_another_round(&mut self, cx: &mut Context, common: &mut Common, reports: &Reports) {
-        let Some(doubt) = common.doubt.as_mut().filter(|it| it.needs_another_round()) else {
+        let Some(doubt) = &mut common.doubt else { return };
+        let outdated = doubt.begin_another_round();
+        if outdated.is_empty() {
             return;
-        };
-        doubt.forget_answers();
+        }
+        tracing::debug!(count = outdated.len(), "some must be heard once more");
         doubt.follow(cx, &mut common.keys.book, reports);
-        self.listening.iter_mut().for_each(Listening::forget_answers);
+        self.listening.iter_mut().for_each(|it| it.forget_answers(&outdated));
         self.unheld.clear();
         self.challenge = cx.rng.random();
-        // A user who has just passed someone over should not have to wait for a round.
-        for peer in Vec::from_iter(doubt.owed().into_iter().flatten().copied()) {
-            common.emit(cx, GroupOutput::Tell(peer));
-        }
         common.emit(cx, GroupOutput::Awaiting);
     }
 
@@ -236,7 +251,7 @@ impl Hearing {
             is_congested: net.is_congested(),
             is_seated,
             sources: &sources,
-            ledger_wait: ledger_wait(cx, &keys.book, mesh, listening),
+            ledger_wait: ledger_wait(cx, (&keys.book, &sync.ledgers), mesh, listening),
             awaits_leftovers: mail.outbox.has_leftovers()
                 && mesh.is_fetching(net, &[Topic::Messages]),
             patience,
@@ -295,15 +310,19 @@ fn follow_up(cx: &mut Context, common: &mut Common, holders: &[PersonId], is_tur
 
 /// How long messages wait for the ledger of someone who has yet to be heard, whatever the failure detector says.
 /// One page can fill a thin link for longer than that waits.
+///
+/// Anyone can send pages. So one without a seat must have shown a member's update that this node lacks.
 fn ledger_wait(
     cx: &Context,
-    book: &Book,
+    (book, ledgers): (&Book, &Ledgers),
     mesh: &impl GroupView,
     listening: &Listening,
 ) -> Duration {
     let is_awaited = |(peer, want): (PersonId, &Want)| {
         want.topic() == Topic::Ledger
             && listening.lacks_ledger_of(peer)
+            && (book.seats().stands(peer)
+                || ledgers.news_from(peer).is_some_and(|id| !book.has_all(&cx.records, &[id])))
             && !cx.organisation.is_revoked(peer)
             && cx.view().heard_at(peer).is_some_and(|at| cx.now - at < tuning::LISTEN_LIMITS.1)
     };

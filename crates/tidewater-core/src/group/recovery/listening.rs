@@ -246,9 +246,10 @@ impl Listening {
         self.answers.retain(|&it, answer| it != peer || answer.is_ledger_held);
     }
 
-    /// Everyone has to be heard once more.
-    pub fn forget_answers(&mut self) {
-        self.answers.clear();
+    /// These, in order of ID, have to be heard once more. So has anyone whose ledger has yet to come.
+    pub fn forget_answers(&mut self, outdated: &[PersonId]) {
+        self.answers
+            .retain(|it, answer| answer.is_ledger_held && outdated.binary_search(it).is_err());
         self.pool.clear();
         (self.asked_after, self.are_owed_overdue) = (self.waited, false);
     }

@@ -1,5 +1,6 @@
 //! What members tell each other so that one who has lost its memory can find that out, and make up for it.
 
+use super::doubt::was_deleted;
 use crate::{
     context::Context,
     epochs::header::Header,
@@ -10,7 +11,8 @@ use crate::{
     lives::{self, RunMark},
     messages::{Mail, sealed::Stub},
     records::{Key, Records, Table},
-    seam::{Class, Output},
+    seam::{Class, Output, View},
+    time::Instant,
     tuning,
     wire::{Hello, Reminder, Talk},
 };
@@ -20,15 +22,20 @@ pub fn draft(cx: &Context, common: &Common, peer: PersonId, asked: Option<&Hello
     let mut yours = runs_of(&cx.records, common.id, peer);
     let theirs = asked.and_then(|hello| hello.reminder.as_deref());
     yours.retain(|mark| theirs.is_none_or(|it| it.run != *mark));
-    let is_to_a_doubter = theirs.is_some_and(|it| it.is_in_doubt) && common.knows(peer);
+    let is_to_a_doubter = theirs.is_some_and(|it| it.lost_ms.is_some()) && common.knows(peer);
     let book = &common.keys.book;
     let dropped = || book.dropped_removals().chain(book.seats_after_recalls(&cx.records));
     let dropped = is_to_a_doubter.then(dropped).into_iter().flatten();
+    // A disk is lost between two runs, but a group can be deleted at any time.
+    let lost_at = || if was_deleted(&cx.records, common.id) { cx.now } else { cx.lives.marked_at };
+    let differs = asked.is_some_and(|it| it.listening.is_some() && it.ledger != book.digest());
+    let heads = differs.then(|| book.heads()).filter(|it| it.len() <= tuning::MOST_HEADS_SHOWN);
     Reminder {
         run: cx.lives.mark,
         descent: cx.lives.descent.clone(),
         yours,
-        is_in_doubt: common.is_in_doubt(),
+        lost_ms: common.is_in_doubt().then(|| (cx.now - lost_at()).as_millis() as u32),
+        heads: heads.unwrap_or_default(),
         dropped: dropped.take(tuning::MOST_UNTOLD).collect(),
         ages: (is_to_a_doubter && common.seats(peer)).then(|| common.vintage.ages(cx.unix_s)),
     }
@@ -55,8 +62,22 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
             common.vintage.on_ages(ages, cx.unix_s);
         }
         common.ask_about(cx, peer, it.dropped.iter().copied().take(tuning::MOST_UNTOLD));
-        common.doubt.iter_mut().filter(|_| it.is_in_doubt).for_each(|doubt| doubt.on_fellow(peer));
+        if let Some((doubt, lost_ms)) = common.doubt.as_mut().zip(it.lost_ms) {
+            // What its lost life sent last may have been on its way for a while longer.
+            let lost_at = Instant(cx.now.0.saturating_sub(1000 * u64::from(lost_ms)));
+            doubt.on_fellow(peer, cx.now.min(lost_at + cx.view().trips(tuning::LAST_WORD_TRIPS)));
+        }
     }
+}
+
+/// Whether a hello names the heads of its ledger, and this member has them all. Hundreds who have left may
+/// each have another, and to ask them one by one would take seconds.
+pub fn shows_held_ledger(cx: &Context, common: &Common, hello: &Hello) -> bool {
+    let heads = hello.reminder.as_ref().map_or(&[][..], |it| &it.heads);
+    (1..=tuning::MOST_HEADS_SHOWN).contains(&heads.len())
+        && common.seats(cx.me)
+        && crate::ledger::digest(heads) == hello.ledger
+        && common.keys.book.has_all(&cx.records, heads)
 }
 
 /// Shows a member the message of its own that it was told is here: see [`returns`](crate::sync::returns).

@@ -22,7 +22,20 @@ impl Book {
     pub fn bookmark(&self, me: PersonId, peer: PersonId) -> Bookmark {
         let mut bookmark = self.gathering.bookmark(&self.ledger, peer);
         self.history.describe(&self.ledger, &mut bookmark);
-        Bookmark { is_out: !self.seats().stands(me), ..bookmark }
+        let is_out = !self.seats().stands(me);
+        let is_sample = !is_out
+            && !self.has_heard_all
+            && !self.seats().stands(peer)
+            && bookmark.resume.is_none();
+        Bookmark { is_out, is_sample: is_sample && bookmark.start.is_none(), ..bookmark }
+    }
+
+    /// An update in a page that has been gathered, which goes on from this ledger and is a member's.
+    pub fn members_news_in(&self, records: &Records, page: &Offer) -> Option<UpdateId> {
+        page.start.as_ref().is_none_or(|it| self.has_all(records, &[it.root])).then_some(())?;
+        let by_members =
+            page.updates.iter().filter(|it| self.seats.stands_under(it.author, it.under));
+        by_members.map(|it| it.id()).rfind(|&id| !self.has_all(records, &[id]))
     }
 
     /// The answer to such a request, under the join `seat`.

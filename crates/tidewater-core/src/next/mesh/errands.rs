@@ -67,19 +67,24 @@ pub fn ask_around(
     // Many who start together would each dial everyone, across the same thin link.
     let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
     let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
-    let is_busy = |&&it: &&PersonId| {
-        is_dear(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
+    let is_busy = |&it: &PersonId| {
+        hellos.awaits(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
     };
+    let busy = Vec::from_iter(ring.others().iter().copied().filter(is_busy));
     let room =
-        tuning::LISTENED_AT_ONCE.saturating_sub(ring.others().iter().filter(is_busy).count());
+        tuning::LISTENED_AT_ONCE.saturating_sub(busy.iter().filter(|&&it| is_dear(it)).count());
     let dear =
         Vec::from_iter(asked.extract_if(.., |it| is_dear(*it) && net.reach(*it) < Reach::Down));
     let pause = net.trips(1).clamp(tuning::ECHO_WAITS.0, tuning::RESTLESS_ROUND);
     // Too many at once would queue at this node's own radio, and each repeat its answer for want of an ack.
     let cheap = Vec::from_iter(asked.extract_if(.., |it| net.reach(*it) < Reach::Down));
-    asked.extend(cheap.iter().take(tuning::ASKED_AT_ONCE));
-    let has_more = dear.len() > room || cheap.len() > tuning::ASKED_AT_ONCE;
-    let wait = if has_more { pause } else { tuning::RESTLESS_ROUND };
+    let cheap_room = tuning::ASKED_AT_ONCE.saturating_sub(busy.len());
+    asked.extend(cheap.iter().take(cheap_room));
+    let wait = match () {
+        _ if cheap.len() > cheap_room => pause / 2,
+        _ if dear.len() > room => pause,
+        _ => tuning::RESTLESS_ROUND,
+    };
     asked.extend(dear.into_iter().sample(&mut cx.rng, room));
     for &peer in &asked {
         if cx.transport.view().reach(peer) < Reach::Down {
@@ -204,8 +209,9 @@ pub fn is_pooled(cx: &Context, common: &Common, hellos: &Hellos, peer: PersonId)
 /// hello counts as that: on a full channel there is nearly always some other frame in line.
 pub fn is_askable(cx: &Context, common: &Common, peer: PersonId) -> bool {
     let patience = tuning::RESTLESS_ROUND.max(cx.transport.trips(tuning::ASK_TRIPS));
+    let is_new = common.doubt.as_ref().is_some_and(|it| !it.has_asked(peer) && it.awaits(peer));
     !link::has_frame_for(cx, peer, |it| it.is_hello && it.group == common.id)
-        && common.mesh.gossip.greeted_at(peer).is_none_or(|at| cx.now - at >= patience)
+        && (is_new || common.mesh.gossip.greeted_at(peer).is_none_or(|at| cx.now - at >= patience))
 }
 
 /// Greets a few of the outsiders with whom an account is open, and says whether any of that is pressing.
