@@ -113,7 +113,9 @@ struct Fetch {
     /// The updates that it has sent, in order.
     sent: Vec<UpdateId>,
     seat: Option<UpdateId>,
-    /// If it is sending its ledger whole: the summary so far, and the updates. They follow nothing
+    /// The update that its pages begin at, if they name one.
+    root: Option<UpdateId>,
+    /// If this node lacks that: the summary so far, and the updates. They follow nothing
     /// that this node need have, so they are not shared.
     whole: Option<(Start, Box<Gathering>)>,
     /// Of all those, also the ones that were held already, so that no fetch goes on for ever.
@@ -139,11 +141,12 @@ impl Gathering {
     pub fn bookmark(&self, ledger: &Ledger, peer: PersonId) -> Bookmark {
         let gathered = doubling_back(self.updates.len(), 0).map(|at| self.updates[at].0);
         let fetch = self.fetches.get(&peer);
-        let start = fetch.and_then(|fetch| fetch.whole.as_ref());
+        // No summary is needed of a root that is here.
+        let had = |it: &Fetch| it.whole.as_ref().map_or(u32::MAX, |it| it.0.summary.len() as u32);
         Bookmark {
             landmarks: ledger.landmarks().into_iter().chain(gathered).collect(),
             resume: fetch.and_then(|fetch| fetch.sent.last().copied()),
-            start: start.map(|(start, _)| (start.root, start.summary.len() as u32)),
+            start: fetch.and_then(|fetch| Some((fetch.root?, had(fetch)))),
             ..Bookmark::default()
         }
     }
@@ -158,10 +161,12 @@ impl Gathering {
     ) -> Gathered {
         // A peer vouches under one join for all that it offers, and begins at one root.
         let root = page.start.as_ref().map(|start| start.root);
-        let is_same =
-            |it: &Fetch| it.seat == page.seat && it.whole.as_ref().map(|it| it.0.root) == root;
-        let whole = root.map(|root| (Start { root, ..Start::default() }, Box::default()));
-        let fresh = Fetch { sent: Vec::new(), seat: page.seat, whole, weight: 0, heard_at: now };
+        let is_same = |it: &Fetch| it.seat == page.seat && it.root == root;
+        let whole = root.filter(|&root| !self.has(held, root));
+        let whole =
+            whole.map(|root| (Start { root, offset: 0, summary: Vec::new() }, Box::default()));
+        let (sent, seat) = (Vec::new(), page.seat);
+        let fresh = Fetch { sent, seat, root, whole, weight: 0, heard_at: now };
         let fetch = self.fetches.remove(&peer).filter(is_same).unwrap_or(fresh);
         let mut fetch = Fetch { heard_at: now, ..fetch };
         let mut whole = fetch.whole.take();
@@ -170,7 +175,7 @@ impl Gathering {
             None => self.keep(held, &mut fetch, page),
         };
         fetch.whole = whole;
-        let own = if root.is_some() { self.weight() } else { 0 } + fetch.weight;
+        let own = if fetch.whole.is_some() { self.weight() } else { 0 } + fetch.weight;
         let is_full = self.weight().max(own) > room;
         let gathered = if is_sound.is_none() {
             Gathered::Astray

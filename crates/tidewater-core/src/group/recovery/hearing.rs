@@ -280,6 +280,8 @@ impl Hearing {
         let is_over =
             |it: &mut Listening| it.poll(cx.now, &facts) && is_due && it.waited() >= least;
         let has_ended = self.listening.take_if(is_over).is_some();
+        let is_young = |it: &Listening| it.waited() < tuning::LISTEN_LIMITS.0;
+        sync.is_starting = self.listening.as_ref().is_some_and(is_young);
         if has_ended {
             sync.returns.clear();
         }
