@@ -25,8 +25,10 @@ pub const KEYS_FIRST_PRICE: u32 = 3;
 pub const KEYS_FIRST_CREDIT: Duration = s(120);
 /// Meanwhile a listener asks this many members at a time.
 pub const LISTENED_AT_ONCE: usize = 3;
-/// Otherwise this many questions are on their way. With their handshakes that is two thirds of a 2 Mbit/s radio.
-pub const ASKED_AT_ONCE: usize = 48;
+/// Otherwise it asks this many at a time. With their handshakes that is 25 ms of a 2 Mbit/s radio.
+pub const ASKED_AT_ONCE: usize = 16;
+/// An answer that takes less than this, with its handshake, has met no queue to speak of.
+pub const PROMPT_ANSWER: Duration = ms(500);
 /// The first wait before a member is asked for keys again is no longer than this.
 pub const KEYS_BACKOFF: Duration = ms(200);
 

@@ -71,20 +71,18 @@ pub fn ask_around(
         hellos.awaits(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
     };
     let busy = Vec::from_iter(ring.others().iter().copied().filter(is_busy));
-    let room =
-        tuning::LISTENED_AT_ONCE.saturating_sub(busy.iter().filter(|&&it| is_dear(it)).count());
+    let room = (tuning::LISTENED_AT_ONCE + common.mesh.prompt_answers)
+        .saturating_sub(busy.iter().filter(|&&it| is_dear(it)).count());
     let dear =
         Vec::from_iter(asked.extract_if(.., |it| is_dear(*it) && net.reach(*it) < Reach::Down));
     let pause = net.trips(1).clamp(tuning::ECHO_WAITS.0, tuning::RESTLESS_ROUND);
     // Too many at once would queue at this node's own radio, and each repeat its answer for want of an ack.
     let cheap = Vec::from_iter(asked.extract_if(.., |it| net.reach(*it) < Reach::Down));
-    let cheap_room = tuning::ASKED_AT_ONCE.saturating_sub(busy.len());
+    let cheap_room =
+        (tuning::ASKED_AT_ONCE + common.mesh.prompt_answers).saturating_sub(busy.len());
     asked.extend(cheap.iter().take(cheap_room));
-    let wait = match () {
-        _ if cheap.len() > cheap_room => pause / 2,
-        _ if dear.len() > room => pause,
-        _ => tuning::RESTLESS_ROUND,
-    };
+    let has_more = dear.len() > room || cheap.len() > cheap_room;
+    let wait = if has_more { pause / 2 } else { tuning::RESTLESS_ROUND };
     asked.extend(dear.into_iter().sample(&mut cx.rng, room));
     for &peer in &asked {
         if cx.transport.view().reach(peer) < Reach::Down {
@@ -102,6 +100,17 @@ pub fn ask_around(
     seek_through_members(cx, common, &unreached);
     let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
     (is_waiting && has_hope).then_some(wait)
+}
+
+/// A peer has answered the listening. Each prompt answer makes room for one more question at a time, so a
+/// node that has to hear hundreds soon fills its link. Late ones take that back.
+pub fn on_answered(cx: &Context, mesh: &mut Mesh, peer: PersonId) {
+    let is_prompt =
+        mesh.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < tuning::PROMPT_ANSWER);
+    mesh.prompt_answers = match is_prompt {
+        true => (mesh.prompt_answers + 1).min(2 * tuning::ASKED_AT_ONCE),
+        false => mesh.prompt_answers * 3 / 4,
+    };
 }
 
 /// Whom to ask for those who are overdue. If a whole place has started together, its first few members

@@ -38,6 +38,9 @@ pub fn on_hello(
         return;
     }
     common.mesh.on_sign(cx, peer);
+    if hello.echo.is_some() && common.is_in_doubt() {
+        super::errands::on_answered(cx, &mut common.mesh, peer);
+    }
     if hellos.shares_keys_with(cx, common, peer) {
         let is_told = |at| {
             common

@@ -113,6 +113,8 @@ pub struct Mesh {
     compared: [u8; 16],
     /// The last map that was fetched. It may differ from this one for good, if it is about another roster.
     fetched_map: PlacesDigest,
+    /// How many more questions than usual a node in doubt may have on their way.
+    prompt_answers: usize,
     /// The head and the map when that was last stored.
     stored: Option<(EpochTag, PlacesDigest)>,
     pulse: Pulse,
@@ -154,6 +156,7 @@ impl Mesh {
             differing: BTreeMap::new(),
             compared: [0; 16],
             fetched_map: PlacesDigest::default(),
+            prompt_answers: 0,
             has_committed: false,
             stored: None,
             pulse: Pulse::default(),
