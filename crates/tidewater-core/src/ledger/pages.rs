@@ -115,7 +115,7 @@ struct Fetch {
     seat: Option<UpdateId>,
     /// The update that its pages begin at, if they name one.
     root: Option<UpdateId>,
-    /// If this node lacks that: the summary so far, and the updates. They follow nothing
+    /// If that is new or has a summary: the summary so far, and the updates. They follow nothing
     /// that this node need have, so they are not shared.
     whole: Option<(Start, Box<Gathering>)>,
     /// Of all those, also the ones that were held already, so that no fetch goes on for ever.
@@ -141,8 +141,7 @@ impl Gathering {
     pub fn bookmark(&self, ledger: &Ledger, peer: PersonId) -> Bookmark {
         let gathered = doubling_back(self.updates.len(), 0).map(|at| self.updates[at].0);
         let fetch = self.fetches.get(&peer);
-        // No summary is needed of a root that is here.
-        let had = |it: &Fetch| it.whole.as_ref().map_or(u32::MAX, |it| it.0.summary.len() as u32);
+        let had = |it: &Fetch| it.whole.as_ref().map_or(0, |it| it.0.summary.len() as u32);
         Bookmark {
             landmarks: ledger.landmarks().into_iter().chain(gathered).collect(),
             resume: fetch.and_then(|fetch| fetch.sent.last().copied()),
@@ -162,7 +161,8 @@ impl Gathering {
         // A peer vouches under one join for all that it offers, and begins at one root.
         let root = page.start.as_ref().map(|start| start.root);
         let is_same = |it: &Fetch| it.seat == page.seat && it.root == root;
-        let whole = root.filter(|&root| !self.has(held, root));
+        let is_bare = page.start.as_ref().is_some_and(|it| it.offset == 0 && it.summary.is_empty());
+        let whole = root.filter(|&root| !(is_bare && self.has(held, root)));
         let whole =
             whole.map(|root| (Start { root, offset: 0, summary: Vec::new() }, Box::default()));
         let (sent, seat) = (Vec::new(), page.seat);

@@ -85,7 +85,10 @@ fn a_backlog_is_counted_down_truthfully() {
     while counts.last() != Some(&0) {
         let count = to_go(&mesh, group);
         // A message that has just come is not shown until it is synced.
-        let unshown = |mesh: &Script| (texts.len() - mesh.inbox(AWAY, group).len()) as u64;
+        let unshown = |mesh: &Script| {
+            let given = [mesh.inbox(AWAY, group), mesh.ahead(AWAY, group)].concat();
+            (texts.len() - std::collections::BTreeSet::from_iter(given).len()) as u64
+        };
         let before_the_sync = unshown(&mesh);
         mesh.run_for(Duration::from_micros(2 * SYNC_TIME));
         assert!([before_the_sync, unshown(&mesh)].contains(&count), "{count} after {counts:?}");
