@@ -18,7 +18,13 @@ use crate::{
 };
 
 /// The reminder for a hello, which may be the answer to one that was `asked` by a listener.
-pub fn draft(cx: &Context, common: &Common, peer: PersonId, asked: Option<&Hello>) -> Reminder {
+pub fn draft(
+    cx: &Context,
+    common: &Common,
+    peer: PersonId,
+    asked: Option<&Hello>,
+    is_listening: bool,
+) -> Reminder {
     let mut yours = runs_of(&cx.records, common.id, peer);
     let theirs = asked.and_then(|hello| hello.reminder.as_deref());
     yours.retain(|mark| theirs.is_none_or(|it| it.run != *mark));
@@ -28,7 +34,8 @@ pub fn draft(cx: &Context, common: &Common, peer: PersonId, asked: Option<&Hello
     let dropped = is_to_a_doubter.then(dropped).into_iter().flatten();
     // A disk is lost between two runs, but a group can be deleted at any time.
     let lost_at = || if was_deleted(&cx.records, common.id) { cx.now } else { cx.lives.marked_at };
-    let differs = asked.is_some_and(|it| it.listening.is_some() && it.ledger != book.digest());
+    let differs = is_listening
+        || asked.is_some_and(|it| it.listening.is_some() && it.ledger != book.digest());
     let heads = differs.then(|| book.heads()).filter(|it| it.len() <= tuning::MOST_HEADS_SHOWN);
     Reminder {
         run: cx.lives.mark,
@@ -71,7 +78,8 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
 }
 
 /// Whether a hello names the heads of its ledger, and this member has them all. Hundreds who have left may
-/// each have another, and to ask them one by one would take seconds.
+/// each have another, and to ask them one by one would take seconds. And a returner, who knows none of
+/// an asker's latest updates, would answer each with its whole ledger.
 pub fn shows_held_ledger(cx: &Context, common: &Common, hello: &Hello) -> bool {
     let heads = hello.reminder.as_ref().map_or(&[][..], |it| &it.heads);
     (1..=tuning::MOST_HEADS_SHOWN).contains(&heads.len())
