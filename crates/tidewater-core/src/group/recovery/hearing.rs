@@ -14,7 +14,7 @@ use crate::{
     context::Context,
     group::{common::Common, reports::Reports},
     ids::{PersonId, Run},
-    ledger::book::Book,
+    ledger::{LedgerDigest, book::Book},
     messages::tally::Tally,
     seam::{Class, GroupOutput, GroupView, Output, Reach, View},
     sync::{
@@ -36,6 +36,8 @@ pub struct Hearing {
     unheld: BTreeMap<PersonId, Sighting>,
     has_yet_to_listen: bool,
     leavers: Leavers,
+    /// The ledger by which it last worked out whom to hear.
+    ledger: Option<LedgerDigest>,
 }
 
 impl Hearing {
@@ -46,6 +48,7 @@ impl Hearing {
             unheld: BTreeMap::new(),
             has_yet_to_listen: false,
             leavers: Leavers::default(),
+            ledger: None,
         }
     }
 
@@ -208,6 +211,11 @@ impl Hearing {
         // Someone who was hidden and has been heard makes room for the next.
         self.follow_doubt(cx, common, reports);
         self.begin_another_round(cx, common, reports);
+        // A returner's ledger brings other people to ask. Later changes can wait for a round.
+        let digest = common.keys.book.digest();
+        if self.ledger.replace(digest).is_some_and(|it| it != digest) && common.sync.is_starting {
+            common.emit(cx, GroupOutput::Awaiting);
+        }
         sources
     }
 
