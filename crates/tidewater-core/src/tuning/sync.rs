@@ -23,5 +23,3 @@ pub const LONG_BACKLOG: u64 = 128;
 pub const LAST_SCREEN: usize = 64;
 /// So do this many urgent ones, which take about two seconds of the reference link.
 pub const LATEST_URGENT: usize = 1024;
-/// A pull that gains no more than this is no sign of a partition.
-pub const TRICKLE: usize = 16;

@@ -29,27 +29,27 @@ fn time_to_write(mesh: &mut Script, group: GroupId, nodes: &[NodeIndex]) -> Dura
     }
 }
 
-/// Nodes 5 and 6 suffer these faults. Then thirty of sixty members are removed, one in each thirteen epochs.
+/// Nodes 5 and 6 suffer these faults. Then thirty of seventy members are removed, one in each thirteen epochs.
 fn away_for_400_epochs(seed: u64, faults: [NodeFault; 2]) -> (Script, GroupId) {
-    let (mut mesh, group) = settled_on(Script::start_with(seed, 61, quick_link()), 60);
-    mesh.inflict(60, NodeFault::Kill);
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 71, quick_link()), 70);
+    mesh.inflict(70, NodeFault::Kill);
     for (node, fault) in (5..).zip(faults) {
         mesh.inflict(node, NodeFault::Backup);
         mesh.inflict(node, fault);
     }
-    for leaver in 30..60 {
+    for leaver in 40..70 {
         for by in 0..4 {
             mesh.refresh((leaver + 7 * by) % 23 + 7, group);
             mesh.run_for(ms(300));
-            mesh.add(by, group, 60);
+            mesh.add(by, group, 70);
             mesh.run_for(ms(300));
-            mesh.remove(by, group, 60);
+            mesh.remove(by, group, 70);
             mesh.run_for(ms(300));
         }
         mesh.remove(0, group, leaver);
         mesh.run_for(ms(300));
     }
-    mesh.inflict(60, NodeFault::Start);
+    mesh.inflict(70, NodeFault::Start);
     mesh.run_for(secs(20));
     mesh.set_link(reference_link());
     mesh.run_for(secs(20));
