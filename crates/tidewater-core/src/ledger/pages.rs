@@ -163,8 +163,7 @@ impl Gathering {
         let is_same = |it: &Fetch| it.seat == page.seat && it.root == root;
         let is_bare = page.start.as_ref().is_some_and(|it| it.offset == 0 && it.summary.is_empty());
         let whole = root.filter(|&root| !(is_bare && self.has(held, root)));
-        let whole =
-            whole.map(|root| (Start { root, offset: 0, summary: Vec::new() }, Box::default()));
+        let whole = whole.map(|root| (Start { root, ..Start::default() }, Box::default()));
         let (sent, seat) = (Vec::new(), page.seat);
         let fresh = Fetch { sent, seat, root, whole, weight: 0, heard_at: now };
         let fetch = self.fetches.remove(&peer).filter(is_same).unwrap_or(fresh);

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Content, Happening},
+    api::Content,
     codec,
     wire::{Answer, Frame, Talk},
 };

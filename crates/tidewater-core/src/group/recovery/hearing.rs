@@ -288,21 +288,27 @@ impl Hearing {
         let is_over =
             |it: &mut Listening| it.poll(cx.now, &facts) && is_due && it.waited() >= least;
         let has_ended = self.listening.take_if(is_over).is_some();
-        let is_young = |it: &Listening| it.waited() < tuning::LISTEN_LIMITS.0;
-        sync.is_starting = self.listening.as_ref().is_some_and(is_young);
-        if has_ended {
-            sync.returns.clear();
-        }
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }
-        self.unheld.retain(|_, _| !has_ended);
-        self.has_yet_to_listen = has_ended && !is_seated;
-        if let Some(doubt) = doubt.take_if(|_| has_ended && is_seated) {
-            doubt.end(cx, &mut keys.book);
-        }
+        self.conclude(cx, common, has_ended);
         follow_up(cx, common, &asked, is_turn_to_pool);
         has_ended
+    }
+
+    /// Puts away what the listening has needed, if it `has_ended`.
+    fn conclude(&mut self, cx: &mut Context, common: &mut Common, has_ended: bool) {
+        let is_seated = common.seats(cx.me);
+        let is_young = |it: &Listening| it.waited() < tuning::LISTEN_LIMITS.0;
+        common.sync.is_starting = self.listening.as_ref().is_some_and(is_young);
+        self.has_yet_to_listen = has_ended && !is_seated;
+        if has_ended {
+            common.sync.returns.clear();
+            self.unheld.clear();
+        }
+        if let Some(doubt) = common.doubt.take_if(|_| has_ended && is_seated) {
+            doubt.end(cx, &mut common.keys.book);
+        }
     }
 }
 

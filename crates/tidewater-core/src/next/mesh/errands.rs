@@ -64,6 +64,33 @@ pub fn ask_around(
     let mut unreached = Vec::from_iter(asked.iter().copied().filter(is_unreached));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
+    let wait = keep_to_window(cx, common, hellos, &mut asked);
+    for &peer in &asked {
+        if cx.transport.view().reach(peer) < Reach::Down {
+            greetings::greet(cx, common, hellos, peer, Tone::Ask);
+        }
+    }
+    for &peer in &unreached {
+        common.mesh.gossip.forget(peer);
+        cx.transport.seek(peer, is_fresh(cx, common));
+    }
+    unreached.retain(|&peer| {
+        common.doubt.as_ref().is_some_and(|it| it.awaits(peer))
+            || hellos.listening().is_some_and(|it| it.leavers.contains(&peer))
+    });
+    seek_through_members(cx, common, &unreached);
+    let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
+    (is_waiting && has_hope).then_some(wait)
+}
+
+/// Keeps those of the `asked` for whom there is room now, and says how soon to ask again.
+fn keep_to_window(
+    cx: &mut Context,
+    common: &Common,
+    hellos: &Hellos,
+    asked: &mut Vec<PersonId>,
+) -> Duration {
+    let (net, Mesh { places, ring, .. }) = (cx.transport.view(), &common.mesh);
     // Many who start together would each dial everyone, across the same thin link.
     let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
     let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
@@ -82,24 +109,8 @@ pub fn ask_around(
         (tuning::ASKED_AT_ONCE + common.mesh.prompt_answers).saturating_sub(busy.len());
     asked.extend(cheap.iter().take(cheap_room));
     let has_more = dear.len() > room || cheap.len() > cheap_room;
-    let wait = if has_more { pause / 2 } else { tuning::RESTLESS_ROUND };
     asked.extend(dear.into_iter().sample(&mut cx.rng, room));
-    for &peer in &asked {
-        if cx.transport.view().reach(peer) < Reach::Down {
-            greetings::greet(cx, common, hellos, peer, Tone::Ask);
-        }
-    }
-    for &peer in &unreached {
-        common.mesh.gossip.forget(peer);
-        cx.transport.seek(peer, is_fresh(cx, common));
-    }
-    unreached.retain(|&peer| {
-        common.doubt.as_ref().is_some_and(|it| it.awaits(peer))
-            || hellos.listening().is_some_and(|it| it.leavers.contains(&peer))
-    });
-    seek_through_members(cx, common, &unreached);
-    let has_hope = is_fresh(cx, common) || asked.iter().any(|&it| cx.view().reach(it) == Reach::Up);
-    (is_waiting && has_hope).then_some(wait)
+    if has_more { pause / 2 } else { tuning::RESTLESS_ROUND }
 }
 
 /// A peer has answered the listening. Each prompt answer makes room for one more question at a time, so a
