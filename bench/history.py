@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the log, the export and `read` on a history of so many messages, and checks each answer.
+"""Times the everyday calls on a history of so many messages, and checks each answer.
 
 Two real nodes on loopback write the history by turns, and then a shift of up to 1,000 more messages.
 Every figure is the first node's, in milliseconds: the first run, and then the median and the worst of five more.
@@ -60,7 +60,7 @@ class Node:
         return json.loads(self.text(path, method, body))
 
     def cli(self, *words: str) -> str:
-        return subprocess.check_output([*self.program, *words], text=True)
+        return subprocess.check_output([*self.program, *words], text=True).strip()
 
     def follow(self) -> str:
         """What `read --follow` prints until it has reached the present."""
@@ -97,6 +97,46 @@ def measure(name: str, reports: int, work: Callable[[], str]) -> None:
     print(f"{name:44} {times[0]:7.0f} {statistics.median(times[1:]):7.0f} {max(times[1:]):7.0f}", flush=True)
 
 
+def measure_app(base: Node, group: str) -> None:
+    def search(words: str) -> str:
+        found = {"more": True, "entries": [], "before": 2**62}
+        while found["more"] and not found["entries"]:
+            found = base.call(f"/app/search?text={words}&before={found['before']}")
+        return json.dumps(found)
+
+    def page() -> str:
+        base.text("/app/conversations")
+        return json.dumps(base.call(f"/app/conversations/{group}/entries")["entries"][-2])
+
+    measure("the app's list and page", 1, page)
+    measure("search, a common word", 50, lambda: search("landing"))
+    measure("search, a word that is nowhere", 0, lambda: search("helicopter"))
+
+
+def measure_features(base: Node, joiner: Node, group: str, shift: int) -> None:
+    path, me = f"/groups/{group}", joiner.call("/me")
+    measure("send", 0, lambda: base.cli("send", group, "Copy"))
+    measure("status and group show", 0, lambda: base.cli("status") + base.cli("group", "show", group))
+    sent = base.cli("send", group, "Gate 4")
+    measure("correct", 0, lambda: base.cli("correct", group, sent, "Gate 9"))
+    measure("forward", 0, lambda: base.cli("forward", group, base.cli("send", group, "Copy"), group))
+    measure("brief, pinned and read", 1, lambda: base.cli("brief", group, "Report in") and base.cli("brief", group))
+    for number in range(100):
+        base.cli("map", "mark", group, f"29.{number},-95.3", "Report here")
+    measure("map show, 100 markers", 100, lambda: base.cli("map", "show", group))
+    base.call(f"{path}/members", "POST", {"cards": [me["card"]]})
+    last = [json.loads(it)["what"] for it in base.cli("read", "--json", "--last", str(shift)).splitlines()]
+    found = [it for what in last for it in what.values() if "content" in it and "landing" in it["content"]["text"]]
+    sharing = {"to": [me["id"]], "since_unix_s": found[0]["sent_at_unix_s"] - 1, "messages": [it["id"] for it in found]}
+    while base.call(path)["waiting"]:
+        time.sleep(0.05)
+    measure(f"a handover of {len(found)}", 0, lambda: base.text(f"{path}/handovers", "POST", sharing))
+    handover = base.call(f"{path}/handovers", "POST", sharing)["id"]
+    while handover not in joiner.text("/events?after=0"):
+        time.sleep(0.05)
+    measure("shared, all of it", len(found), lambda: joiner.cli("shared", group, handover))
+
+
 def main(program: str, messages: str, earlier: str = "") -> None:
     total = int(messages)
     shift = min(total, 1000)
@@ -117,6 +157,7 @@ def main(program: str, messages: str, earlier: str = "") -> None:
         start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         write(nodes, group, shift, LAST)
 
+        measure_app(base, group)
         for form in ["json", "csv", "html"]:
             path = f"/log?from={start}&format={form}"
             measure(f"a shift's log, API, {form}", shift, lambda: base.text(path))  # noqa: B023
@@ -128,6 +169,7 @@ def main(program: str, messages: str, earlier: str = "") -> None:
         measure("read, all", total, lambda: base.cli("read"))
         measure("the log of it all, command line, csv", total, lambda: base.cli("log", "--format", "csv"))
         measure("the export, API, csv", total, lambda: base.text(f"/app/conversations/{group}/export?format=csv"))
+        measure_features(base, Node(program, folder / "c", cleanup), group, shift + 140)
 
 
 if __name__ == "__main__":

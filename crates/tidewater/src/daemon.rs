@@ -95,6 +95,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     }
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
+    tokio::spawn(api::app::tending::follow(node.clone(), index.clone()));
     let device = Device { node, identity, folder, interfaces, discovery, index };
     let router =
         server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));

@@ -1,10 +1,10 @@
-//! Opens the index and brings it up to date, but only when the app asks something, and never on
-//! the node's thread. A node whose app is never opened has no index at all.
+//! Opens the index and brings it up to date, when the app asks something or the log is [far ahead](super::tending).
+//! That is never on the node's thread.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use axum::http::StatusCode;
@@ -29,9 +29,12 @@ use crate::{
 const EVENTS_PER_COMMIT: usize = 2048;
 
 /// Owns the index of one node.
+#[derive(Clone)]
 pub struct IndexKeeper {
     node: NodeHandle,
     file: Arc<Mutex<IndexFile>>,
+    /// Set once a client has asked anything in this run.
+    used: Arc<OnceLock<()>>,
 }
 
 impl IndexKeeper {
@@ -56,11 +59,30 @@ impl IndexKeeper {
             hindsight: None,
             fates: None,
         };
-        IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)) }
+        IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)), used: Arc::default() }
     }
 
     /// Runs `work` on an index that has every event which the node had when this was called.
     pub async fn ask(&self, work: IndexWork) -> Result<(), Problem> {
+        let is_first = self.used.set(()).is_ok();
+        let answer = self.run(work).await;
+        if is_first {
+            Handle::current().spawn(super::tending::prepare_search(self.clone()));
+        }
+        answer
+    }
+
+    /// Takes in the log. If no client has used the index, it then gives back its memory.
+    pub(super) async fn catch_up(&self) -> Result<(), Problem> {
+        let answer = self.run(Box::new(|_| Ok(()))).await;
+        let mut file = self.file.clone().lock_owned().await;
+        if self.used.get().is_none() {
+            spawn_blocking(move || (file.index, file.stand_in) = (None, None)).await.ok();
+        }
+        answer
+    }
+
+    pub(super) async fn run(&self, work: IndexWork) -> Result<(), Problem> {
         // Waiting here, and not on a thread, keeps a hundred callers from taking a hundred threads.
         let mut file = self.file.clone().lock_owned().await;
         // It comes first, since while the disk is away a new index would be made under its mount point.

@@ -11,6 +11,7 @@ mod hindsight;
 mod index;
 #[cfg(unix)]
 pub mod keeper;
+pub mod tending;
 
 use std::sync::mpsc;
 

@@ -129,3 +129,30 @@ fn the_only_admin_is_warned_on_leaving() {
     let left = tidewater(&base.data).args(["group", "leave", "ops"]).output().unwrap();
     assert!(String::from_utf8_lossy(&left.stderr).contains("you were its only admin"));
 }
+
+#[test]
+fn the_index_follows_a_long_log_before_the_app_asks_and_is_built_at_a_start_if_it_is_gone() {
+    let mut node = Node::start();
+    let (group, index) = (node.found(&[]), node.data.join("conversations.db"));
+    node.send(group, "the oldest");
+    assert!(!index.exists());
+    std::thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| {
+                (0..200).for_each(|_| _ = node.send_patiently(group, &json!({ "text": "more" })))
+            });
+        }
+    });
+    eventually("there is an index", || index.exists());
+    node.stop();
+    std::fs::remove_file(&index).unwrap();
+    node.start_again();
+    eventually("there is one again", || index.exists());
+    assert_eq!(
+        node.api.get::<Value>("/v1/app/search?text=oldest").unwrap()["entries"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+}

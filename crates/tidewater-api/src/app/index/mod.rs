@@ -267,6 +267,24 @@ impl Index {
         search::find(self, scope, search)
     }
 
+    /// Reads some of the messages before an arrival for the sieve. Gives the one to go on before, if any.
+    pub fn trace_some(&self, before: i64) -> Result<Option<i64>> {
+        let sql = "SELECT arrival, what FROM entry WHERE arrival < ? ORDER BY arrival DESC LIMIT ?";
+        let mut older = self.sql(sql)?;
+        let page = older.query_map([before, EVENTS_PER_CALL as i64], |row| row.try_into())?;
+        let mut page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
+        let end = page.last().map(|it| it.0);
+        page.retain(|it| self.sieve.borrow().get(it.0).is_none());
+        for (&(arrival, _), event) in page.iter().zip(self.happenings(page.iter().map(|it| it.1))?)
+        {
+            event
+                .iter()
+                .filter_map(|it| it.what.message())
+                .for_each(|it| self.sieve.borrow_mut().note(arrival, it));
+        }
+        Ok(end.filter(|&it| self.sieve.borrow().reaches(it)))
+    }
+
     /// Makes what the user has done durable, since no event brings that back. It also empties the
     /// file's log, which has every earlier version of a draft.
     fn settle(&self) -> Result<()> {

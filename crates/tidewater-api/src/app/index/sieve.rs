@@ -3,14 +3,14 @@
 //! Each that has been read once leaves a few bytes in memory, which show most words to be absent from
 //! it. They are never on the disk, where a short text could be guessed from them after it was erased.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 
 use tidewater_core::{PersonId, api::Message};
 
 use super::folding::fold;
 
-/// No more messages are kept in mind, at about 100 bytes each. Others are read by every search.
-const MOST_TRACES: usize = 200_000;
+/// Only so many of the latest entries are kept in mind, at 40 bytes each. Others are read by every search.
+const MOST_TRACES: usize = 1 << 20;
 
 /// One bit for each run of three bytes in a folded text. Long texts share bits, so it errs only towards yes.
 #[derive(Clone, Copy, Default)]
@@ -54,23 +54,44 @@ pub(super) fn short_sender(person: PersonId) -> ShortSender {
 
 /// The traces of messages, by their entries' arrivals.
 #[derive(Default)]
-pub(super) struct Sieve(HashMap<i64, Trace>);
+pub(super) struct Sieve {
+    /// The latest first.
+    traces: VecDeque<Option<Trace>>,
+    latest: i64,
+}
 
 impl Sieve {
     pub fn note(&mut self, arrival: i64, message @ Message { content, sender, .. }: &Message) {
-        if self.0.len() >= MOST_TRACES {
-            // An arrival is given again if its transaction failed.
-            return self.forget(arrival);
+        for _ in (self.latest..arrival).take(if self.traces.is_empty() { 0 } else { MOST_TRACES }) {
+            self.traces.truncate(MOST_TRACES - 1);
+            self.traces.push_front(None);
         }
-        let (text, sender) = (Trigrams::of(&searched(message)), short_sender(*sender));
-        self.0.insert(arrival, Trace { text, sender, has_position: content.position.is_some() });
+        self.latest = self.latest.max(arrival);
+        if self.reaches(arrival) {
+            let (at, text) = (self.place(arrival), Trigrams::of(&searched(message)));
+            self.traces.resize_with(self.traces.len().max(at + 1), || None);
+            self.traces[at] = Some(Trace {
+                text,
+                sender: short_sender(*sender),
+                has_position: content.position.is_some(),
+            });
+        }
+    }
+
+    /// Whether an entry is late enough to be kept in mind.
+    pub fn reaches(&self, arrival: i64) -> bool {
+        self.latest - arrival < MOST_TRACES as i64
     }
 
     pub fn forget(&mut self, arrival: i64) {
-        self.0.remove(&arrival);
+        self.traces.get_mut(self.place(arrival)).map(Option::take);
     }
 
     pub fn get(&self, arrival: i64) -> Option<&Trace> {
-        self.0.get(&arrival)
+        self.traces.get(self.place(arrival))?.as_ref()
+    }
+
+    fn place(&self, arrival: i64) -> usize {
+        (self.latest - arrival).try_into().unwrap_or(usize::MAX)
     }
 }
