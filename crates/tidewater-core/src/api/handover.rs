@@ -29,6 +29,7 @@ pub struct Pin {
 /// A pin, as a member's node passes it on to joiners.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct PinCopy {
     /// The message that pinned it.
     pub of: MessageId,
@@ -69,6 +70,7 @@ pub struct Pinned {
 /// Makes a message's file a handover: earlier messages, which only these people can open.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Handover {
     /// Those people.
     pub to: Vec<PersonId>,
@@ -93,6 +95,7 @@ pub struct WrappedKey {
 /// A node's word to those who were given a handover, of corrections that they can't read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Outdated {
     /// For each message that no longer holds, a hash of its sender and its ID.
     pub marks: Vec<MessageId>,
