@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any
 
 WRITERS = 16
+LONGEST_LOG = 100_000
 LAST = "The last word"
 
 
@@ -167,7 +168,8 @@ def main(program: str, messages: str, earlier: str = "") -> None:
         measure("read --since", shift, lambda: base.cli("read", "--since", start))
         measure("read --follow, to the present", min(total, 999), base.follow)
         measure("read, all", total, lambda: base.cli("read"))
-        measure("the log of it all, command line, csv", total, lambda: base.cli("log", "--format", "csv"))
+        if total <= LONGEST_LOG:
+            measure("the log of it all, command line, csv", total, lambda: base.cli("log", "--format", "csv"))
         measure("the export, API, csv", total, lambda: base.text(f"/app/conversations/{group}/export?format=csv"))
         measure_features(base, Node(program, folder / "c", cleanup), group, shift + 140)
 

@@ -53,3 +53,29 @@ The ledger has the profiles until it is folded, so the names of whoever has had 
 - **A position** is two numeric columns in the log. In the export it keeps its one cell and loses the apostrophe, since the node wrote it and it holds only digits.
 - **The export keeps its six columns,** and what is new goes into its notes.
 - **`read --follow`** begins 1,000 messages from the end, since no reading of everything can be quick. With `--json` it begins at the start as before.
+
+## Before the user asks
+
+The app's index was built only when the app asked, so its first page on 100,000 messages took 7,765 ms. It now follows the log once that is 4,096 events ahead, and is closed again if no app is open: 161 ms, and 264 on a million.
+Following each event was not tried. It would cost every node a second database write for each message.
+
+A search's sieve is only in memory, since a short text could be guessed from it after it was erased. It is now filled from when the app is opened, at 40 bytes a message and not 100, for a million and not 200,000.
+A search for a rare word in those first seconds still waits for it. Filling it at each start would cost that memory on nodes whose app is never opened.
+
+The figures before that, on a quieter machine:
+
+| | 100 messages | 100,000 |
+|---|--:|--:|
+| A shift's log by the API, as CSV. JSON and the page are alike | 4, 4 | 32, 36 |
+| The same at the command line | 10, 13 | 42, 48 |
+| The same in the app, from the tap to the saved file (three runs, three nodes) | 81, 83 | 239, 251 |
+| The same, to the page drawn in a new tab and closed again | 300, 328 | 639, 771 |
+| The last 20 by the API | 2, 3 | 4, 4 |
+| `read --last 20` | 8, 9 | 11, 12 |
+| `read --since`, a shift | 10, 11 | 52, 57 |
+| `read --follow`, to the present | 12, 14 | 79, 85 |
+| `read`, all | 12, 12 | 4,465, 4,762 |
+| The log of it all, at the command line | 10, 14 | 2,884, 3,446 |
+| The export by the API | 4, 6 | 2,634, 3,327 |
+| Its first run, which builds the app's index | 34 | 9,816 |
+| The export in the app (one run) | 220 | 2,796 |
