@@ -29,6 +29,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [map](map.md) | How does a position reach everyone without entering the history, or reaching someone removed? |
 | | [corrections](corrections.md) | Which version of a message holds, and which answer to an order, whatever the order of arrival? |
 | | [files](files.md) | How does a photo reach everyone and last, without holding up text? |
+| | [mail](mail.md) | What may a node believe of a bundle that anyone could have kept, and what must it write? |
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network link](network-link.md) | How does the next layer pace, repair and find peers, and what is left to do there? |

@@ -4,6 +4,7 @@ import re
 import unittest
 from pathlib import Path
 
+import mail
 import protocol
 from encoding import Refused
 from protocol import LEAF, Epoch
@@ -85,6 +86,20 @@ def ledger_vectors():
     }
 
 
+LETTERHEAD = dict(group=GROUP, writer=ALICE, seat=b"\x11" * 20, card=b"\x0d" * 8, mark=bytes(13), serial=1_800_000_000)
+
+
+def letter(epoch):
+    return LETTERHEAD, b"\x05" + protocol.U64.encode(epoch.tag["height"]) + epoch.tag["hash"]
+
+
+def stick(epoch):
+    keys = [MAIL_LEAF["mail_key"], mail.identity_key(CAROL)]
+    bundle = mail.seal(SEEDS[0], letter(epoch), ("Group", GROUP), keys, EPHEMERAL)
+    lead = len(bundle).to_bytes(4, "little") + (300).to_bytes(4, "little") + mail.stick_check(bundle, 300)
+    return mail.HEADER + lead + bundle + mail.END
+
+
 def damaged(data):
     """With one bit changed, in each byte in turn."""
     return (data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] for at in range(len(data)))
@@ -102,6 +117,7 @@ class Vectors(unittest.TestCase):
             "leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], BOBS_LEAF),
             "leaf_hash": protocol.leaf_hash(BOBS_LEAF),
             "mail_leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], MAIL_LEAF),
+            "stick": stick(epoch),
             "header": header(),
             "epoch_hash": epoch.hash,
             "root_hash": Epoch(GROUP, header(crowd, height=0, parent=None, keep_s=None), crowd).hash,
@@ -125,6 +141,18 @@ class Vectors(unittest.TestCase):
         for name, (body, _) in zip(["message", "full_message", "extended_message"], messages(self.epoch)):
             read = self.epoch.open_message(key, VECTORS[name])
             self.assertEqual(read, (BOB, VECTORS[f"{name}_id"], body))
+
+    def test_it_opens_the_nodes_bundle_with_a_mail_key_or_an_identity_and_no_byte_of_the_file_can_change(self):
+        (bundle,) = mail.bundles_in(VECTORS["stick"])
+        bob = MAIL_LEAF["mail_key"], protocol.HPKE.kem.derive_key_pair(MAIL_SECRET).private_key
+        carol, alice = ((mail.identity_key(protocol.person_of(it)), mail.identity_private(it)) for it in SEEDS[::-2])
+        for reader in (bob, carol):
+            self.assertEqual(mail.open_bundle(bundle, ("Group", GROUP), *reader), letter(self.epoch))
+        self.assertRaises(Refused, mail.open_bundle, bundle, ("Group", GROUP), *alice)
+        for data in list(damaged(bundle))[:120]:
+            self.assertRaises(Refused, mail.open_bundle, data, ("Group", GROUP), *bob)
+        for data in damaged(VECTORS["stick"]):
+            self.assertRaises(Refused, list, mail.bundles_in(data))
 
     def test_a_list_of_extensions_that_is_empty_cut_short_or_too_long_does_not_open(self):
         body = next(messages(self.epoch))[0]

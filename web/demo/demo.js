@@ -98,6 +98,7 @@ function Steps({ mesh }) {
       ${step("split", "1. Split the mesh", !mesh.split, "Each side can still talk, but not to the other.")}
       ${step("change", "2. Change members", mesh.split, "On both sides. You can also do it in the apps.")}
       ${step("heal", "3. Heal the mesh", mesh.split, "One branch wins, with all the changes.")}
+      ${step("carry", "Or carry the mail", mesh.split, "The same with no link: a file goes there and back.")}
     </ol>
     <p class="hint">Then open "Log of the shift", below either app's groups, to print it all.</p>
     ${error && html`<p class="problem" role="alert">${error}</p>`}

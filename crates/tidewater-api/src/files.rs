@@ -24,7 +24,7 @@ use super::{
 const MAX_UPLOAD_BYTES: usize = MAX_FILE_BYTES.div_ceil(3) * 4 + MAX_BODY_BYTES;
 
 /// A file is another person's work. Whatever it is or is called, no browser is to show or run it.
-const INERT: [(HeaderName, &str); 4] = [
+pub(super) const INERT: [(HeaderName, &str); 4] = [
     (header::CONTENT_TYPE, "application/octet-stream"),
     (header::CONTENT_DISPOSITION, "attachment"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -14,6 +14,7 @@ pub mod handover;
 pub mod host;
 pub mod log;
 pub mod logbook;
+pub mod mail;
 pub mod map;
 pub mod messages;
 pub mod names;
@@ -80,6 +81,7 @@ pub fn routes() -> Routes {
         .merge(groups::routes())
         .merge(messages::routes())
         .merge(files::routes())
+        .merge(mail::routes())
         .merge(corrections::routes())
         .merge(handover::routes())
         .merge(forwards::routes())

@@ -111,6 +111,10 @@ impl From<Error> for Problem {
             Error::BadSharing => (StatusCode::BAD_REQUEST, "bad_hours"),
             Error::BadMarker => (StatusCode::BAD_REQUEST, "bad_marker"),
             Error::MapFull => (StatusCode::CONFLICT, "map_full"),
+            Error::NotMail => (StatusCode::BAD_REQUEST, "not_mail"),
+            Error::OtherMailVersion => (StatusCode::BAD_REQUEST, "other_mail_version"),
+            Error::OwnCarrier => (StatusCode::BAD_REQUEST, "own_carrier"),
+            Error::TooManyCarriers => (StatusCode::CONFLICT, "too_many_carriers"),
             Error::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Error::DiskFull => (StatusCode::SERVICE_UNAVAILABLE, "disk_full"),
         };

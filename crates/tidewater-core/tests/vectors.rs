@@ -21,6 +21,11 @@ use tidewater_core::{
         summary::Summary,
         update::{Action, Cause, Invite, Terms, Update},
     },
+    mail::{
+        bundle::{Addressee, Bundle},
+        letter::{Enclosure, Letter, Letterhead},
+        stick,
+    },
     messages::sealed::{After, Body, Envelope, Sealed},
 };
 
@@ -175,6 +180,17 @@ fn tap() -> Signed<Update> {
     update(Action::Tap(vec![Invite { profile: Signed::new(&bob, profile), generation: 2 }]))
 }
 
+fn stick() -> Vec<u8> {
+    let ([alice, _, carol], seat) = (people(), Some(UpdateId([0x11; _])));
+    let (writer, card, mark, serial) = (alice.id(), [0x0d; _], Default::default(), 1_800_000_000);
+    let mut letter = Letter::new(Letterhead { group: GROUP, writer, seat, card, mark, serial });
+    letter.enclose(&Enclosure::Head(child().tag()));
+    let identity = ed25519_dalek::VerifyingKey::from_bytes(&carol.id().0).unwrap();
+    let keys = [mail_secret().public(), identity.to_montgomery().to_bytes()];
+    let bundle = Bundle::seal(&alice, &letter, (Addressee::Group(GROUP), &keys), Repeat(0x0e));
+    [stick::HEADER, &stick::record(&codec::encode(&bundle), 300), stick::END].concat()
+}
+
 /// The last bytes of a summary that has these three.
 fn formers() -> Vec<u8> {
     let causes = [None, Some(Cause::Ordinary), Some(Cause::Distrust)];
@@ -204,6 +220,7 @@ fn the_node_makes_the_documents_vectors() {
         ("leaf", codec::encode(&leaf)),
         ("leaf_hash", leaf.hash().into()),
         ("mail_leaf", codec::encode(&mail_leaf())),
+        ("stick", stick()),
         ("header", codec::encode(&child.header)),
         ("epoch_hash", child.id.hash.0.into()),
         ("root_hash", root().id.hash.0.into()),

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::api::Event;
-use ureq::{Agent, Body, http};
+use ureq::{Agent, AsSendBody, Body, SendBody, http};
 
 use crate::{
     api::Problem,
@@ -36,7 +36,7 @@ impl Client {
         })?;
         // A proxy from the environment would be handed the token and the messages.
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        let agent = config.timeout_recv_response(Some(PATIENCE)).build().into();
+        let agent = config.build().into();
         Ok(Client { agent, endpoint })
     }
 
@@ -75,6 +75,17 @@ impl Client {
         Ok(self.request("GET", path, Vec::new())?.into_reader())
     }
 
+    /// The same by a `POST`.
+    pub fn post_for_bytes(&self, path: &str) -> Result<impl Read + use<>> {
+        Ok(self.request("POST", path, Vec::new())?.into_reader())
+    }
+
+    /// `POST`s bytes of any length, and waits for as long as the node takes over them.
+    pub fn upload<T: DeserializeOwned>(&self, path: &str, bytes: &mut dyn Read) -> Result<T> {
+        let body = ("application/octet-stream", SendBody::from_reader(bytes));
+        json(self.send(("POST", path), body, None)?)
+    }
+
     /// The events after a cursor, then each new one as it comes. It ends when the node does.
     pub fn follow(&self, after: u64) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
         let body = self.request("GET", &format!("/v1/events/stream?after={after}"), Vec::new())?;
@@ -85,14 +96,24 @@ impl Client {
     }
 
     fn request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Body> {
+        self.send((method, path), ("application/json", body), Some(PATIENCE))
+    }
+
+    fn send(
+        &self,
+        (method, path): (&str, &str),
+        (kind, body): (&str, impl AsSendBody),
+        patience: Option<Duration>,
+    ) -> Result<Body> {
         let Endpoint { url, token, .. } = &self.endpoint;
         let request = http::Request::builder()
             .method(method)
             .uri(format!("{url}{path}"))
             .header("authorization", format!("Bearer {token}"))
-            .header("content-type", "application/json")
+            .header("content-type", kind)
             .body(body)?;
-        let response = self.agent.run(request);
+        let request = self.agent.configure_request(request).timeout_recv_response(patience);
+        let response = self.agent.run(request.build());
         let response = response.with_context(|| format!("the node at {url} does not answer"))?;
         let status = response.status();
         if !status.is_success() {

@@ -7,6 +7,7 @@ import { LANGUAGES, chooseLanguage, language, t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Code } from "../widgets/code.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
+import { Switch } from "../widgets/switch.js";
 import { Icon } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
 import { openAlarms } from "./alarms.js";
@@ -45,18 +46,12 @@ export function DiscoverySwitch() {
   const enabled = useAnswer("/discovery", state.revision)?.enabled;
   const toggle = () => run(() => api.put("/discovery", { enabled: !enabled }));
   return html`
-    <button
-      type="button"
-      class="row"
-      role="switch"
-      aria-checked=${Boolean(enabled)}
+    <${Switch}
+      label=${t.discovery}
+      note=${t.discoveryNote}
+      isOn=${Boolean(enabled)}
       onClick=${toggle}
-    >
-      <span class="lines"
-        ><span>${t.discovery}</span><small class="wraps">${t.discoveryNote}</small></span
-      >
-      <span class="switch" />
-    </button>
+    />
     <${Problem} error=${error} />
   `;
 }

@@ -103,14 +103,15 @@ async function credential() {
 async function send(method, path, body) {
   const sentWith = await credential();
   const headers = { authorization: `Bearer ${sentWith}` };
-  if (body) headers["content-type"] = "application/json";
+  const isFile = body instanceof Blob;
+  if (body) headers["content-type"] = isFile ? "application/octet-stream" : "application/json";
   let response;
   try {
     response = await fetch(path, {
       method,
       headers,
       signal: line.signal,
-      body: body && JSON.stringify(body),
+      body: isFile ? body : body && JSON.stringify(body),
     });
   } catch {
     pass = null;

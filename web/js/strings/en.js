@@ -869,6 +869,49 @@ export default {
     noRoom: "This device has no room for it. Ask your technician.",
   },
 
+  mail: {
+    title: "Mail",
+    note: "Mail reaches people to whom there is no link. Whoever carries it can't read it.",
+    heldBack: (group) =>
+      `${group} is waiting, so not all of it goes in the mail. Open it to see why.`,
+    byFile: "By a file",
+    write: "Write a file",
+    load: "Load a file",
+    working: "Working…",
+    written: "Take the file to the other camp, on a stick or any other way, and load it there.",
+    loaded: {
+      taken: (n) =>
+        `Loaded, with ${count(n, "new message or answer", "new messages and answers")}.`,
+      nothingNew: "There is nothing new in this file.",
+      notForYou: "This mail is not for you.",
+      carried: "This device now carries it for those whom it is for.",
+      incomplete: "Some of it could not be taken: storage is short, or earlier mail is missing.",
+      damaged: "Some of this file is damaged. Copy it again, or have it written anew.",
+      answer:
+        "Write a file to carry back. It tells the other camp what you have, and what you lack.",
+      empty: "This file has no mail in it.",
+    },
+    byCarrier: "By a box or a courier",
+    carriersNote: "A colleague nearby who carries mail appears here, and is used without a tap.",
+    states: {
+      visiting: "Exchanging mail…",
+      visited: "In reach.",
+      out_of_reach: "Out of reach.",
+      closed: "Does not carry mail.",
+      full: "Has no room.",
+    },
+    lastExchange: (ago) => `Last exchange: ${ago}.`,
+    exchange: "Exchange now",
+    forget: "Forget",
+    pasteCard: "To use anyone else, paste their card",
+    forOthers: "For others",
+    carry: "Carry mail",
+    carryNote: "This device is then a camp's box or, if you travel between camps, a courier.",
+    carrying: (n, size) => `Carrying ${count(n, "bundle")}, ${size}.`,
+    lastUsed: (ago) => `Last used: ${ago}.`,
+    stopCarrying: "Stop, and drop all this mail",
+  },
+
   errors: {
     bad_pin: "A brief has at most about 4,000 letters. Shorten it.",
     bad_handover:
@@ -879,6 +922,11 @@ export default {
       "Nothing was shared, since your messages still wait. Once they go, open that person among the members, and share from there.",
     not_forwarded: "That message can't be forwarded. It may have been corrected or withdrawn.",
     file_not_here: "Its file is not on this device yet. Fetch it first.",
+    not_mail: "This is not a file of mail. Choose the one that was written at the other camp.",
+    other_mail_version:
+      "Another version of Tidewater wrote this mail. Use the same one at both camps.",
+    own_carrier: "That is your own card. Give the card of the box or the courier.",
+    too_many_carriers: "This device uses as many boxes and couriers as it can. Forget one first.",
     no_answer: "Tidewater is not answering on this device. Start it, and try again.",
     out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",

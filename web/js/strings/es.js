@@ -884,6 +884,51 @@ export default {
     noRoom: "Este equipo no tiene espacio para él. Consulta a tu técnico.",
   },
 
+  mail: {
+    title: "Correo",
+    note: "El correo llega a las personas con las que no hay enlace. Quien lo lleva no puede leerlo.",
+    heldBack: (group) =>
+      `${group} está en espera, así que no todo va en el correo. Ábrelo para ver por qué.`,
+    byFile: "En un archivo",
+    write: "Crear un archivo",
+    load: "Cargar un archivo",
+    working: "En curso…",
+    written: "Lleva el archivo al otro campamento, en una memoria USB o como sea, y cárgalo allí.",
+    loaded: {
+      taken: (n) =>
+        `Cargado, con ${count(n, "mensaje o respuesta nuevos", "mensajes y respuestas nuevos")}.`,
+      nothingNew: "No hay nada nuevo en este archivo.",
+      notForYou: "Este correo no es para ti.",
+      carried: "Este dispositivo lo lleva ahora para sus destinatarios.",
+      incomplete: "Una parte no se pudo cargar: queda poco espacio, o falta correo anterior.",
+      damaged:
+        "Una parte de este archivo está dañada. Cópialo otra vez, o pide que lo creen de nuevo.",
+      answer:
+        "Crea un archivo para la vuelta. Le dice al otro campamento qué tienes y qué te falta.",
+      empty: "Este archivo no contiene correo.",
+    },
+    byCarrier: "Por un buzón o un mensajero",
+    carriersNote: "Si un colega cercano lleva correo, aparece aquí y se usa sin que hagas nada.",
+    states: {
+      visiting: "Intercambiando correo…",
+      visited: "Al alcance.",
+      out_of_reach: "Fuera de alcance.",
+      closed: "No lleva correo.",
+      full: "No tiene espacio.",
+    },
+    lastExchange: (ago) => `Último intercambio: ${ago}.`,
+    exchange: "Intercambiar ahora",
+    forget: "Olvidar",
+    pasteCard: "Para usar a otra persona, pega su tarjeta",
+    forOthers: "Para los demás",
+    carry: "Llevar correo",
+    carryNote:
+      "Este dispositivo hace entonces de buzón o, si viajas entre campamentos, de mensajero.",
+    carrying: (n, size) => `Lleva ${count(n, "paquete")}, ${size}.`,
+    lastUsed: (ago) => `Último uso: ${ago}.`,
+    stopCarrying: "Dejar de llevarlo y descartar todo este correo",
+  },
+
   errors: {
     bad_pin: "Un resumen tiene como mucho unas 4000 letras. Acórtalo.",
     bad_handover:
@@ -894,6 +939,12 @@ export default {
       "No se compartió nada, porque tus mensajes aún esperan. Cuando salgan, abre a esa persona entre los miembros y comparte desde ahí.",
     not_forwarded: "Ese mensaje no se puede reenviar. Puede que se haya corregido o retirado.",
     file_not_here: "Su archivo aún no está en este equipo. Tráelo primero.",
+    not_mail: "Este archivo no es de correo. Elige el que se creó en el otro campamento.",
+    other_mail_version:
+      "Este correo es de otra versión de Tidewater. Usa la misma en los dos campamentos.",
+    own_carrier: "Esa es tu propia tarjeta. Usa la del buzón o la del mensajero.",
+    too_many_carriers:
+      "Este dispositivo ya usa todos los buzones y mensajeros que puede. Olvida uno antes.",
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
     out_of_reach:
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",

@@ -3,6 +3,7 @@
 import { openLog } from "../dialogs/log.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
+import { MailRow } from "../mail/dialog.js";
 import { draftOf } from "../node/drafts.js";
 import { NOT_THEIRS, stalledIn } from "../node/outbox.js";
 import { acceptedGroups, go, state } from "../state.js";
@@ -49,10 +50,12 @@ export function GroupList() {
       </div>
       ${
         state.groups.length === 0
-          ? html`<div class="splash"><${FirstSteps} /></div>`
+          ? html`<div class="splash"><${FirstSteps} /></div>
+              <${MailRow} />`
           : html`<div class="scroll">
               ${rows(acceptedGroups().sort(byAttention))}
               ${acceptedGroups().length > 0 && html`<button class="row" onClick=${openLog}><${Icon} name="log" />${t.log.title}</button>`}
+              <${MailRow} />
               ${
                 requests.length > 0 &&
                 html`<h2 class="section">${t.requests}</h2>

@@ -26,6 +26,7 @@ const STROKES = {
   leave: "M10 4H5v16h5M10 12h10M16 8l4 4-4 4",
   log: "M5 3h14v18H5zM9 8h6M9 12h6M9 16h4",
   map: "M3 6l6-2 6 2 6-2v14l-6 2-6-2-6 2zM9 4v14M15 6v14",
+  mail: "M3 5h18v14H3zM3 6l9 7 9-7",
   mic: "M9 6a3 3 0 0 1 6 0v5a3 3 0 0 1-6 0zM5.5 11a6.5 6.5 0 0 0 13 0M12 17.5V21",
   order: "M6 21V4M6 4h13l-3 4.5 3 4.5H6",
   pause: "M9 6v12M15 6v12",

@@ -166,5 +166,6 @@ impl Message {
     pub fn is_silent(&self) -> bool {
         matches!(self.extensions[..], [Extension::PinCopy(_) | Extension::Outdated(_)])
             && self.content == Default::default()
+            || self.is_bare_acknowledgement()
     }
 }

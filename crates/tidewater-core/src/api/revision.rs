@@ -106,6 +106,12 @@ impl Message {
         self.extensions.iter().find_map(answer)
     }
 
+    /// Whether it only stands for an acknowledgement, whose receipt had no way. Nobody is shown such a one.
+    pub fn is_bare_acknowledgement(&self) -> bool {
+        matches!(self.extensions[..], [Extension::Answer(OrderAnswer { can: true, .. })])
+            && self.content == super::Content::default()
+    }
+
     /// Its name among the versions of a message in this group.
     pub fn version(&self, group: GroupId) -> Version {
         let original = self.revision().map_or(self.id, |it| it.of);

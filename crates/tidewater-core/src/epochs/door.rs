@@ -2,7 +2,6 @@
 //!
 //! Any holder may seal it, and the receiver need not trust them, since the header commits to the key.
 
-use hpke::Kem as _;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +9,7 @@ use super::{
     handovers,
     header::Epoch,
     key::ReadKey,
-    leaf::{Kem, Leaf, LeafSecret, is_later},
+    leaf::{Leaf, LeafSecret, is_later},
 };
 use crate::{
     codec,
@@ -51,7 +50,7 @@ impl SealedKey {
 
     /// What was sealed, if it was for this epoch and leaf. The header has yet to confirm it.
     pub fn open(&self, epoch: EpochHash, leaf: &Leaf, secret: &LeafSecret) -> Option<ReadKey> {
-        self.0.open(&Kem::derive_keypair(&*secret.0).0, &info(epoch, leaf)).map(ReadKey)
+        self.0.open(&secret.private(), &info(epoch, leaf)).map(ReadKey)
     }
 }
 

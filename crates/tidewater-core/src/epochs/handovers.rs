@@ -20,7 +20,7 @@ pub fn watch_door<T>(call: impl FnOnce() -> T) -> (T, Vec<Handover>) {
 }
 
 /// Tells whoever watches the door on this thread. Outside a drill, nobody does.
-pub(super) fn note(person: PersonId, key: &ReadKey) {
+pub(crate) fn note(person: PersonId, key: &ReadKey) {
     HANDOVERS.with_borrow_mut(|watch| {
         watch.iter_mut().for_each(|seen| seen.push((person, key.fingerprint())))
     });

@@ -181,6 +181,10 @@ impl LeafSecret {
             .map(|purpose| LeafSecret(mix(purpose, &[&*fresh, own_secret])))
     }
 
+    pub(crate) fn private(&self) -> <Kem as hpke::Kem>::PrivateKey {
+        Kem::derive_keypair(&*self.0).0
+    }
+
     /// The public half.
     pub fn public(&self) -> [u8; 32] {
         Kem::derive_keypair(&*self.0).1.to_bytes().into()

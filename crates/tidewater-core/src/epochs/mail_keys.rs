@@ -55,6 +55,17 @@ impl MailKeys {
         MailKeys { group, keys, looked_at: local.now }
     }
 
+    /// The latest first.
+    pub fn all(&self) -> impl Iterator<Item = &MailKey> {
+        self.keys.iter().rev()
+    }
+
+    /// Whether this one is here, and has seven eighths of its life before it.
+    pub(super) fn is_fresh(&self, local: &Local, public: [u8; 32]) -> bool {
+        let is_young = |it: &MailKey| it.age_s(local.now, local.unix_s) < it.life_s / 8;
+        self.all().any(|it| it.public == public && is_young(it))
+    }
+
     /// Keeps a new secret, and returns its public half.
     pub(super) fn add(&mut self, local: &mut Local, secret: LeafSecret) -> [u8; 32] {
         let (public, life_s) = (secret.public(), tuning::MAIL_KEY_LIFE_S);

@@ -10,7 +10,7 @@ use super::{Label, Piece, catalogue};
 use crate::{
     disk::{Blobs, SyncMark},
     ids::{FileId, GroupId, PersonId},
-    records::Records,
+    records::{Key, Records, Table},
     time::Instant,
     tuning,
 };
@@ -71,7 +71,8 @@ impl Blob {
 impl Vault {
     pub fn open(records: &Records, now: Instant) -> Vault {
         let store = records.blobs();
-        let strays = BTreeMap::from_iter(store.iter().flat_map(|it| it.list()));
+        let mut strays = BTreeMap::from_iter(store.iter().flat_map(|it| it.list()));
+        strays.retain(|id, _| !records.has(&Key::own(Table::Bag).and(id.0)));
         let labels = Vec::from_iter(strays.keys().filter_map(|&id| catalogue::label(records, id)));
         let tidy_at = (!strays.is_empty()).then_some(now + tuning::FILE_GRACE);
         let (blobs, taken, refused, cap_bytes, given) = Default::default();

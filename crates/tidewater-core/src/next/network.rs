@@ -96,7 +96,10 @@ impl Node {
                         let (tag, cargo) = (net::Tag(&bytes), || Cargo::of(&frame).0);
                         tracing::trace!(target: "hops", "takes {peer:?} {tag} {}/{}", cargo().kind, cargo().topic);
                         keepsakes.on_frame(cx, groups, peer, &frame);
-                        groups.on_frame(cx, consent, peer, frame);
+                        match frame {
+                            crate::wire::Frame::Mail(talk) => self.on_mail(peer, talk),
+                            frame => groups.on_frame(cx, consent, peer, frame),
+                        }
                     }
                 }
                 net::Event::Late(peer, token) | net::Event::Undelivered(peer, token) => {

@@ -41,6 +41,7 @@ impl Node {
         self.cx.set_time(now);
         if card.profile.person != self.cx.me {
             self.cx.transport.on_nearby(&mut self.cx.records, &card.profile, from);
+            self.post.on_nearby(&mut self.cx, card.profile.person);
         }
     }
 

@@ -27,6 +27,7 @@ impl Cargo {
             Frame::Ping => (("ping", ""), None),
             Frame::Clock(..) => (("clock", ""), None),
             Frame::Keepsake(..) => (("keepsake", ""), None),
+            Frame::Mail(talk) => (("mail", talk.kind()), None),
             Frame::Bulletin(_) => (("bulletin", ""), None),
             Frame::Profile(_) => (("profile", ""), None),
         };

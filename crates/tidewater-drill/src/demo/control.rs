@@ -45,6 +45,7 @@ pub fn router(stage: Arc<Stage>, group: Option<GroupId>, token: blake3::Hash) ->
         .route("/cut-off", post(async |demo: Shared, Json(side)| demo.stage.cut_off(side)))
         .route("/change", post(async |demo: Shared| answer(change_members(&demo).await)))
         .route("/heal", post(async |demo: Shared| demo.stage.heal()))
+        .route("/carry", post(async |demo: Shared| answer(story::carry_mail(&demo.stage).await)))
         .route("/nodes/{node}/kill", inflict(NodeFault::Kill))
         .route("/nodes/{node}/start", inflict(NodeFault::Start))
         .route("/nodes/{node}/backup", inflict(NodeFault::Backup))

@@ -35,6 +35,8 @@ const CHANGES: [(&str, &str); 3] = [("Base", "Drone 1"), ("Base", "Radio"), ("Me
 const OPENING_LINES: usize = 3;
 /// Lines that crossed in the air could be shown in either order.
 const TIME_TO_HEAR: Duration = Duration::from_millis(200);
+/// What a camp takes to put all that a stick has brought in one epoch.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(4);
 const CHATTER_EVERY: Duration = Duration::from_secs(5);
 const CHATTER: [(&str, &str); 16] = [
     ("Logistics", "The bridge on Route 7 is closed. Use the ferry landing."),
@@ -182,6 +184,16 @@ pub async fn change_members(stage: &Stage, group: GroupId) -> Result<()> {
         } else {
             add(stage, starter, group, &[card]).await?;
         }
+    }
+    Ok(())
+}
+
+/// Takes a stick from the west to the east, and another back.
+pub async fn carry_mail(stage: &Stage) -> Result<()> {
+    for (from, to) in [("Base", "Medic 2"), ("Medic 2", "Base")] {
+        let file = stage.client(node(from))?.post_bytes("/v1/mail/write", Vec::new()).await?;
+        stage.client(node(to))?.post_bytes("/v1/mail/load", file).await?;
+        tokio::time::sleep(TIME_TO_COMMIT).await;
     }
     Ok(())
 }

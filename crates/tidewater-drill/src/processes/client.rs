@@ -104,6 +104,11 @@ impl Client {
         Ok(())
     }
 
+    /// `POST`s bytes, and gives those of the answer.
+    pub async fn post_bytes(&self, path: &str, body: Vec<u8>) -> Result<Vec<u8>, CallError> {
+        Ok(send(self.request(Method::POST, path).body(body)).await?.bytes().await?.into())
+    }
+
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let Endpoint { url, token, .. } = &self.endpoint;
         self.http.request(method, format!("{url}{path}")).bearer_auth(token)

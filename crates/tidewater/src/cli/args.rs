@@ -117,6 +117,11 @@ pub enum Remote {
     Send(SendArgs),
     /// Save a message's file, once it has been fetched from whoever has it
     Fetch(super::files::FetchArgs),
+    /// Reach members to whom there is no link: by a file, a courier or a box. Alone, it shows those
+    Mail {
+        #[command(subcommand)]
+        command: Option<super::mail::MailCommand>,
+    },
     /// Show whether one of your messages is saved, and who has confirmed it
     Delivery { group: String, message: MessageId },
     /// List your messages that were not sent, as after a restore, or send or discard one

@@ -14,6 +14,7 @@ mod handover;
 mod identity;
 mod log;
 mod lookup;
+mod mail;
 mod map;
 mod organisation;
 mod output;

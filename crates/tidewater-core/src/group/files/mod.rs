@@ -13,7 +13,7 @@
 
 mod canvass;
 mod fetches;
-mod ranks;
+pub(super) mod ranks;
 mod rest;
 mod review;
 mod search;

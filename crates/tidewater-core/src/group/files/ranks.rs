@@ -42,7 +42,7 @@ pub fn readers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
     readers.retain(|&person| {
         rosters.iter().any(|it| common.keys.keyring.is_reader(it, person))
             && common.clears(person)
-            && !is_revoked(cx, common, person)
+            && !common.is_revoked(cx, person)
     });
     readers.sort_by_cached_key(|&person| lot(id, person));
     readers
@@ -56,7 +56,7 @@ pub fn lot(id: FileId, person: PersonId) -> [u8; 16] {
 /// Whether a peer may be given its ciphertext, or told anything of it. Nobody may while its message is a draft.
 pub fn is_served(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -> bool {
     let may_read = |it: Roster| common.clears(peer) || common.keys.keyring.is_reader(&it, peer);
-    !is_revoked(cx, common, peer) && rosters(cx, common, entry).any(may_read)
+    !common.is_revoked(cx, peer) && rosters(cx, common, entry).any(may_read)
 }
 
 /// Whether this node fetches it without its user's word: for a group that they have touched, and a
@@ -110,7 +110,7 @@ pub fn sources(
     add(Role::Elder, &mut near[..at].iter());
     add(Role::Holder, &mut near.iter());
     add(Role::Holder, &mut tip.iter());
-    add(Role::Holder, &mut [sender].iter().filter(|&&it| !is_revoked(cx, common, it)));
+    add(Role::Holder, &mut [sender].iter().filter(|&&it| !common.is_revoked(cx, it)));
     add(Role::Holder, &mut readers.iter());
     add(Role::Holder, &mut readers.iter().filter(|&&it| together(sender, it)));
     // Any reader may have the last copy, and so may one who has left.
@@ -118,7 +118,7 @@ pub fn sources(
         Vec::from_iter(rosters(cx, common, entry).flat_map(|it| it.to_vec()).chain(readers));
     rest.sort();
     rest.dedup();
-    rest.retain(|&it| !is_revoked(cx, common, it));
+    rest.retain(|&it| !common.is_revoked(cx, it));
     let turn = (failures as usize * 2 * tuning::SOURCES_TRIED) % rest.len().max(1);
     rest.rotate_left(turn);
     (0..2).for_each(|_| add(Role::Holder, &mut rest.iter()));
@@ -136,8 +136,4 @@ pub fn places(entry: &Entry) -> impl Iterator<Item = Place> {
 fn rosters(cx: &Context, common: &Common, entry: &Entry) -> impl Iterator<Item = Roster> {
     let shelves = places(entry).filter_map(|it| common.mail.archive.shelf(&cx.records, it.0));
     shelves.filter_map(|it| it.roster(&cx.records, &common.keys.keyring))
-}
-
-fn is_revoked(cx: &Context, common: &Common, person: PersonId) -> bool {
-    cx.organisation.is_revoked(person) || common.keys.book.is_revoked(person)
 }

@@ -29,6 +29,10 @@ impl GroupView for Mesh {
         false
     }
 
+    fn is_away(&self, member: PersonId) -> bool {
+        self.ring.is_away(member)
+    }
+
     fn are_together(&self, one: PersonId, other: PersonId) -> bool {
         self.places.are_together(one, other)
     }

@@ -60,9 +60,11 @@ impl Ring {
     }
 
     pub fn is_absent(&self, cx: &Context, person: PersonId) -> bool {
-        self.absent.contains(&person)
-            || self.unheard.contains(&person)
-            || link::is_silent(cx, person)
+        self.is_away(person) || link::is_silent(cx, person)
+    }
+
+    pub fn is_away(&self, person: PersonId) -> bool {
+        self.absent.contains(&person) || self.unheard.contains(&person)
     }
 
     /// Whether someone is absent who comes after a partner, so that it is for that one to knock.

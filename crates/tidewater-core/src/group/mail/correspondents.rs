@@ -1,0 +1,112 @@
+//! Those whose mail has been read: how far their serials have come, and what they last said they had.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    identity::CardTag,
+    ids::{GroupId, PersonId, UpdateId},
+    mail::{
+        inventory::{Inventory, Print, Stock},
+        letter::Letterhead,
+    },
+    messages::{archive::Archive, twins::Place},
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// Someone whose inventory is kept.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Correspondent {
+    pub person: PersonId,
+    /// The join that they spoke under.
+    pub seat: Option<UpdateId>,
+    pub serial: u64,
+    /// Their inventory's.
+    pub state: Print,
+    pub came_unix_s: u64,
+}
+
+/// All of them, the latest first.
+pub fn all(records: &Records, group: GroupId) -> Vec<Correspondent> {
+    records.get(&Key::of(Table::Correspondents, group)).unwrap_or_default()
+}
+
+pub fn inventory_of(records: &Records, group: GroupId, person: PersonId) -> Option<Inventory> {
+    records.get(&inventory_key(group, person))
+}
+
+/// Keeps an inventory in place of its writer's last.
+pub fn keep(records: &mut Records, unix_s: u64, head: &Letterhead, inventory: &Inventory) {
+    let &Letterhead { group, writer: person, seat, serial, .. } = head;
+    let mut all = all(records, group);
+    all.retain(|it| it.person != person);
+    all.insert(
+        0,
+        Correspondent { person, seat, serial, state: inventory.state, came_unix_s: unix_s },
+    );
+    for stalest in all.split_off(all.len().min(tuning::MOST_CORRESPONDENTS)) {
+        records.delete(&inventory_key(group, stalest.person));
+    }
+    records.put(&Key::of(Table::Correspondents, group), &all);
+    records.put(&inventory_key(group, person), inventory);
+}
+
+/// Whether an inventory shows that its writer has a message which is in this archive.
+pub fn shows(records: &Records, archive: &Archive, inventory: &Inventory, place: Place) -> bool {
+    let shelf = || archive.shelf(records, place.0).map(|it| Stock::new(it.epoch, it.tally));
+    match inventory.held.contains_key(&place.0) {
+        true => inventory.names(place),
+        false => shelf().is_some_and(|it| inventory.matches(&it) == Some(true)),
+    }
+}
+
+/// Those whose inventories do.
+pub fn reached(
+    records: &Records,
+    group: GroupId,
+    archive: &Archive,
+    place: Place,
+) -> Vec<PersonId> {
+    let has_it = |&person: &PersonId| {
+        inventory_of(records, group, person).is_some_and(|it| shows(records, archive, &it, place))
+    };
+    all(records, group).into_iter().map(|it| it.person).filter(has_it).collect()
+}
+
+/// What a writer says on its own word, and so must not be taken to say again by a replay.
+#[derive(Clone, Copy)]
+pub enum Word {
+    Ledger,
+    Head,
+    Inventory,
+}
+
+/// For a writer's latest disks, the serial of the last letter that counted for each [`Word`].
+pub type Serials = Vec<(CardTag, [u64; 3])>;
+
+impl Word {
+    /// Whether this letter is later than any of that disk's that has said it.
+    pub fn is_new(self, records: &Records, head: &Letterhead) -> bool {
+        let serials: Serials = records.get(&serials_key(head)).unwrap_or_default();
+        serials.iter().all(|(card, last)| *card != head.card || last[self as usize] < head.serial)
+    }
+
+    /// It has counted.
+    pub fn note(self, records: &mut Records, head: &Letterhead) {
+        let mut serials: Serials = records.get(&serials_key(head)).unwrap_or_default();
+        let known = serials.extract_if(.., |it| it.0 == head.card).next();
+        let (_, mut last) = known.unwrap_or_default();
+        last[self as usize] = head.serial;
+        serials.truncate(tuning::CARDS_REMEMBERED - 1);
+        serials.insert(0, (head.card, last));
+        records.put(&serials_key(head), &serials);
+    }
+}
+
+fn serials_key(head: &Letterhead) -> Key {
+    Key::of(Table::Correspondents, head.group).and(head.writer.0)
+}
+
+fn inventory_key(group: GroupId, person: PersonId) -> Key {
+    Key::of(Table::Inventory, group).and(person.0)
+}

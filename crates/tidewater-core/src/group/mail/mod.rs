@@ -1,0 +1,147 @@
+//! What one group writes as [mail](crate::mail), and what it takes from it.
+//!
+//! | part | its one job |
+//! |---|---|
+//! | [`stock`] | What this node has, as an inventory |
+//! | [`correspondents`] | What others have said that they have |
+//! | [`plan`] | Who is written to, and what each lacks |
+//! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
+//! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
+//!
+//! All that it knows is on the disk or with its caller, so a group without mail pays nothing.
+
+pub(crate) mod correspondents;
+mod plan;
+mod reading;
+mod stock;
+mod writing;
+
+pub use plan::Left;
+pub use reading::{Progress, Reading};
+pub use writing::{Consignment, Written};
+
+use super::{Group, common::Common, post};
+use crate::{
+    context::Context,
+    identity,
+    ids::PersonId,
+    mail::{
+        bundle::{Addressee, Bundle, Cover},
+        letter::Letter,
+    },
+    seam::{GroupView, Reach, View},
+    tuning,
+};
+
+/// How much of a group's mail falls to this node.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Charge {
+    /// Seniors see to it.
+    None,
+    /// It stands in, in case they don't.
+    Deputy,
+    /// It is the most senior in reach.
+    Senior,
+    /// It has hardly anyone in reach, and may fall asleep at any time.
+    Lonely,
+}
+
+impl Group {
+    /// Whether a bundle seems to be for one of this node's mail keys.
+    pub fn has_slot_in(&self, cover: &Cover) -> bool {
+        let mut keys = self.common.keys.leaves.mail_keys.all();
+        keys.any(|it| cover.slot_for(Addressee::Group(self.id()), it.public).is_some())
+    }
+
+    /// Opens such a one.
+    pub fn open_goods(&self, bundle: &Bundle) -> Option<Letter> {
+        self.common.keys.leaves.mail_keys.all().find_map(|key| {
+            let slot = bundle.cover.slot_for(Addressee::Group(self.id()), key.public)?;
+            bundle.open(slot, &key.secret)
+        })
+    }
+
+    pub fn charge(&self, cx: &Context) -> Charge {
+        let common = &self.common;
+        if self.is_lonely(cx) {
+            return Charge::Lonely;
+        }
+        let members = common.keys.book.seats().seniority().into_iter().map(|(person, _)| person);
+        let seniors = members.take_while(|&it| it != cx.me).filter(|&it| !is_away(cx, common, it));
+        match seniors.take(tuning::DEPUTIES + 1).count() {
+            0 => Charge::Senior,
+            1..=tuning::DEPUTIES => Charge::Deputy,
+            _ => Charge::None,
+        }
+    }
+
+    /// Whether fewer members answer than it takes to save a message.
+    pub fn is_lonely(&self, cx: &Context) -> bool {
+        self.others(cx).filter(|&it| cx.view().reach(it) == Reach::Up).nth(1).is_none()
+    }
+
+    /// Whether [`Group::consign_to_bag`] would have anything.
+    pub fn has_more_than(&self, cx: &Context, left: &Left) -> bool {
+        self.may_write(cx) && plan::is_due(cx, &self.common, &self.away(cx), left)
+    }
+
+    /// Whether mail would lack something that waits for the user's word.
+    pub fn holds_back(&self, cx: &Context) -> bool {
+        self.seats(cx.me) && (!self.may_write(cx) || self.common.mail.outbox.is_waiting())
+    }
+
+    /// What to add to a bag in which so much has been `left`, for the members who are out of reach.
+    pub fn consign_to_bag(&mut self, cx: &mut Context, left: &mut Left) -> Option<Consignment> {
+        self.may_write(cx).then_some(())?;
+        let away = self.away(cx);
+        plan::consign(cx, &mut self.common, away, left, tuning::BAG_POSTAGE)
+    }
+
+    /// Its user is about to write a stick, and so has found that the link won't do.
+    pub fn prepare_stick(&mut self, cx: &mut Context) {
+        for sender in Vec::from_iter(self.common.mail.roll_calls.creditors()) {
+            post::acknowledge_by_message(cx, &mut self.common, sender);
+        }
+    }
+
+    /// What to put on that. It is for all members, since a node may not have noticed who is cut off.
+    pub fn consign_to_stick(&mut self, cx: &mut Context) -> Option<Consignment> {
+        self.may_write(cx).then_some(())?;
+        let all = self.others(cx).collect();
+        plan::consign(cx, &mut self.common, all, &mut Left::default(), tuning::STICK_POSTAGE)
+    }
+
+    /// A node that has lost its memory may have forgotten a removal.
+    fn may_write(&self, cx: &Context) -> bool {
+        !(self.common.is_in_doubt() || cx.recall.is_waiting() || self.has_handed_over(cx.me))
+    }
+
+    fn away(&self, cx: &Context) -> Vec<PersonId> {
+        self.others(cx).filter(|&it| is_away(cx, &self.common, it)).collect()
+    }
+
+    fn others(&self, cx: &Context) -> impl Iterator<Item = PersonId> {
+        self.members().iter().copied().filter(|&it| it != cx.me && is_reader(cx, &self.common, it))
+    }
+}
+
+/// Whether someone may be written to.
+fn is_reader(cx: &Context, common: &Common, person: PersonId) -> bool {
+    common.seats(person) && !common.is_revoked(cx, person)
+}
+
+/// Whether a member is out of reach. In a jam anyone may seem so, and mail would only add to it.
+fn is_away(cx: &Context, common: &Common, member: PersonId) -> bool {
+    let net = cx.view();
+    !net.is_congested() && (net.reach(member) == Reach::Down || common.mesh.is_away(member))
+}
+
+/// The key that news for someone is sealed to.
+fn identity_keys(people: impl IntoIterator<Item = PersonId>) -> Vec<[u8; 32]> {
+    people.into_iter().filter_map(identity::link_key).collect()
+}
+
+/// The same for goods: that of their newest leaf.
+fn mail_key(common: &Common, person: PersonId) -> Option<[u8; 32]> {
+    common.keys.leaves.get(person)?.mail_key
+}

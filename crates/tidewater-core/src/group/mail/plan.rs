@@ -1,0 +1,268 @@
+//! Who is written to, and what each lacks.
+//!
+//! A reader is taken to have what its last inventory says, and what has been left for it in this very
+//! bag since. So each new inventory has all that it still lacks written again, and no loss is for good.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use super::{
+    correspondents::{self, Correspondent},
+    mail_key, stock,
+    writing::{Consignment, Goods, News, Parcel},
+};
+use crate::{
+    codec,
+    context::Context,
+    epochs::{header::EpochTag, winner},
+    group::{common::Common, files::ranks},
+    ids::{FileId, PersonId},
+    mail::{
+        inventory::{Inventory, Print, Stock},
+        letter::Letterhead,
+    },
+    messages::twins::Place,
+    records::{Key, Records, Table},
+    seam::View,
+    tuning::{self, Postage},
+};
+
+/// What lies in one bag for one group, as far as this run knows.
+#[derive(Default)]
+pub struct Left {
+    /// By reader: what was known of them then, and what this node had when it last wrote for them.
+    readers: BTreeMap<PersonId, (Print, Arc<Inventory>)>,
+    /// What this node's inventory there was written for.
+    occasion: Option<Print>,
+    /// The messages that someone else has just been seen to have left there for all who are away.
+    pub(super) lying: BTreeSet<Place>,
+}
+
+/// Readers who are taken to have the same.
+pub struct Class {
+    pub people: Vec<PersonId>,
+    /// They have whatever any of these has. The first is the latest.
+    pub have: Vec<Arc<Inventory>>,
+}
+
+impl Class {
+    pub fn covers(&self, shelf: &Stock) -> bool {
+        self.have.iter().any(|it| it.covers(shelf))
+    }
+
+    /// About how many of a shelf's messages they lack, if they lack any.
+    fn shortfall(&self, shelf: &Stock) -> u64 {
+        let held = self.have.iter().filter_map(|it| it.held.get(&shelf.epoch));
+        let counts =
+            held.map(|runs| runs.values().fold(0, |sum, it| it.count().saturating_add(sum)));
+        shelf.count.saturating_sub(counts.max().unwrap_or(0) as u64)
+    }
+}
+
+/// Whether there is anything to write for these members that has not been `left` already.
+pub fn is_due(cx: &Context, common: &Common, members: &[PersonId], left: &Left) -> bool {
+    let known = current(cx, common);
+    let is_served = |person| {
+        left.readers.get(&person).is_some_and(|(then, own)| {
+            let has_file =
+                common.seats(person) && own.files.iter().any(|&it| cx.vault.is_whole(it));
+            *then == basis(common, &known, person) && !has_file
+        })
+    };
+    !members.is_empty() && left.occasion != Some(occasion(cx, common, &known, members))
+        || !members.iter().copied().chain(untold(cx, common, &known)).all(is_served)
+}
+
+/// Those who are out and don't know it. They are told once, by the ledger alone.
+fn untold(
+    cx: &Context,
+    common: &Common,
+    known: &BTreeMap<PersonId, Correspondent>,
+) -> impl Iterator<Item = PersonId> {
+    known.values().filter(|it| !common.seats(it.person) && is_fresh(cx, it)).map(|it| it.person)
+}
+
+/// Works out what that is.
+pub fn consign(
+    cx: &mut Context,
+    common: &mut Common,
+    members: Vec<PersonId>,
+    left: &mut Left,
+    postage: Postage,
+) -> Option<Consignment> {
+    let lying = std::mem::take(&mut left.lying);
+    is_due(cx, common, &members, left).then_some(())?;
+    let known = current(cx, common);
+    left.readers.retain(|&person, (then, _)| *then == basis(common, &known, person));
+    common.renew_mail_key(cx);
+
+    let shelves = stock::shelves(cx, common);
+    let guess = Arc::new(stock::all_but_newest(cx, common, &shelves, postage.unasked));
+    let formers = untold(cx, common, &known).filter(|it| !left.readers.contains_key(it)).collect();
+    let [classes, formers] =
+        [&members, &formers].map(|people| classify(cx, common, (&known, left, &guess), people));
+    let theirs = Vec::from_iter(classes.iter().flat_map(|it| &it.have).map(|it| &**it));
+    let own = Arc::new(stock::inventory(cx, common, &shelves, &theirs));
+
+    let occasion = Some(occasion(cx, common, &known, &members));
+    let mut readers = left.readers.clone();
+    for &person in classes.iter().chain(&formers).flat_map(|it| &it.people) {
+        readers.insert(person, (basis(common, &known, person), own.clone()));
+    }
+    // One who has been invited again may have deleted the group.
+    let may_not_know = |it: &PersonId| {
+        let is_back = common.keys.book.seats().get(*it).is_some_and(|seat| seat.generation > 0);
+        (is_back || common.keys.leaves.get(*it).is_none())
+            && !known.contains_key(it)
+            && !left.readers.contains_key(it)
+    };
+    Some(Consignment {
+        head: letterhead(cx, common),
+        room: postage.bytes,
+        newcomers: members.iter().copied().filter(may_not_know).collect(),
+        news: classes.iter().chain(&formers).filter_map(|it| News::of(cx, common, it)).collect(),
+        goods: goods(cx, common, classes, (&shelves, postage), lying),
+        inventory: (!members.is_empty() && occasion != left.occasion).then_some((members, own)),
+        left: Left { readers, occasion, lying: BTreeSet::new() },
+    })
+}
+
+/// The correspondents who spoke in the seat that they have now, or have none now and did not know.
+fn current(cx: &Context, common: &Common) -> BTreeMap<PersonId, Correspondent> {
+    let seats = common.keys.book.seats();
+    let is_current = |it: &Correspondent| {
+        it.seat.is_some()
+            && (seats.stands_under(it.person, it.seat) || !seats.stands(it.person))
+            && !common.is_revoked(cx, it.person)
+    };
+    let all = correspondents::all(&cx.records, common.id).into_iter();
+    all.filter(is_current).map(|it| (it.person, it)).collect()
+}
+
+/// Whether an inventory is recent, and its owner has not been heard in person since.
+fn is_fresh(cx: &Context, it: &Correspondent) -> bool {
+    let age_s = cx.unix_s.abs_diff(it.came_unix_s);
+    age_s < tuning::INVENTORY_LIFE_S
+        && cx.view().heard_at(it.person).is_none_or(|at| (cx.now - at).as_secs() >= age_s)
+}
+
+/// When this changes, what has been left for someone counts no more.
+fn basis(common: &Common, known: &BTreeMap<PersonId, Correspondent>, person: PersonId) -> Print {
+    let seat = common.keys.book.seats().standing_seat(person).map(|it| it.generation);
+    let serial = known.get(&person).map(|it| it.serial);
+    codec::hash("mail basis", &(seat, serial, mail_key(common, person)))
+}
+
+/// An inventory is written when this changes. It has the others' states and not their serials, so
+/// each of their changes gets an answer, and an answer gets none.
+fn occasion(
+    cx: &Context,
+    common: &Common,
+    known: &BTreeMap<PersonId, Correspondent>,
+    members: &[PersonId],
+) -> Print {
+    let theirs = Vec::from_iter(known.values().map(|it| it.state));
+    let day = cx.unix_s / tuning::INVENTORY_LIFE_S;
+    let is_touched = common.quota.accepted_seat().is_some();
+    codec::hash("mail occasion", &(stock::state(cx, common), theirs, members, day, is_touched))
+}
+
+fn classify(
+    cx: &Context,
+    common: &Common,
+    (known, left, guess): (&BTreeMap<PersonId, Correspondent>, &Left, &Arc<Inventory>),
+    people: &[PersonId],
+) -> Vec<Class> {
+    let mut classes = Vec::<Class>::new();
+    for &person in people {
+        let (known, left) = (known.get(&person), left.readers.get(&person).map(|it| it.1.clone()));
+        let said = known.and_then(|_| correspondents::inventory_of(&cx.records, common.id, person));
+        let is_sure = left.is_some() || said.is_some() && known.is_some_and(|it| is_fresh(cx, it));
+        let guess = (!is_sure).then(|| guess.clone());
+        let have = Vec::from_iter([left, said.map(Arc::new), guess].into_iter().flatten());
+        let is_same =
+            |it: &&mut Class| it.have.iter().map(Arc::as_ptr).eq(have.iter().map(Arc::as_ptr));
+        match classes.iter_mut().find(is_same) {
+            Some(class) => class.people.push(person),
+            None => classes.push(Class { people: vec![person], have }),
+        }
+    }
+    classes
+}
+
+/// The head, and then the shelves that someone lacks, oldest first. If not all fit, the newest go.
+fn goods(
+    cx: &Context,
+    common: &Common,
+    mut classes: Vec<Class>,
+    (shelves, postage): (&[Stock], Postage),
+    lying: BTreeSet<Place>,
+) -> Goods {
+    let Common { keys, mail, .. } = common;
+    classes.iter_mut().for_each(|it| it.people.retain(|&it| mail_key(common, it).is_some()));
+    classes.retain(|it| !it.people.is_empty());
+    let mut files = files_by_epoch(cx, common);
+    let (mut parcels, mut needy) = (VecDeque::new(), BTreeSet::new());
+    let mut room = postage.bytes as u64 / tuning::USUAL_MESSAGE_BYTES;
+    for shelf in shelves {
+        let files = files.remove(&shelf.epoch).unwrap_or_default();
+        let lacks = |it: &Class| {
+            !it.covers(shelf) || files.iter().any(|(_, file)| it.have[0].files.contains(file))
+        };
+        let mut lacking = Vec::from_iter((0..classes.len()).filter(|&at| lacks(&classes[at])));
+        let roster =
+            || mail.archive.shelf(&cx.records, shelf.epoch)?.roster(&cx.records, &keys.keyring);
+        let Some(roster) = lacking.first().and_then(|_| roster()) else { continue };
+        lacking
+            .retain(|&at| classes[at].people.iter().any(|&it| keys.keyring.is_reader(&roster, it)));
+        let Some(count) = lacking.iter().map(|&at| classes[at].shortfall(shelf)).max() else {
+            continue;
+        };
+        needy.extend(lacking.iter().copied());
+        parcels.push_front(Parcel::shelf(*shelf, lacking, files));
+        room = room.saturating_sub(count);
+        if room == 0 {
+            break;
+        }
+    }
+    if let Some(head) = keys.head.tag() {
+        let behind = (0..classes.len()).filter(|&at| winner::beats(head, classes[at].have[0].head));
+        if behind.map(|at| needy.insert(at)).count() > 0 {
+            parcels.push_front(Parcel::head(head));
+        }
+    }
+    let to = needy.into_iter().flat_map(|at| classes[at].people.clone()).collect();
+    Goods { to, classes, parcels, lying }
+}
+
+/// The small files that are here in full, each with the place of its message.
+fn files_by_epoch(cx: &Context, common: &Common) -> BTreeMap<EpochTag, Vec<(Place, FileId)>> {
+    let mut files = BTreeMap::<_, Vec<_>>::new();
+    for entry in stock::small_files(cx, common) {
+        let id = entry.label.id();
+        for place in ranks::places(&entry).filter(|_| cx.vault.is_whole(id)) {
+            files.entry(place.0).or_default().push((place, id));
+        }
+    }
+    files
+}
+
+fn letterhead(cx: &mut Context, common: &Common) -> Letterhead {
+    // The time takes an old image, which does not know that it is one, past its lost life.
+    let serial = (last_serial(&cx.records) + 1).max(cx.unix_s);
+    cx.records.put(&serial_key(), &serial);
+    let seat = common.keys.book.seats().standing_seat(cx.me).map(|it| it.join);
+    let (card, mark) = (cx.own.profile().card, cx.lives.mark);
+    Letterhead { group: common.id, writer: cx.me, seat, card, mark, serial }
+}
+
+/// That of the last letter that this disk has written, in any group.
+pub fn last_serial(records: &Records) -> u64 {
+    records.get(&serial_key()).unwrap_or(0)
+}
+
+fn serial_key() -> Key {
+    Key::own(Table::Mail).and("serial")
+}

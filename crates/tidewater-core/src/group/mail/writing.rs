@@ -1,0 +1,300 @@
+//! Putting what has been [planned](super::plan) in bundles, one at a time.
+//!
+//! Who may read each is decided only as it is sealed, so a removal that comes meanwhile counts.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use super::{
+    identity_keys, is_reader, mail_key,
+    plan::{Class, Left},
+};
+use crate::{
+    codec,
+    context::Context,
+    epochs::{
+        handovers,
+        header::{Epoch, EpochTag},
+        keyring::Known,
+        proof::{Proof, RosterCode},
+    },
+    files::catalogue::Entry,
+    group::{Group, common::Common},
+    ids::{FileId, Number, PersonId},
+    ledger::pages::Bookmark,
+    mail::{
+        bundle::{Addressee, Bundle},
+        inventory::{Inventory, Stock},
+        letter::{Enclosure, Letter, Letterhead},
+    },
+    messages::twins::Place,
+    ranges::Ranges,
+    tuning,
+};
+
+/// All that one group writes at one time, in the order in which it is to be read.
+pub struct Consignment {
+    pub(super) head: Letterhead,
+    /// How many more bytes it may take.
+    pub(super) room: usize,
+    pub(super) newcomers: Vec<PersonId>,
+    pub(super) news: VecDeque<News>,
+    pub(super) goods: Goods,
+    pub(super) inventory: Option<(Vec<PersonId>, Arc<Inventory>)>,
+    /// What lies in the bag once all of it does.
+    pub left: Left,
+}
+
+/// A bundle. It must not leave before the next sync.
+pub struct Written {
+    pub bytes: Vec<u8>,
+    /// Whether it is an inventory, and so makes the last needless.
+    pub is_standing: bool,
+    /// Those to whom it gives keys.
+    given_to: Vec<PersonId>,
+}
+
+impl Group {
+    /// The next bundle of a consignment.
+    pub fn write_on(&mut self, cx: &mut Context, it: &mut Consignment) -> Option<Written> {
+        if !self.may_write(cx) {
+            it.left = Left::default();
+            return None;
+        }
+        let (common, mut letter) = (&mut self.common, Letter::new(it.head));
+        let (mut addressee, mut given_to, mut is_standing) =
+            (Addressee::Group(common.id), Vec::new(), false);
+        // Half a ledger is of no use, so one that has been begun is finished.
+        it.news.retain(|news| it.room > 0 || news.has_begun);
+        let keys = if let Some(newcomer) = it.newcomers.pop() {
+            addressee = Addressee::Newcomer(newcomer);
+            identity_keys([newcomer])
+        } else if let Some(mut news) = it.news.pop_front() {
+            let keys =
+                identity_keys(news.to.iter().copied().filter(|&it| !common.is_revoked(cx, it)));
+            if !news.fill(cx, common, &mut letter) {
+                it.news.push_front(news);
+            }
+            keys
+        } else if it.room > 0
+            && let Some(readers) = it.goods.fill(cx, common, &mut letter)
+        {
+            given_to = readers;
+            given_to.iter().filter_map(|&it| mail_key(common, it)).collect()
+        } else {
+            let (to, inventory) = it.inventory.take()?;
+            letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
+            is_standing = true;
+            // The writer's own slot is for an old image of its disk.
+            identity_keys(to.into_iter().filter(|&it| is_reader(cx, common, it)).chain([cx.me]))
+        };
+        let bundle = Bundle::seal(&cx.identity, &letter, (addressee, &keys), &mut cx.rng);
+        let bytes = codec::encode(&bundle);
+        it.room = it.room.saturating_sub(bytes.len());
+        Some(Written { bytes, is_standing, given_to })
+    }
+
+    /// Whether a bundle that has yet to leave is still for nobody who has been removed.
+    pub fn may_hand_over(&self, cx: &Context, written: &Written) -> bool {
+        self.may_write(cx) && written.given_to.iter().all(|&it| is_reader(cx, &self.common, it))
+    }
+}
+
+/// The notices, updates and leaves that one class lacks.
+pub struct News {
+    to: Vec<PersonId>,
+    theirs: Arc<Inventory>,
+    bookmark: Bookmark,
+    has_begun: bool,
+}
+
+impl News {
+    /// None if they lack nothing.
+    pub fn of(cx: &Context, common: &Common, class: &Class) -> Option<News> {
+        let (keys, theirs) = (&common.keys, class.have[0].clone());
+        let is_due = keys.book.heads().iter().any(|it| !theirs.bookmark.landmarks.contains(it))
+            || !keys.leaves.beyond(&keys.book, &theirs.leaves).is_empty()
+            || cx.organisation.beyond(&theirs.notices).next().is_some();
+        let bookmark = Bookmark { resume: None, start: None, ..theirs.bookmark.clone() };
+        is_due.then(|| News { to: class.people.clone(), theirs, bookmark, has_begun: false })
+    }
+
+    /// Encloses the next of it, and says whether that is all.
+    fn fill(&mut self, cx: &Context, common: &Common, letter: &mut Letter) -> bool {
+        let (book, leaves) = (&common.keys.book, &common.keys.leaves);
+        if !std::mem::replace(&mut self.has_begun, true) {
+            let notices = Vec::from_iter(cx.organisation.beyond(&self.theirs.notices).cloned());
+            for page in notices.chunks(tuning::NOTICE_PAGE) {
+                (!is_full(letter)).then(|| letter.enclose(&Enclosure::Notices(page.to_vec())));
+            }
+        }
+        // Without a bookmark, the pages begin before the join of the one whom they are served to.
+        let eldest = self.to.iter().min_by_key(|&&it| book.seats().joined_at(it));
+        let eldest = eldest.copied().unwrap_or_default();
+        while !is_full(letter) {
+            let request = (eldest, &self.bookmark);
+            let page =
+                book.serve(&cx.records, request, letter.head.seat, tuning::LEDGER_PAGE_BYTES);
+            self.bookmark.resume = page.updates.last().map(|it| it.id()).or(self.bookmark.resume);
+            self.bookmark.start =
+                page.start.as_ref().map(|it| (it.root, it.offset + it.summary.len() as u32));
+            let is_last = !page.heads.is_empty();
+            letter.enclose(&Enclosure::Ledger(page));
+            if is_last {
+                let lacking =
+                    common.seats(eldest).then(|| leaves.beyond(book, &self.theirs.leaves));
+                letter.enclose(&Enclosure::Leaves(lacking.unwrap_or_default()));
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// The keys, messages and files that anyone lacks. All who lack anything get all that they may read.
+pub struct Goods {
+    pub to: Vec<PersonId>,
+    pub classes: Vec<Class>,
+    pub parcels: VecDeque<Parcel>,
+    pub lying: BTreeSet<Place>,
+}
+
+/// Those of one epoch.
+pub struct Parcel {
+    epoch: EpochTag,
+    is_head: bool,
+    /// Its shelf and the classes that lack some of it, until it has been gone through.
+    unsorted: Option<(Stock, Vec<usize>)>,
+    messages: VecDeque<Place>,
+    files: Vec<(Place, FileId)>,
+}
+
+impl Goods {
+    /// Encloses the next epochs, for as long as the same people may read them. Returns those people.
+    fn fill(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        letter: &mut Letter,
+    ) -> Option<Vec<PersonId>> {
+        let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
+        while let Some(parcel) = self.parcels.front_mut().filter(|_| !is_full(letter)) {
+            parcel.sort(cx, common, &self.classes, &self.lying);
+            let known = common.keys.keyring.get(&cx.records, cx.now, parcel.epoch);
+            if let Some(known) = known.filter(|_| !parcel.is_empty())
+                && let Some(key) = known.own_key()
+                && let admitted = admitted(cx, common, &known, &self.to)
+                && !admitted.is_empty()
+            {
+                if *readers.get_or_insert_with(|| admitted.clone()) != admitted {
+                    break;
+                }
+                admitted.iter().for_each(|&person| handovers::note(person, key));
+                let roster = RosterCode::explicit(
+                    &known.epoch,
+                    base.replace(known.epoch.clone()).as_deref(),
+                );
+                let proof = Proof {
+                    header: known.epoch.header.clone(),
+                    roster,
+                    key: None,
+                    newer_leaf: None,
+                };
+                letter.enclose(&Enclosure::Epoch(proof, key.clone()));
+                parcel.fill(cx, common, &known, letter);
+            } else {
+                self.parcels.pop_front();
+            }
+        }
+        readers
+    }
+}
+
+/// Those of these people who are listed now, and whom the door admits to an epoch.
+fn admitted(cx: &Context, common: &Common, known: &Known, people: &[PersonId]) -> Vec<PersonId> {
+    let keys = &common.keys;
+    let is_exposed = common.losses.is_exposed(&keys.book);
+    let is_admitted = |&person: &PersonId| {
+        is_reader(cx, common, person)
+            // A thief and its puppet can make an heir, who is removed with them in a moment.
+            && (!is_exposed || keys.keyring.heirs.forebears(person).is_empty())
+            && keys.leaves.get(person).is_some_and(|leaf| keys.admits(&cx.records, &known.epoch, leaf))
+    };
+    people.iter().copied().filter(is_admitted).collect()
+}
+
+impl Parcel {
+    pub fn head(epoch: EpochTag) -> Parcel {
+        Parcel {
+            epoch,
+            is_head: true,
+            unsorted: None,
+            messages: VecDeque::new(),
+            files: Vec::new(),
+        }
+    }
+
+    pub fn shelf(shelf: Stock, lacking: Vec<usize>, files: Vec<(Place, FileId)>) -> Parcel {
+        Parcel {
+            is_head: false,
+            unsorted: Some((shelf, lacking)),
+            files,
+            ..Parcel::head(shelf.epoch)
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        !self.is_head && self.messages.is_empty() && self.files.is_empty()
+    }
+
+    /// Finds the messages and the files that are to go.
+    fn sort(&mut self, cx: &Context, common: &Common, classes: &[Class], lying: &BTreeSet<Place>) {
+        let Some((shelf, lacking)) = self.unsorted.take() else { return };
+        let (classes, none) = (lacking.iter().map(|&at| &classes[at]), Ranges::default());
+        for held in common.mail.archive.held(&cx.records, self.epoch) {
+            let place = |count| (self.epoch, held.sender, Number { run: held.run, count });
+            let mut counts = BTreeSet::new();
+            for Class { have, .. } in classes.clone().filter(|it| !it.covers(&shelf)) {
+                let first = have
+                    .iter()
+                    .find_map(|it| it.held.get(&self.epoch)?.get(&(held.sender, held.run)));
+                let rest = held.counts.without(first.unwrap_or(&none));
+                counts.extend(rest.filter(|&count| !have.iter().any(|it| it.names(place(count)))));
+            }
+            self.messages.extend(counts.into_iter().map(place).filter(|it| !lying.contains(it)));
+        }
+        if !self.files.is_empty() {
+            let going = BTreeSet::from_iter(&self.messages);
+            let is_asked_for = |file| classes.clone().any(|it| it.have[0].files.contains(&file));
+            self.files.retain(|(place, file)| going.contains(place) || is_asked_for(*file));
+        }
+    }
+
+    fn fill(&mut self, cx: &mut Context, common: &Common, known: &Known, letter: &mut Letter) {
+        if std::mem::take(&mut self.is_head) {
+            letter.enclose(&Enclosure::Head(self.epoch));
+        }
+        while !self.messages.is_empty() && !is_full(letter) {
+            let (mut batch, mut bytes) = (Vec::new(), 0);
+            while bytes < tuning::PAGE_BYTES
+                && batch.len() < tuning::MESSAGES_ENCLOSED
+                && let Some(place) = self.messages.pop_front()
+            {
+                let sealed = common.mail.archive.get(&cx.records, known, place);
+                batch.extend(sealed.inspect(|it| bytes += it.bytes()));
+            }
+            letter.enclose(&Enclosure::Messages(batch));
+        }
+        while let Some((_, id)) = self.files.pop_if(|_| !is_full(letter)) {
+            let count = Entry::load(&cx.records, common.id, id).map_or(0, |it| it.label.pieces());
+            let pieces = (0..count).map_while(|piece| cx.vault.read(id, piece));
+            letter.enclose(&Enclosure::File(id, pieces.map(Into::into).collect()));
+        }
+    }
+}
+
+fn is_full(letter: &Letter) -> bool {
+    letter.enclosures.len() >= tuning::FULL_BUNDLE_BYTES
+}

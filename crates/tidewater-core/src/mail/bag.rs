@@ -1,0 +1,232 @@
+//! The bundles that a node carries for others. Each is a blob, with a row that says whose it is.
+//!
+//! Nothing here is anyone's only copy, so a full bag drops the oldest bundle of whoever has most in it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    bundle::{Bundle, Cover, Label, MAX_COVER_BYTES, id_of},
+    talk::Order,
+};
+use crate::{
+    codec,
+    disk::Blobs,
+    ids::{FileId, PersonId},
+    records::{Key, Records, Table},
+    time::{Instant, Now},
+    tuning,
+};
+
+/// What a user's bundles count against.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Share {
+    /// Only the whole bag: the carrier's user has loaded them.
+    Own,
+    /// A share of their own.
+    Colleague,
+    /// The one that all strangers have together, since names cost nothing.
+    #[default]
+    Stranger,
+}
+
+/// Who hands a bundle in, and how.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Origin {
+    pub user: PersonId,
+    pub share: Share,
+    pub is_standing: bool,
+}
+
+/// One bundle.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    label: Label,
+    order: Order,
+    id: FileId,
+    bytes: u32,
+    origin: Origin,
+    /// When it was first carried.
+    since_unix_s: u64,
+    /// When it came, or this run began.
+    #[serde(skip)]
+    seen_at: Instant,
+}
+
+impl Entry {
+    fn price(&self) -> u64 {
+        u64::from(self.bytes).max(tuning::LEAST_BUNDLE_PRICE)
+    }
+
+    fn age_s(&self, now: Now) -> u64 {
+        now.unix_s.saturating_sub(self.since_unix_s).max((now.instant - self.seen_at).as_secs())
+    }
+}
+
+#[derive(Default)]
+struct User {
+    share: Share,
+    taken: u64,
+    /// Oldest first.
+    bundles: BTreeSet<(Order, Label)>,
+    standing: BTreeMap<Label, Order>,
+}
+
+/// One node's.
+pub struct Bag {
+    blobs: Box<dyn Blobs>,
+    entries: BTreeMap<(Label, Order), Entry>,
+    users: BTreeMap<PersonId, User>,
+    last: Order,
+}
+
+impl Bag {
+    /// None on a disk that keeps no blobs.
+    pub fn open(records: &Records, now: Instant) -> Option<Bag> {
+        let (entries, users) = Default::default();
+        let last = records.get(&last_key()).unwrap_or(0);
+        let mut bag = Bag { blobs: records.blobs()?, entries, users, last };
+        for entry in records.scan(&Key::own(Table::Bag), usize::MAX) {
+            bag.enter(Entry { seen_at: now, ..entry });
+        }
+        Some(bag)
+    }
+
+    /// The last number that it has given.
+    pub fn last(&self) -> Order {
+        self.last
+    }
+
+    /// How many bundles it has, and their bytes.
+    pub fn usage(&self) -> (usize, u64) {
+        (self.entries.len(), self.entries.values().map(|it| u64::from(it.bytes)).sum())
+    }
+
+    /// Every bundle, oldest first.
+    pub fn all(&self) -> BTreeSet<(Order, Label)> {
+        self.entries.keys().map(|&(label, order)| (order, label)).collect()
+    }
+
+    /// A user's standing bundle.
+    pub fn standing(&self, user: PersonId, label: Label) -> Option<Order> {
+        self.users.get(&user)?.standing.get(&label).copied()
+    }
+
+    /// The bundles under a label that come after one, each with its length.
+    pub fn list(&self, label: Label, after: Order) -> impl Iterator<Item = (Order, u32, Cover)> {
+        let later = self.entries.range((label, after.saturating_add(1))..=(label, Order::MAX));
+        later.filter_map(move |(_, it)| {
+            let start = self.get(label, it.order, 0, MAX_COVER_BYTES)?;
+            Some((it.order, it.bytes, codec::decode_start(&start)?.0))
+        })
+    }
+
+    /// At `most` so many bytes of one, from an offset on.
+    pub fn get(&self, label: Label, order: Order, offset: usize, most: usize) -> Option<Vec<u8>> {
+        let entry = self.entries.get(&(label, order)).filter(|it| offset < it.bytes as usize)?;
+        self.blobs.read(entry.id, offset..(offset + most).min(entry.bytes as usize))
+    }
+
+    /// For how long one has been carried.
+    pub fn age_s(&self, label: Label, order: Order, now: Now) -> Option<u32> {
+        self.entries.get(&(label, order))?.age_s(now).try_into().ok()
+    }
+
+    /// Takes a bundle that has been carried for so long already, unless it is here, is no bundle, is
+    /// too old, or the disk is short.
+    pub fn put(
+        &mut self,
+        records: &mut Records,
+        now: Now,
+        origin: Origin,
+        (bundle, age_s): (&[u8], u32),
+    ) -> Option<Order> {
+        let (label, id) = (Bundle::decode(bundle)?.cover.label, id_of(bundle));
+        let is_welcome = u64::from(age_s) < tuning::BUNDLE_LIFE_S
+            && records.spare_bytes() >= bundle.len() as u64 + tuning::KEPT_FROM_FILES
+            && !records.is_backed_up()
+            && !records.has(&key(id));
+        is_welcome.then_some(())?;
+        if !self.blobs.write(id, 0, bundle) {
+            self.blobs.remove(id);
+            return None;
+        }
+        self.blobs.flush(id);
+        // A power cut may take the last few numbers, which visitors have read past.
+        self.last = (self.last + 1).max(now.unix_s << 16);
+        let (order, bytes, seen_at) = (self.last, bundle.len() as u32, now.instant);
+        let since_unix_s = now.unix_s.saturating_sub(age_s.into());
+        let entry = Entry { label, order, id, bytes, origin, since_unix_s, seen_at };
+        records.put(&key(id), &entry);
+        records.put(&last_key(), &order);
+        records.sync_soon();
+        if let Some(old) = self.standing(origin.user, label).filter(|_| origin.is_standing) {
+            self.remove(records, (old, label));
+        }
+        self.enter(entry);
+        let is_fellow = |user, share| match origin.share {
+            Share::Own => false,
+            Share::Colleague => user == origin.user,
+            Share::Stranger => share == Share::Stranger,
+        };
+        self.shrink(records, tuning::BAG_SHARE_BYTES, is_fellow);
+        self.shrink(records, tuning::BAG_BYTES, |_, _| true);
+        Some(order)
+    }
+
+    /// Drops the bundles that have been carried for so long or longer.
+    pub fn drop_older(&mut self, records: &mut Records, now: Now, age_s: u64) {
+        let old = self.entries.values().filter(|it| it.age_s(now) >= age_s);
+        for bundle in Vec::from_iter(old.map(|it| (it.order, it.label))) {
+            self.remove(records, bundle);
+        }
+    }
+
+    /// Brings some users within a cap that they have together.
+    fn shrink(
+        &mut self,
+        records: &mut Records,
+        cap: u64,
+        counts: impl Fn(PersonId, Share) -> bool,
+    ) {
+        loop {
+            let users = self.users.iter().filter(|(id, it)| counts(**id, it.share)).map(|it| it.1);
+            let is_over = users.clone().map(|it| it.taken).sum::<u64>() > cap;
+            let largest = users.max_by_key(|it| it.taken).filter(|_| is_over);
+            let Some(&oldest) = largest.and_then(|it| it.bundles.first()) else { return };
+            self.remove(records, oldest);
+        }
+    }
+
+    fn enter(&mut self, entry: Entry) {
+        let user = self.users.entry(entry.origin.user).or_default();
+        (user.share, user.taken) = (entry.origin.share, user.taken + entry.price());
+        user.bundles.insert((entry.order, entry.label));
+        user.standing.extend(entry.origin.is_standing.then_some((entry.label, entry.order)));
+        self.entries.insert((entry.label, entry.order), entry);
+    }
+
+    fn remove(&mut self, records: &mut Records, (order, label): (Order, Label)) {
+        let entry = self.entries.remove(&(label, order)).expect("it was listed");
+        let user = self.users.get_mut(&entry.origin.user).expect("each bundle has a user");
+        user.taken -= entry.price();
+        user.bundles.remove(&(order, label));
+        if user.standing.get(&label) == Some(&order) {
+            user.standing.remove(&label);
+        }
+        if user.bundles.is_empty() {
+            self.users.remove(&entry.origin.user);
+        }
+        records.delete(&key(entry.id));
+        self.blobs.remove(entry.id);
+    }
+}
+
+fn key(id: FileId) -> Key {
+    Key::own(Table::Bag).and(id.0)
+}
+
+fn last_key() -> Key {
+    Key::own(Table::Mail).and("order")
+}

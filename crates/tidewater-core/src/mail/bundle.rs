@@ -1,0 +1,157 @@
+//! A bundle: a letter under a fresh key, and a *slot* with that key for each reader.
+
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::letter::{Letter, Letterhead};
+use crate::{
+    api::MAX_MEMBERS,
+    codec::{self, Bytes},
+    epochs::leaf::LeafSecret,
+    identity::{Identity, Signature},
+    ids::{FileId, GroupId, PersonId},
+    wrapped::WrappedKey,
+};
+
+/// The longest bundle.
+pub const MAX_BUNDLE_BYTES: usize = 4 << 20;
+/// Every member, and a writer who has just left.
+const MAX_SLOTS: usize = MAX_MEMBERS + 1;
+/// A bundle's [`Cover`] lies within so many of its first bytes.
+pub(crate) const MAX_COVER_BYTES: usize = 16 + 16 + 2 + 4 * MAX_SLOTS;
+
+/// What a carrier files a bundle under.
+pub type Label = [u8; 16];
+
+/// Whom a label stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Addressee {
+    /// The members of a group.
+    Group(GroupId),
+    /// Someone who may not know of the group yet.
+    Newcomer(PersonId),
+}
+
+impl Addressee {
+    /// Their label.
+    pub fn label(self) -> Label {
+        codec::hash("mail", &self)
+    }
+
+    /// Without the group's ID, nobody can tell whose key it is of.
+    fn print(self, salt: [u8; 16], key: [u8; 32]) -> [u8; 4] {
+        codec::hash("slot", &(self, salt, key))
+    }
+}
+
+/// Enough of a bundle for a reader to tell whether it is for them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cover {
+    /// Its addressee's.
+    pub label: Label,
+    salt: [u8; 16],
+    /// One for each slot.
+    prints: Vec<[u8; 4]>,
+}
+
+impl Cover {
+    /// The slot that seems to be for this public key.
+    pub fn slot_for(&self, addressee: Addressee, key: [u8; 32]) -> Option<usize> {
+        let print = addressee.print(self.salt, key);
+        self.prints.iter().position(|&it| it == print)
+    }
+
+    fn hash(&self) -> [u8; 32] {
+        codec::hash("cover", self)
+    }
+}
+
+/// All that a carrier sees.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bundle {
+    /// Its first bytes.
+    pub cover: Cover,
+    slots: Vec<WrappedKey>,
+    sealed: Bytes,
+}
+
+impl Bundle {
+    /// Signs a letter, and seals it to these X25519 keys. One of low order gets no slot.
+    pub fn seal(
+        writer: &Identity,
+        Letter { head, enclosures }: &Letter,
+        (addressee, keys): (Addressee, &[[u8; 32]]),
+        mut rng: impl CryptoRng,
+    ) -> Bundle {
+        let (mut salt, mut key) = ([0; 16], Zeroizing::new([0; 32]));
+        rng.fill_bytes(&mut salt);
+        rng.fill_bytes(&mut *key);
+        let label = addressee.label();
+        let slot = |&to: &[u8; 32]| {
+            let sealed = WrappedKey::new(&to, &info(label, salt), &key, &mut rng)?;
+            Some((addressee.print(salt, to), sealed))
+        };
+        let (prints, slots) = keys.iter().filter_map(slot).unzip();
+        let cover = Cover { label, salt, prints };
+        let signature = writer.sign("letter", &signed_part(&cover, head, enclosures));
+        let plaintext =
+            Zeroizing::new([&codec::encode(&(head, signature)), &enclosures[..]].concat());
+        let sealed = cipher(&key).encrypt(&Nonce::default(), &plaintext[..]);
+        Bundle { cover, slots, sealed: sealed.expect("it is far below the cipher's limit").into() }
+    }
+
+    /// Reads one that is within bounds.
+    pub fn decode(bytes: &[u8]) -> Option<Bundle> {
+        (bytes.len() <= MAX_BUNDLE_BYTES).then_some(())?;
+        let is_sound = |it: &Bundle| it.slots() == it.cover.prints.len() && it.slots() <= MAX_SLOTS;
+        codec::decode(bytes).filter(is_sound)
+    }
+
+    /// How many slots it has.
+    pub fn slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Its letter, if this slot is for that identity, and the letter's writer signed all of it.
+    pub fn open_as(&self, slot: usize, reader: &Identity) -> Option<Letter> {
+        let Cover { label, salt, .. } = self.cover;
+        self.letter(&*self.slots.get(slot)?.open_as(reader, &info(label, salt))?)
+    }
+
+    /// The same with the secret of a mail key.
+    pub fn open(&self, slot: usize, secret: &LeafSecret) -> Option<Letter> {
+        let Cover { label, salt, .. } = self.cover;
+        self.letter(&*self.slots.get(slot)?.open(&secret.private(), &info(label, salt))?)
+    }
+
+    fn letter(&self, key: &[u8; 32]) -> Option<Letter> {
+        let plaintext =
+            Zeroizing::new(cipher(key).decrypt(&Nonce::default(), &self.sealed[..]).ok()?);
+        let ((head, signature), enclosures): ((Letterhead, Signature), _) =
+            codec::decode_start(&plaintext)?;
+        let is_genuine =
+            signature.verifies(head.writer, "letter", &signed_part(&self.cover, &head, enclosures));
+        is_genuine.then(|| Letter { head, enclosures: enclosures.to_vec().into() })
+    }
+}
+
+/// The name of a bundle with these bytes.
+pub fn id_of(bundle: &[u8]) -> FileId {
+    FileId(codec::hash("bundle id", blake3::hash(bundle).as_bytes()))
+}
+
+/// It covers the cover, so a reader can't pass a letter off as written to someone else.
+fn signed_part(cover: &Cover, head: &Letterhead, enclosures: &[u8]) -> impl Serialize + use<> {
+    (cover.hash(), *head, *blake3::hash(enclosures).as_bytes())
+}
+
+fn info(label: Label, salt: [u8; 16]) -> [u8; 32] {
+    codec::hash("bundle", &(label, salt))
+}
+
+/// Each bundle has a key of its own, so the nonce can be constant.
+fn cipher(key: &[u8; 32]) -> ChaCha20Poly1305 {
+    ChaCha20Poly1305::new(key.into())
+}

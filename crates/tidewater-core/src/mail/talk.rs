@@ -1,0 +1,99 @@
+//! What a carrier and its visitors say. A carrier's word can delay mail, and do nothing else.
+
+use serde::{Deserialize, Serialize};
+
+use super::bundle::{Cover, Label};
+use crate::{
+    codec::Bytes,
+    identity::{CardTag, Profile, Signed},
+};
+
+/// A bundle's number in one bag. Later ones have higher numbers.
+pub type Order = u64;
+
+/// What a visitor's disk has of a carrier.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Acquaintance {
+    /// Who and where it is.
+    pub profile: Signed<Profile>,
+    /// Whether the user has named it.
+    pub is_named: bool,
+}
+
+/// One frame.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum MailTalk {
+    /// "I carry mail."
+    Offer(Box<Signed<Profile>>),
+    /// A request, under an ID of the visitor's choosing.
+    Ask(u32, Errand),
+    /// The answer to the request with this ID.
+    Answer(u32, Reply),
+}
+
+impl MailTalk {
+    /// What it is, in a word. Only the latest of each kind need reach a peer.
+    pub(crate) fn kind(&self) -> &'static str {
+        match self {
+            MailTalk::Offer(_) => "mail offer",
+            MailTalk::Ask(..) => "mail errand",
+            MailTalk::Answer(..) => "mail reply",
+        }
+    }
+}
+
+/// What can be asked of a carrier.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Errand {
+    /// A page of the bundles under a label that come after this one.
+    List(Label, Order),
+    /// A piece of one of them, from this offset on.
+    Get(Label, Order, u32),
+    /// "Carry this."
+    Put(Piece),
+}
+
+/// A piece of a bundle on its way into a bag.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    /// How much came before.
+    pub offset: u32,
+    /// The next bytes.
+    pub bytes: Bytes,
+    /// Whether they end it.
+    pub is_last: bool,
+    /// Whether the bundle takes the place of the visitor's last such bundle under that label.
+    pub is_standing: bool,
+    /// The visitor's, if it has a certificate, which may earn it a share of its own.
+    pub profile: Option<Box<Signed<Profile>>>,
+}
+
+/// The answer to an [`Errand`].
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Reply {
+    /// "I carry no mail."
+    Closed,
+    /// "That bundle is gone", or "I have no room."
+    Refused,
+    /// "Ask again soon."
+    Busy,
+    /// A page.
+    Listing(Listing),
+    /// A piece.
+    Piece(Bytes),
+    /// "Go on", or the number that the whole bundle has been given.
+    Taken(Option<Order>),
+}
+
+/// Some of the bundles under one label.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listing {
+    /// The carrier's card tag. Another disk's numbers mean nothing.
+    pub card: CardTag,
+    /// The last number that it has given, under any label.
+    pub last: Order,
+    /// The visitor's standing bundle.
+    pub yours: Option<Order>,
+    /// Oldest first, each with its length.
+    pub bundles: Vec<(Order, u32, Cover)>,
+}

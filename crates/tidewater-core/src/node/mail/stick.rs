@@ -1,0 +1,128 @@
+//! Writing and loading a [file of mail](crate::mail::stick). The client holds the work that is under
+//! way, and the node does a little of it in each call.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::desk::Desk;
+use crate::{
+    api::{Error, Loaded},
+    group::{
+        Group,
+        mail::{Consignment, Reading},
+    },
+    ids::GroupId,
+    mail::{
+        bag::{Origin, Share},
+        bundle::{Label, MAX_BUNDLE_BYTES},
+        stick::{self, Found, Unpacker},
+        talk::Order,
+    },
+    node::Node,
+    time::Now,
+    tuning,
+};
+
+/// A file that is being written.
+#[derive(Default)]
+pub struct Stick {
+    has_begun: bool,
+    has_ended: bool,
+    /// What is left of the bundles that the node carries, and of its groups.
+    carried: BTreeSet<(Order, Label)>,
+    groups: Vec<GroupId>,
+    consignment: Option<(GroupId, Consignment)>,
+}
+
+/// A file that is being loaded.
+#[derive(Default)]
+pub struct Loading {
+    unpacker: Unpacker,
+    reading: Option<Reading>,
+    loaded: Loaded,
+}
+
+impl Loading {
+    /// Takes the file's next bytes. Call [`Node::load_mail`] until it has done with them.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        self.unpacker.push(bytes)
+    }
+
+    /// There are no more.
+    pub fn finish(self) -> Result<Loaded, Error> {
+        Ok(Loaded { is_cut_short: !self.unpacker.finish()?, ..self.loaded })
+    }
+}
+
+impl Node {
+    /// The next bytes of a file with all that this node carries, and what its groups' other members may
+    /// lack. As with any command, they must not leave before the next sync.
+    pub fn write_mail(&mut self, now: Now, stick: &mut Stick) -> Option<Vec<u8>> {
+        self.cx.set_time(now);
+        (!stick.has_ended).then_some(())?;
+        let mut bytes = Vec::new();
+        if !std::mem::replace(&mut stick.has_begun, true) {
+            stick.carried = self.post.carrier.as_ref().map(|it| it.bag.all()).unwrap_or_default();
+            stick.groups = self.groups();
+            stick.groups.retain(|&id| self.groups.writes_mail(&self.cx, &self.consent, id));
+            bytes.extend(stick::HEADER);
+        }
+        while bytes.len() < tuning::MAIL_PIECE_BYTES && !stick.has_ended {
+            if let Some((order, label)) = stick.carried.pop_first() {
+                let record = self.post.carrier.as_ref().and_then(|it| {
+                    let bundle = it.bag.get(label, order, 0, MAX_BUNDLE_BYTES)?;
+                    Some(stick::record(&bundle, it.bag.age_s(label, order, now)?))
+                });
+                bytes.extend(record.unwrap_or_default());
+            } else if let Some((id, consignment)) = &mut stick.consignment {
+                match self
+                    .groups
+                    .with(&mut self.cx, *id, |it, cx| it.write_on(cx, consignment))
+                    .flatten()
+                {
+                    Some(written) => bytes.extend(stick::record(&written.bytes, 0)),
+                    None => stick.consignment = None,
+                }
+            } else if let Some(id) = stick.groups.pop() {
+                self.groups.with(&mut self.cx, id, Group::prepare_stick);
+                let consignment = self.groups.with(&mut self.cx, id, Group::consign_to_stick);
+                stick.consignment = consignment.flatten().map(|it| (id, it));
+            } else {
+                stick.has_ended = true;
+                bytes.extend(stick::END);
+            }
+        }
+        self.cx.records.sync_soon();
+        Some(bytes)
+    }
+
+    /// Takes in some of what has been pushed. Says how long to wait before the next call, unless it has done.
+    pub fn load_mail(&mut self, now: Now, loading: &mut Loading) -> Option<Duration> {
+        let (Node { cx, groups, consent, post, .. }, Loading { unpacker, reading, loaded }) =
+            (self, loading);
+        cx.set_time(now);
+        let (mut desk, mut bytes) =
+            (Desk { cx, groups, consent, invitations: &mut post.invitations }, 0);
+        while reading.is_none() && bytes < tuning::FULL_BUNDLE_BYTES {
+            bytes += tuning::LEAST_ENCLOSURE_PRICE;
+            match unpacker.pop()? {
+                Found::Damaged => loaded.damaged += 1,
+                Found::TooLarge => loaded.too_large += 1,
+                Found::Bundle(bundle, age_s) => {
+                    if let Some(carrier) = &mut post.carrier {
+                        let origin =
+                            Origin { user: desk.cx.me, share: Share::Own, is_standing: false };
+                        let order =
+                            carrier.bag.put(&mut desk.cx.records, now, origin, (&bundle, age_s));
+                        loaded.carried += u64::from(order.is_some());
+                        bytes += tuning::LEAST_BUNDLE_PRICE as usize;
+                    }
+                    bytes += bundle.len();
+                    *reading = desk.open(&bundle, loaded);
+                }
+            }
+        }
+        let wait = reading.as_mut().and_then(|it| desk.read_on(it, loaded));
+        reading.take_if(|_| wait.is_none());
+        Some(wait.unwrap_or_default())
+    }
+}

@@ -1,0 +1,159 @@
+//! When to go to one carrier, and for which groups.
+//!
+//! One member of a camp is enough, since the rest get all from it. That is the most senior in reach, and
+//! anyone who is nearly alone or whose user has named this carrier. A few more go now and then.
+
+use super::{
+    desk::Desk,
+    visit::{Dealings, Visit},
+};
+use crate::{
+    api::{self, CarrierState},
+    context::Context,
+    group::mail::Charge,
+    ids::PersonId,
+    mail::talk::{Acquaintance, Reply},
+    seam::{Output, View},
+    time::Instant,
+    tuning,
+};
+
+/// This node's dealings with one carrier.
+pub struct Visitor {
+    pub known: Acquaintance,
+    dealings: Dealings,
+    visit: Option<Visit>,
+    /// How the last visit ended, and when.
+    last: Option<(CarrierState, Instant)>,
+    visited_at: Option<Instant>,
+    /// When the next is due, and the next on which deputies go too.
+    due_at: Instant,
+    seldom_due_at: Instant,
+    /// Whether the next is for every group.
+    is_insisted_on: bool,
+    /// Whether the node has slept since it last read there,
+    has_slept: bool,
+    /// and until when its messages wait for that.
+    awaited_until: Option<Instant>,
+}
+
+impl Visitor {
+    pub fn new(cx: &Context, known: Acquaintance) -> Visitor {
+        Visitor {
+            known,
+            dealings: Dealings::default(),
+            visit: None,
+            last: None,
+            visited_at: None,
+            due_at: cx.now,
+            seldom_due_at: cx.now,
+            is_insisted_on: false,
+            has_slept: false,
+            awaited_until: None,
+        }
+    }
+
+    pub fn person(&self) -> PersonId {
+        self.known.profile.person
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.visit.as_ref()?.deadline()
+    }
+
+    pub fn view(&self, cx: &Context, now: Instant) -> api::Carrier {
+        let is_visiting = self.is_insisted_on || self.visit.as_ref().is_some_and(|it| it.is_shown);
+        let last = self.last.filter(|_| !is_visiting);
+        api::Carrier {
+            id: self.person(),
+            name: cx.name_of(&self.known.profile).to_owned(),
+            is_named: self.known.is_named,
+            state: last.map_or(CarrierState::Visiting, |(state, _)| state),
+            visited_s_ago: self.visited_at.map(|at| (now - at).as_secs()),
+        }
+    }
+
+    /// Whether it served this node when it was last tried.
+    pub fn is_near(&self) -> bool {
+        matches!(self.last, Some((CarrierState::Visited | CarrierState::Full, _)))
+    }
+
+    /// Whether it had only offered, and carries mail no longer.
+    pub fn has_given_up(&self) -> bool {
+        !self.known.is_named && matches!(self.last, Some((CarrierState::Closed, _)))
+    }
+
+    /// Whether nothing is to be sealed until its mail has been read.
+    pub fn is_awaited(&self, now: Instant) -> bool {
+        self.awaited_until.is_some_and(|until| now < until)
+            && self.visit.as_ref().is_some_and(Visit::is_reading)
+    }
+
+    /// It seems to be in reach.
+    pub fn on_sign(&mut self, now: Instant) {
+        if !self.is_near() {
+            self.due_at = now;
+        }
+    }
+
+    pub fn insist(&mut self) {
+        self.is_insisted_on = true;
+    }
+
+    pub fn on_woken(&mut self) {
+        (self.visit, self.has_slept) = (None, true);
+    }
+
+    pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
+        self.visit.iter_mut().for_each(|it| it.on_answer(now, id, reply));
+    }
+
+    pub fn poll(&mut self, desk: &mut Desk) {
+        if self.visit.is_none() {
+            self.visit = self.begin(desk);
+        }
+        let ended = self.visit.as_mut().and_then(|it| it.go_on(desk, &mut self.dealings));
+        let (Some(state), now) = (ended, desk.cx.now) else { return };
+        (self.visit, self.last, self.awaited_until) = (None, Some((state, now)), None);
+        if self.is_near() {
+            self.visited_at =
+                Some(now).filter(|_| state == CarrierState::Visited).or(self.visited_at);
+            return;
+        }
+        // One that has only offered will do so again when it is back.
+        let wait = match (self.known.is_named, state) {
+            (true, CarrierState::OutOfReach) => tuning::CARRIER_SILENCE,
+            (true, _) => tuning::VISIT_INTERVAL,
+            (false, _) => tuning::SELDOM_VISIT_INTERVAL,
+        };
+        (self.due_at, self.seldom_due_at) = (now + wait, now);
+    }
+
+    /// The visit that is due, if any is.
+    fn begin(&mut self, Desk { cx, groups, .. }: &mut Desk) -> Option<Visit> {
+        let is_back = matches!(self.last, Some((CarrierState::OutOfReach, at)) if cx.view().heard_at(self.person()) > Some(at));
+        let is_due = self.due_at <= cx.now || is_back;
+        let is_thorough = self.is_insisted_on || is_due && self.seldom_due_at <= cx.now;
+        let least = if self.is_insisted_on || self.has_slept || is_due && self.known.is_named {
+            Charge::None
+        } else if is_due {
+            if is_thorough { Charge::Deputy } else { Charge::Senior }
+        } else {
+            let is_pressed =
+                |it: &crate::group::Group| it.is_lonely(cx) && self.dealings.is_behind(cx, it);
+            (matches!(self.last, Some((CarrierState::Visited, _))) && groups.iter().any(is_pressed))
+                .then_some(Charge::Lonely)?
+        };
+        if least != Charge::Lonely {
+            self.due_at = cx.now + tuning::VISIT_INTERVAL;
+        }
+        if is_thorough {
+            self.seldom_due_at = cx.now + tuning::SELDOM_VISIT_INTERVAL;
+            self.dealings.read_again();
+        }
+        let is_awaited = std::mem::take(&mut self.has_slept) && self.is_near();
+        self.awaited_until = is_awaited.then(|| cx.now + tuning::WAKING_READ);
+        cx.emit(Output::Profile(&self.known.profile));
+        Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
+    }
+}

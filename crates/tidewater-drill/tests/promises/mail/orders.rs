@@ -1,0 +1,92 @@
+//! Orders and their acknowledgements.
+
+use tidewater_drill::{scenario::LinkKeys, sim::Script};
+
+use super::{appoint, cross, mail, order, roll_call, seed, start, team, two_camps};
+use crate::{held, reference_link, secs};
+
+#[test]
+fn an_order_and_its_acknowledgements_cross_by_a_colleague_who_only_walks_between_the_camps() {
+    let mut mesh = Script::start_with(seed(), 7, reference_link());
+    mesh.enrol(0..7, [0]);
+    let (mut mesh, group) = team(mesh, 6);
+    mesh.command(6, |node, now| node.set_carrying(now, true));
+    let stop_at = |mesh: &mut Script, camp: [u32; 3], other: [u32; 3]| {
+        mesh.partition([camp.into_iter().chain([6]).collect::<super::NodeSet>(), other.into()]);
+        for member in camp {
+            let card = tidewater_core::identity::Card::from_text(&mesh.card(member)).unwrap();
+            let from = mesh.address(member);
+            mesh.call(6, |node, now| node.on_nearby(now, &card, from));
+        }
+        mesh.run_for(secs(30));
+        mesh.partition([0..3, 3..6, 6..7]);
+    };
+    let (west, east) = ([0, 1, 2], [3, 4, 5]);
+    mesh.partition([0..3, 3..6, 6..7]);
+    let id = order(&mut mesh, 1, group, "leave the valley");
+    mesh.run_for(secs(600));
+    stop_at(&mut mesh, west, east);
+    mesh.run_for(secs(600));
+    stop_at(&mut mesh, east, west);
+    east.into_iter().for_each(|it| mesh.command(it, |node, now| node.acknowledge(now, group, id)));
+    mesh.run_for(secs(600));
+    stop_at(&mut mesh, east, west);
+    mesh.run_for(secs(600));
+    stop_at(&mut mesh, west, east);
+
+    assert_eq!(roll_call(&mut mesh, 1, group, id).acknowledged.len(), 3);
+    assert_eq!(held(&mesh, 1, group), 4, "each acknowledgement becomes a message once");
+}
+
+#[test]
+fn an_acknowledgement_is_on_a_stick_that_is_written_straight_after_it() {
+    let (mut mesh, group) = two_camps();
+    let id = order(&mut mesh, 0, group, "leave the valley");
+    cross(&mut mesh, 0, 3);
+    mesh.command(3, |node, now| node.acknowledge(now, group, id));
+    cross(&mut mesh, 3, 1);
+    assert_eq!(roll_call(&mut mesh, 0, group, id).acknowledged, [mesh.person(3)]);
+}
+
+#[test]
+fn an_acknowledgement_that_was_taken_back_does_not_become_a_message() {
+    let (mut mesh, group) = team(start(2), 2);
+    let id = order(&mut mesh, 0, group, "cross the river");
+    mesh.run_for(secs(1));
+    mesh.partition([0..1, 1..2]);
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.command(1, |node, now| node.decline_order(now, (group, id), "no boat".into(), None));
+    mesh.run_for(secs(120));
+    cross(&mut mesh, 1, 0);
+    assert_eq!(roll_call(&mut mesh, 0, group, id).unable, [mesh.person(1)]);
+}
+
+fn acknowledge_in_a_jam(members: u32) {
+    let (mut mesh, group) =
+        team(Script::start_with(seed(), members + 1, reference_link()), members);
+    appoint(&mut mesh, members, [0, 1, members - 1]);
+    let id = order(&mut mesh, 0, group, "leave the valley");
+    mesh.run_for(secs(10));
+    mesh.set_link(LinkKeys { node_kbit_s: Some(f64::from(members) / 8.0), ..LinkKeys::default() });
+    (1..members).for_each(|it| mesh.command(it, |node, now| node.acknowledge(now, group, id)));
+    let mut waited = 0;
+    while !roll_call(&mut mesh, 0, group, id).awaited.is_empty() {
+        assert!(waited < 300, "the jam does not drain");
+        mesh.run_for(secs(1));
+        waited += 1;
+    }
+    assert!(waited > 10, "there was no jam");
+    mesh.run_for(secs(60u64.saturating_sub(waited)));
+    assert_eq!((0..members).map(|it| held(&mesh, it, group)).max(), Some(1));
+    assert_eq!(mail(&mesh, members).bag.unwrap().bundles, 0);
+}
+
+#[test]
+fn eighty_who_acknowledge_an_order_on_a_jammed_link_cause_no_message_and_no_bundle() {
+    acknowledge_in_a_jam(80);
+}
+
+#[test]
+fn five_hundred_who_acknowledge_an_order_on_a_jammed_link_cause_no_message_and_no_bundle() {
+    acknowledge_in_a_jam(500);
+}
