@@ -930,6 +930,7 @@ Nobody else has read these changes yet. [The reasons](membership.md#whom-a-summa
 | Three stories in the verdict's `order` | They name every clause that breaks |
 | Two in `witnesses` | They demand that the send is refused while the witness is away |
 | Six of the seven that left `camps` | Back as five tests, for cause. Where a removal was carried to the other side, that side is now asked, and writes nothing until it answers. The starter's word after its side has fallen is no longer checked there, since its removal was never carried |
+| The outside check's user | Also says yes when a pending invitation of their own asks for a tap. The judge is unchanged |
 | The seventh, of a side that is gone | Back, and **a known issue** |
 | Twins for cause | `out`'s passes, after a fix. The two of lateness in `camps` are **known issues again**, as they were. The two that demand one epoch or one roster have none, since such sides stay two by design |
 | `out::…whoever_is_told_of_it_is_asked…`, and the ring in `out` for cause | Back, and plain |

@@ -131,3 +131,8 @@ If the remover is out for cause, whoever held the removal is asked, and the rest
 
 - A tampered giver can leave out the names of the unfounded, and withhold the past. That is as strong as making up a summary, which it could do before.
 - Summaries that an earlier release has stored have no such names.
+- Of 300 splits from seed 6101000, none ended as two, 19 needed the tap that takes the other side, and a split had 3.6 taps. So the new question costs nothing that shows there, but nobody joins after those heals.
+  **One failed:** a node was shown a message from the other side, and sealed for someone removed there 90 ms before that ledger came. To wait for the ledger of each shown message would mend it, at a cost in time that has not been measured.
+- The outside check on seeds 6101 to 6103, untimed, with up to three runs on two cores: `leave`, `revocation` and `turnover` held on all three.
+  `split` broke once, since an applied join went back to wait for a tap, which is mended. `schism` held once, was unusable once, and **broke once:** 16 readings were marked `after_removal` whose sender was doubted, and had never lost a seat. The rules ask for that mark, and promise 25 forbids it.
+- After `schism` on 6101, all 25 members had questions to answer one by one. Before the new questions 16 of 25 had.

@@ -349,6 +349,8 @@ class Node:
         self.note("ev", c=self.cursor, d=durable, g=group, w=kind, x=data)
         if kind in ("standing", "epoch"):
             self.world.changed_at = time.time()
+        if kind == "update" and data["op"] == "join":
+            self.world.invitations[data["id"]] = data["st"] == "pending" and (self.n, group, data["p"])
         if kind == "asked":
             self.world.spawn(self.world.say_yes(self, group))
         elif kind == "standing":
@@ -381,7 +383,7 @@ class World:
         self.tasks, self.loads, self.examinations, self.examiners = set(), [], [], asyncio.Semaphore(3)
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
         self.expiring, self.is_quiet = set(), False
-        self.share_for_cause, self._deciding = 0.3, set()
+        self.share_for_cause, self._deciding, self.invitations = 0.3, set(), {}
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
 
     def note(self, kind, **fields):
@@ -659,17 +661,20 @@ class World:
             self._answering.discard((node.n, group))
 
     async def say_yes(self, node, group):
-        """Takes the ledger that a node asks about, or else vouches for the members whom it doubts, until it asks no more."""
+        """Takes the ledger that a node asks about, or else vouches for the members whom it doubts and for its own guests, until it asks no more."""
         if (node.n, group) in self._deciding or group not in self.groups:
             return
         self._deciding.add((node.n, group))
-        while any(view["other_side"] or view["doubted"] for view in await node.look(group)):
+
+        def people(view):
+            return view["doubted"] or [p for p in view["waiting_singly"] if (node.n, group, p) in self.invitations.values()]
+        while any(view["other_side"] or people(view) for view in await node.look(group)):
             await asyncio.sleep(ANSWER_S)
             for view in await node.look(group):
                 if view["other_side"]:
                     await self.call(node, group, "take", "POST", f"/v1/groups/{self.groups[group]}/other-side", {"id": view["other_side"]["id"], "take": True})
-                elif view["doubted"]:
-                    await self.update(node, group, "tap", view["doubted"])
+                elif people(view):
+                    await self.update(node, group, "tap", people(view))
         self._deciding.discard((node.n, group))
 
     async def let_all_in(self, group):

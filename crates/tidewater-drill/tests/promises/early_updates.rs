@@ -597,3 +597,20 @@ fn what_is_asked_for_in_a_seat_that_the_disk_does_not_know_of_outlasts_a_further
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     assert_eq!(mesh.inbox(3, group), [""; 0]);
 }
+
+/// Node 0 goes on listening for node 1, who has let node 3 in and removed it.
+#[test]
+fn an_invitation_that_was_applied_while_its_node_listened_does_not_go_back_to_wait_for_a_tap() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([NodeSet::from([0, 2, 3]), NodeSet::from([1])]);
+    mesh.add(1, group, 3);
+    mesh.remove(1, group, 3);
+    mesh.restart(0, NodeFault::Restore);
+    let join = mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.update(0, group, join) == UpdateState::Applied);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.converge(group, 0..3);
+    assert_eq!(mesh.update(0, group, join), UpdateState::Applied);
+}
