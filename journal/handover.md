@@ -26,6 +26,7 @@ The first plan named both IDs, and had the joiner mark a quote if it lacked the 
 
 It is a message, and holders take turns to repeat it for joiners. In the ledger it would reach joiners by itself, but the ledger is never erased, and is shown to people who are out.
 
+- A replaced pin counts as withdrawn. At first it was shared and forwarded like any message, though taking it down is the only way to take it back.
 - A copy has its text in the extension, so that search, the log and programs of the last release see no repeat.
 - A pin names up to 16 earlier ones, and not only those that are current. Otherwise a joiner who has the first of three, from another camp, keeps it beside the third for good.
 - Turns go by a hash, as for a commit, and not by seniority in a place. With a hundred sites, a hundred seniors would each send a copy. In a group of 40, one join and three refreshes made one copy.

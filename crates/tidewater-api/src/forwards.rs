@@ -40,11 +40,20 @@ async fn forward(
     Json(Forward { to, retry_key }): Json<Forward>,
 ) -> Reply<Accepted> {
     let message = logbook::message(&api, group, id).await?;
-    let (version, file) = (message.version(group), message.attachment().cloned());
-    let fate = api.node.read(move |node, _| Ok(node.fate(version))).await?;
+    let mut file = message.attachment().map(|it| (id, it.clone()));
+    // A correction leaves the file with its original.
+    if let Some(of) =
+        message.revision().filter(|it| !it.is_withdrawn && file.is_none()).map(|it| it.of)
+    {
+        let original =
+            logbook::message(&api, group, of).await.ok().filter(|it| it.sender == message.sender);
+        file = original.and_then(|it| Some((of, it.attachment()?.clone())));
+    }
+    let copy = message.clone();
+    let is_void = api.node.read(move |node, _| Ok(node.is_void(group, &copy))).await?;
     let Content { text, position, .. } = message.content;
     let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
-    if fate.is_some_and(|it| it.is_void()) {
+    if is_void {
         return refuse("that message has been corrected or withdrawn; forward its latest version");
     } else if message.after_removal {
         return refuse(
@@ -55,7 +64,7 @@ async fn forward(
     }
     let content = Content { text, position, ..Content::default() };
     let mut sealed = None;
-    if let Some(file) = file {
+    if let Some((id, file)) = file {
         let (bytes, key) = (files::read(&api, group, id).await?, retry_key.clone());
         let sealer = api.node.inquire(move |node, _| node.sealer(to, key.as_deref())).await?;
         sealed = Some(api.aside(move || sealer.seal(&file.name, &file.preview, &bytes)).await??);

@@ -11,7 +11,7 @@ use crate::{
     files::catalogue::{self, Entry},
     ids::{MessageId, PersonId},
     ledger::update::Cause,
-    messages::{Attached, Origin, outdated, pins, versions},
+    messages::{Attached, Origin, is_void, outdated, pins},
     room::Footing,
     seam::GroupView,
     time::Instant,
@@ -112,9 +112,8 @@ impl Group {
             let (origin, file) = (Origin::Quoted(place), file.clone());
             self.common.mail.attached.push(Attached { message: id, sender, origin, file });
         }
-        let is_outdated = versions::fate(records, message.version(group))
-            .is_some_and(|it| it.is_void())
-            || outdated::is_told(records, group, &message);
+        let is_outdated =
+            is_void(records, group, &message) || outdated::is_told(records, group, &message);
         Quoted { is_by_member: self.common.clears(sender), is_outdated, message }
     }
 }

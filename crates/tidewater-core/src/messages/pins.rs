@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{archive, twins::Place};
+use super::{archive, search, twins::Place};
 use crate::{
     api::{Brief, Extension, MAX_REPLACED, Message, PinCopy, Pinned},
     codec,
@@ -58,10 +58,21 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let Some(pin) = words_of(message) else { return };
-    pin.replaces.iter().for_each(|&it| records.erase_all(&replaced_key(group, it)));
+    // An ID lets a text be guessed. But one that is kept for longer than this stays replaced.
+    for id in pin.replaces.into_iter().chain([message.id]) {
+        let key = replaced_key(group, id);
+        if records.has(&key) && (id == message.id || !search::has_message(records, group, id)) {
+            records.erase_all(&key);
+        }
+    }
     let mut all = load(records, group);
     all.retain(|it| it.place != place);
     records.replace_secret(&current_key(group), Some(&all).filter(|it| !it.is_empty()));
+}
+
+/// Whether a message is a pin that another has replaced. That is how its words are withdrawn.
+pub fn is_replaced(records: &Records, group: GroupId, message: &Message) -> bool {
+    message.pin().is_some() && records.has(&replaced_key(group, message.id))
 }
 
 pub fn brief(records: &Records, group: GroupId) -> Brief {

@@ -6,7 +6,7 @@ use crate::{
     files::SealedFile,
     ids::{GroupId, MessageId, PersonId},
     messages::{
-        log, pins,
+        self, log, pins,
         quotes::{self, Quotable},
     },
     time::Now,
@@ -19,6 +19,11 @@ impl Node {
         Ok(pins::brief(&self.cx.records, group))
     }
 
+    /// Whether a message has been corrected or withdrawn, or was the brief and is no longer.
+    pub fn is_void(&self, group: GroupId, message: &Message) -> bool {
+        messages::is_void(&self.cx.records, group, message)
+    }
+
     /// The messages of these events that may be shared with these people: those that have been sealed, are
     /// not marked, have not been corrected or withdrawn, and were not sent to all of them anyway.
     pub fn quote(&self, events: Vec<Event>, to: &[PersonId]) -> Vec<Quotable> {
@@ -27,7 +32,11 @@ impl Node {
             let message = what.latest_message()?.clone();
             let holds =
                 self.fate(message.version(group)).is_none_or(|it| it.state == FateState::Rivalled);
-            (holds && !message.after_removal && quotes::may_be_quoted(&message)).then_some(())?;
+            (holds
+                && !self.is_void(group, &message)
+                && !message.after_removal
+                && quotes::may_be_quoted(&message))
+            .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
             (to.is_empty() || !to.iter().all(|&it| epoch.roster.lists(it))).then_some(())?;
             Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote })

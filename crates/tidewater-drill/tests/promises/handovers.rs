@@ -167,7 +167,7 @@ fn a_joiner_learns_of_the_other_camps_pin_and_cancellation_after_the_sharer_has_
     mesh.run_for(secs(60));
     mesh.restart(4, NodeFault::Kill);
     assert_eq!(brief(&mesh, 4, group), ["channel 3"]);
-    let now = [("channel 1", false), ("cross the bridge", true), ("bring water", false)];
+    let now = [("channel 1", true), ("cross the bridge", true), ("bring water", false)];
     assert_eq!(texts(&read(&mut mesh, 4, group, id)), now);
     assert!(!mesh.inbox(4, group).contains(&"it is out".into()));
 }
@@ -284,6 +284,7 @@ fn two_camps_pins_are_both_shown_until_one_replaces_both_in_whatever_order_they_
     mesh.run_for(secs(60));
     assert!((0..4).all(|it| brief(&mesh, it, group) == ["both"]));
     assert!(!messages(&mesh, 0, group).iter().any(Message::is_silent));
+    assert_eq!(quotable(&mesh, 1, group).quotes.len(), 1, "a replaced brief can be shared");
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The map at the command line.
 
-use std::{io, path::PathBuf};
+use std::{
+    io::{self, BufRead},
+    path::PathBuf,
+};
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
@@ -93,14 +96,7 @@ pub fn run(command: MapCommand, client: &Client, folder: &Folder, out: Output) -
             tell(shares, "You come off the maps of the members in reach.")
         }
         MapCommand::Here { position: Some(position) } => tell(locate(position, client)?, "Noted."),
-        MapCommand::Here { position: None } => io::stdin().lines().try_for_each(|line| {
-            // A receiver that has lost the sky says so, and then goes on.
-            match position::parse(&line?) {
-                Ok(position) => _ = locate(position, client)?,
-                Err(advice) => out.note(&format!("A line was passed over: {advice}.")),
-            }
-            Ok(())
-        }),
+        MapCommand::Here { position: None } => follow(client, out),
         MapCommand::Mark { group, position, label, symbol } => {
             let extensions = vec![Extension::Marker(Marker { symbol })];
             let draft =
@@ -147,6 +143,19 @@ fn show(group: GroupId, format: Option<Format>, client: &Client, out: Output) ->
         format!("{:<8} {}  {age}  {name}{id}", it.kind(), it.degrees().join(","))
     });
     out.show(map, |_| if rows.is_empty() { "Nothing is on the map.".to_owned() } else { listed })
+}
+
+/// A receiver that has lost the sky says so, and a serial line has noise. Both then go on.
+fn follow(client: &Client, out: Output) -> Result<()> {
+    let mut has_any = false;
+    for line in io::stdin().lock().split(b'\n') {
+        match position::parse(&encoding_rs::UTF_8.decode_with_bom_removal(&line?).0) {
+            Ok(position) => has_any = locate(position, client).map(|_| true)?,
+            Err(advice) => out.note(&format!("A line was passed over: {advice}.")),
+        }
+    }
+    ensure!(has_any, "no line had a position");
+    Ok(())
 }
 
 fn locate(position: Position, client: &Client) -> Result<Vec<LocationShare>> {

@@ -64,8 +64,12 @@ fn a_forward_has_the_text_and_the_file_but_no_order_and_a_withdrawn_message_has_
     clinic.await_inbox(&["needed"]);
     assert!(clinic.read().contains("(forwarded)") && !clinic.read().contains("URGENT"));
     assert_eq!(clinic.cli(&["fetch", &to, &copy, "--out", "-"]), "splints");
+    let corrected = boat.cli(&["correct", &from, &sent, "wanted"]);
+    base.await_inbox(&["needed", "wanted"]);
+    let copy = base.cli(&["forward", &from, &corrected, &to]);
+    assert_eq!(base.cli(&["fetch", &to, &copy, "--out", "-"]), "splints");
     boat.cli(&["withdraw", &from, &sent]);
-    base.await_inbox(&["needed", ""]);
+    base.await_inbox(&["needed", "wanted", ""]);
     fails_saying(tidewater(&base.data).args(["forward", &from, &sent, &to]), "withdrawn");
     fails_saying(
         tidewater(&base.data).args(["forward", &to, &sent, &from]),

@@ -46,6 +46,15 @@ fn a_location_that_goes_nowhere_and_input_past_the_maps_limits_are_refused_by_na
         tidewater(&base.data).args(["map", "share", &group.to_string(), "--hours", "25"]),
         "1 to 24",
     );
+    base.cli(&["map", "share", &group.to_string()]);
+    let fed = |bytes: &[u8]| {
+        fs::write(base.data.join("lines"), bytes).unwrap();
+        let mut command = tidewater(&base.data);
+        command.args(["map", "here"]).stdin(fs::File::open(base.data.join("lines")).unwrap());
+        command
+    };
+    succeeds(&mut fed(b"\xef\xbb\xbf1.5,2.5\r\n\xff\r\n"));
+    fails_saying(&mut fed(b"no sky\n"), "no line had a position");
     let off_earth = json!({ "position": { "lat_e7": 900_000_001, "lon_e7": 0 } });
     assert_eq!(refusal(base.api.put::<Value>("/v1/location", off_earth)), "400 bad_position");
     let nowhere = json!({ "text": "here", "extensions": [{ "marker": { "symbol": "place" } }] });
