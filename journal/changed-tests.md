@@ -315,7 +315,7 @@ The same reader found the gate's new argument and the changed `stalling` test as
 
 ## A long test that now runs every time
 
-`lasting::and_so_it_does_after_thirty_thousand` was run only by hand. It now runs with the others, and is expected to fail on the bytes of the past. That assertion has moved to the end, so that all the others are still held. No bound has changed.
+`lasting::a_group_costs_little_more_after_thirty_thousand_updates` was run only by hand. It now runs with the others, and is expected to fail on the bytes of the past. That assertion has moved to the end, so that all the others are still held. No bound has changed.
 
 ## A word beside a return
 
@@ -495,7 +495,7 @@ and `app::expiry_is_not_turned_off_by_a_body_that_names_no_time` also sends an a
 
 ## A returning member's clock
 
-`newcomers::so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` was a known issue. It passes as it was, and has lost only its mark.
+`newcomers::someone_who_was_away_for_their_removal_and_has_messages_to_fetch_writes_below_the_history` was a known issue. It passes as it was, and has lost only its mark.
 `organisation::a_revoked_device_says_so_in_its_status_and_to_the_doctor` also sends, and `app::a_message_that_was_never_sent_does_not_read_like_one_that_was` also reads from a cursor.
 `camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter` [does too](bugs/bug-a-removal-held-only-on-one-side.md).
 
@@ -552,7 +552,7 @@ That reader also wrote one change that accepts more: `sealed_for_removed_witness
 Three known issues in `early_updates.rs`, `marks.rs` and `former_holders.rs` pass, and have lost their marks. Their seeds, workloads and limits are the same, and the last also asserts which message is late.
 Two helpers take one more argument, and the old cases pass what they had.
 `camps::nor_is_it_just_after_a_restart` was a known issue, and has lost its mark [with the fix](bugs/bug-a-removal-held-only-on-one-side.md#attempts-to-break-it). Nothing else in it has changed.
-Two known issues have lost their marks, with the same workloads and limits, and demand more: `app::nor_does_it_give_its_events` and `catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`.
+Two known issues have lost their marks, with the same workloads and limits, and demand more: `app::a_deleted_group_gives_no_events_while_it_stays_on_the_disk_for_others` and `catch_up::a_removal_by_someone_who_took_part_in_a_storm_spreads_in_ten_seconds`.
 
 `requests::a_block_in_a_backup_gives_up_no_seat_until_the_user_repeats_it` demanded that a repeated block give up a seat in which the user had written, which is [a bug](bugs/bug-a-block-after-a-wipe-left-old-groups.md).
 It now demands that of a seat in which they have not written, and the opposite of the other. All before the repeat is as it was, for both.
@@ -623,9 +623,9 @@ That reader finds these as strict. `undated` lets through only an indented line,
 
 | what | the change |
 |---|---|
-| `missed_removals::a_remover_writes_nothing_…`, `nor_does_one_who_has_been_out_meanwhile`, `nor_does_a_member_who_had_applied_…`, `nobody_writes_to_someone_…` | Stricter. The message must reach the members with no question and no second removal. |
+| `missed_removals::a_remover_writes_nothing_…`, `a_remover_who_has_been_out_meanwhile_writes_nothing_to_someone_whom_an_earlier_invitation_brought_back`, `nor_does_a_member_who_had_applied_…`, `nobody_writes_to_someone_…` | Stricter. The message must reach the members with no question and no second removal. |
 | `missed_removals::a_removal_that_is_withdrawn_…`, `one_repeat_answers_for_everyone_…` | Gone with their question. `answers::one_more_invitation_answers_the_removal_…` is the way back in. |
-| `missed_removals::a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_…` | Now `nor_does_a_member_who_is_no_admin_and_has_lost_its_disk`: it writes unasked, and the person does not read it. |
+| `missed_removals::a_member_who_is_no_admin_or_has_lost_its_disk_can_answer_…` | Now `a_wiped_member_who_is_no_admin_writes_nothing_to_someone_whose_removal_missed_a_later_seat`: it writes unasked, and the person does not read it. |
 | `missed_removals::a_fallen_removal_is_asked_about_though_its_person_is_out_…` | Renamed. The question comes one invitation later, since the person is out until then. |
 | The two `witnesses::` tests of a node that had left | **One more invitation is needed** since the first had not seen the leave, and the message has to be written again. What the thief may read is the same. |
 | The verdict's `a_removal_of_an_old_seat_leaves_the_new_one_standing` | Three tests of the new rule took its place. |

@@ -15,7 +15,7 @@ that makes sense, and one run each unless two are given. The 41 minutes were not
 | A build from nothing, with the tests' programs | 2,170. Its longest chain is OpenSSL (58 s), SQLCipher (75 s), the program (54 s) and the drill's tests (44 s) |
 | The simulated tests, less ten seeds of `harsh.toml` | about 5,000 |
 | Those ten seeds | 60 to 100 each on one thread, and 1,770 together on 32 |
-| The longest single thread, `and_so_it_does_after_thirty_thousand` | 515 |
+| The longest single thread, `a_group_costs_little_more_after_thirty_thousand_updates` | 515 |
 | The browsers | 490, and 470 s by the clock with two files at a time |
 | Real nodes in Rust; the outside check; the API's fuzzing | 164; 64; 111. By the clock on three cores 343, 175 and 114 s |
 | Clippy; the smoke of `next-mesh` | 40 once the libraries are checked; 570 |

@@ -12,7 +12,7 @@ After a wipe every group is a request again, and a block declines its person's r
 
 ## Fix
 
-A seat in which one of the user's own messages was written is spared, once that has come back. A leave that was waiting by then is dropped, unless the user has asked for one too (`requests::but_a_leave_that_the_user_has_asked_for_meanwhile_is_made`).
+A seat in which one of the user's own messages was written is spared, once that has come back. A leave that was waiting by then is dropped, unless the user has asked for one too (`requests::a_leave_that_the_user_has_asked_for_is_made_although_the_seat_turns_out_to_be_wanted`).
 
 **What is left:** nothing outside the lost disk shows that a group was accepted in which the user has only read.
 

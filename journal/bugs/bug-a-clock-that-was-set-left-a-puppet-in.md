@@ -32,10 +32,10 @@ While a witness is asked, a later member is asked about all the lost device's ot
 
 ## Tests
 
-`lost_devices::a_member_whose_clock_is_put_right_after_a_theft_keeps_no_puppet_in` failed before. `lost_devices::so_it_does_if_every_witness_has_been_off_since_the_loss` holds that an unsure witness still counts.
+`lost_devices::a_member_whose_clock_is_put_right_after_a_theft_keeps_no_puppet_in` failed before. `lost_devices::an_earlier_guest_is_kept_if_every_witness_has_been_off_since_the_loss` holds that an unsure witness still counts.
 `lost_devices::a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_put_forward` and `lost_devices::a_guest_of_the_evening_before_stays_for_all_at_one_members_tap` failed before the second fix.
 `lost_devices::nobody_is_asked_about_a_guest_who_came_before_the_loss_by_running_time_alone` holds that a night alone costs no tap.
-The two holes are `lost_devices::so_it_does_if_it_is_the_only_admin` and `lost_devices::a_later_member_waits_too_while_an_earlier_one_is_asked`.
+The two holes are `lost_devices::a_puppet_that_is_the_only_admin_goes_at_one_tap_although_every_clock_is_put_forward` and `lost_devices::a_later_member_waits_too_while_an_earlier_one_is_asked`.
 With every clock put forward it still takes a tap: `known_issue_a_puppet_goes_although_every_members_clock_is_put_forward_after_the_theft`.
 
 ## Attempts to break it

@@ -22,7 +22,7 @@ A deleted group that has had a removal stays on the disk until two members have 
 
 ## Tests
 
-`second_disks::a_guest_who_declines_keeps_a_removal_until_two_members_have_it`, `a_group_with_a_removal_is_still_erased_however_it_has_gone_on`. What is left: `second_disks::known_issue_so_it_does_if_only_one_member_is_left`.
+`second_disks::a_guest_who_declines_keeps_a_removal_until_two_members_have_it`, `a_group_with_a_removal_is_still_erased_however_it_has_gone_on`. What is left: `second_disks::known_issue_a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left`.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ One row for each such group.
 
 ## Tests
 
-`app::nor_does_it_give_its_events`. What is left: `requests::known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event`.
+`app::a_deleted_group_gives_no_events_while_it_stays_on_the_disk_for_others`. What is left: `requests::known_issue_nothing_that_arrives_for_a_declined_group_is_given_as_an_event`.
 
 ## Attempts to break it
 

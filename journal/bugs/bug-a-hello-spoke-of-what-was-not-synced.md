@@ -25,7 +25,7 @@ Such a hello, and all that its group says meanwhile, waits for one sync. While a
 
 ## Tests
 
-`leavers::nor_on_the_word_of_a_reader_who_has_yet_to_sync_it`, `leavers::nor_if_that_reader_has_yet_to_hear_that_they_have_left`, `out::a_removal_is_not_settled_until_its_witness_has_synced_it` and `disks::no_view_has_a_removal_that_a_hanging_disk_lacks`.
+`leavers::leavers_destroy_nothing_on_the_word_of_a_reader_who_has_yet_to_sync_it`, `leavers::leavers_destroy_nothing_that_is_owed_to_a_reader_who_has_yet_to_hear_that_they_have_left`, `out::a_removal_is_not_settled_until_its_witness_has_synced_it` and `disks::no_view_has_a_removal_that_a_hanging_disk_lacks`.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ One more row for each message while it waits. An earlier gap may be given up bef
 
 ## Tests
 
-`expired_gaps::messages_between_two_gaps_are_shown_although_the_second_is_given_up_first` and `expired_gaps::so_are_thousands_and_those_of_an_earlier_run` fail without the fix.
+`expired_gaps::messages_between_two_gaps_are_shown_although_the_second_is_given_up_first` and `expired_gaps::thousands_of_messages_between_two_gaps_are_shown_and_those_of_an_earlier_run` fail without the fix.
 The 80 random runs that first showed it pass now, and so do 800 new ones. The pause was tried once, with a lower limit on what is unsynced.
 
 ## Attempts to break it

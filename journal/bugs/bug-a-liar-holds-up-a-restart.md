@@ -21,7 +21,7 @@ Two new frames. A liar still holds up a start for that time. An image whose hold
 
 ## Tests
 
-`stalling::a_member_who_lies_about_a_nodes_messages_holds_up_no_plain_restart` failed before, and passes. `stalling::nor_does_it_help_to_show_a_message_that_the_node_has_here_or_in_another_group`,
+`stalling::a_member_who_lies_about_a_nodes_messages_holds_up_no_plain_restart` failed before, and passes. `stalling::a_member_who_shows_a_message_that_a_node_has_here_or_in_another_group_holds_up_no_restart`,
 `stalling::an_image_waits_as_long_as_it_takes_for_a_member_who_shows_a_message_that_it_lacks`, `stalling::a_member_shows_a_message_to_its_sender_who_asks_for_a_proof`.
 
 ## Attempts to break it

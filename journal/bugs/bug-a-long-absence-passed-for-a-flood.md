@@ -24,7 +24,7 @@ Two members who flood together are no longer shown as flooding for what they bui
 
 ## Tests
 
-`catch_up::a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody`, `catch_up::so_it_is_if_the_others_made_them_all_at_once`. What is left: `catch_up::known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger`.
+`catch_up::a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobody`, `catch_up::a_member_is_back_in_seconds_after_a_week_of_updates_that_were_made_all_at_once`. What is left: `catch_up::known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger`.
 
 ## Attempts to break it
 

@@ -20,7 +20,7 @@ A tap in each such group. A disk that knows of a loss takes every group that it 
 
 ## Tests
 
-`second_disks::someone_who_is_reported_lost_is_asked_about_in_a_group_that_comes_back_later`, `and_can_be_let_stay_there`.
+`second_disks::someone_who_is_reported_lost_is_asked_about_in_a_group_that_comes_back_later`, `someone_who_is_reported_lost_can_be_let_stay_in_a_group_that_comes_back_later`.
 
 ## Attempts to break it
 

@@ -21,7 +21,7 @@ In a large group, a node in doubt sends up to half as many probes again through 
 
 ## Tests
 
-`the_promises_hold_in_large_groups_with_chains_stars_outposts_and_bridges` and `roll_calls::so_does_a_roll_call` both failed before, and are unchanged.
+`the_promises_hold_in_large_groups_with_chains_stars_outposts_and_bridges` and `roll_calls::a_roll_call_crosses_the_one_link_between_two_camps` both failed before, and are unchanged.
 
 ## Attempts to break it
 

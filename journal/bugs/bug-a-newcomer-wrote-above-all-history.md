@@ -29,8 +29,8 @@ A hello has one to three more bytes. No message changes. What such a listener fe
 
 ## Tests
 
-`newcomers::a_newcomer_who_writes_as_soon_as_it_has_a_seat_stands_below_the_history`, `so_does_one_who_has_started_again_since_with_nobody_in_reach` and `so_does_someone_who_is_invited_again`.
-`so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch` and `so_does_a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card` failed before the last part.
+`newcomers::a_newcomer_who_writes_as_soon_as_it_has_a_seat_stands_below_the_history`, `a_newcomer_who_has_started_again_with_nobody_in_reach_writes_below_the_history` and `someone_who_is_invited_again_writes_below_the_history`.
+`someone_who_was_away_for_their_removal_and_has_messages_to_fetch_writes_below_the_history` and `a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card_writes_below_the_history` failed before the last part.
 
 ## Attempts to break it
 

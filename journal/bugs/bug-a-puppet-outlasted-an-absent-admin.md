@@ -27,8 +27,8 @@ For 14 days after a loss, any member can cost those who came after it a tap. A n
 
 ## Tests
 
-`lost_devices::the_puppets_go_although_the_only_honest_admin_is_away`. Against misuse: `lost::nor_by_calling_the_admin_a_puppet_of_a_device_that_is_lost` and `lost_devices::a_member_who_is_no_admin_and_was_away_puts_out_no_guest_whom_the_others_know_better`.
-With one enrolled member: `lost_devices::a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach`, `lost_devices::so_it_does_if_the_thief_has_made_it_the_only_admin`
+`lost_devices::the_puppets_go_although_the_only_honest_admin_is_away`. Against misuse: `lost::a_member_cannot_remove_an_admin_by_calling_them_a_puppet_of_a_device_that_is_lost` and `lost_devices::a_member_who_is_no_admin_and_was_away_puts_out_no_guest_whom_the_others_know_better`.
+With one enrolled member: `lost_devices::a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach`, `lost_devices::a_puppet_goes_although_the_thief_has_made_it_the_only_admin`
 and `lost_devices::a_later_member_who_cannot_take_the_word_of_one_who_is_no_admin_is_asked`. All three failed before.
 
 ## Attempts to break it

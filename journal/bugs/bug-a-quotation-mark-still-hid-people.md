@@ -20,7 +20,7 @@ A true note of several lines with that many commas has to be put on one line.
 
 ## Tests
 
-`organisation::nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any`. What that left looked just like a cell of two lines, and [was mended later](../rosters.md#stray-quotation-marks): `marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed`.
+`organisation::a_quotation_mark_in_the_headings_or_one_that_a_later_row_seems_to_close_hides_no_rows`. What that left looked just like a cell of two lines, and [was mended later](../rosters.md#stray-quotation-marks): `marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed`.
 
 ## Attempts to break it
 

@@ -28,7 +28,7 @@ An update and a commit on the other side for each such removal. Someone who was 
 
 ## Tests
 
-`camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter`, `camps::it_does_so_within_ten_seconds_on_a_busy_side_and_lossy_links`, `camps::so_does_one_that_is_asked_for_during_the_schism` and
+`camps::a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter`, `camps::an_applied_removal_holds_on_its_side_within_ten_seconds_on_a_busy_side_and_lossy_links`, `camps::so_does_one_that_is_asked_for_during_the_schism` and
 `camps::a_removal_that_has_been_carried_over_is_still_applied_when_its_own_side_falls` fail without it. Two more show what is not carried.
 `camps::known_issue_a_join_that_is_called_applied_holds_on_each_side_that_lists_its_starter` is what is left.
 

@@ -42,6 +42,6 @@ A second reader broke this version twice. A remover who had left, and whose remo
 Both are mended, and their tests fail without that.
 
 A third broke the refusal of a fallen invitation, which looked for two removals of one seat. If the one that it had seen fell with it, only one was left, and its person was invited again and read on.
-`missed_removals::nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too` failed until that was mended. The asking of every member held for one who is no admin, and for one who has lost its disk: each is asked, and can answer.
+`missed_removals::an_invitation_is_not_started_again_when_the_removal_that_it_had_seen_has_fallen_too` failed until that was mended. The asking of every member held for one who is no admin, and for one who has lost its disk: each is asked, and can answer.
 But it let one member [hold up a whole group unseen](bug-a-member-silenced-a-group-unseen.md).
 A tester had a removal fall on real processes after another member had invited its person again, while a second removal was made apart. Every member was asked, and that person read nothing.

@@ -21,7 +21,7 @@ The index is built again once, from the log. Drafts and read marks are kept, and
 
 ## Tests
 
-`a_replacement_in_one_group_silences_nobody_in_another`, and `so_does_an_index_of_the_last_layout` for the change.
+`a_replacement_in_one_group_silences_nobody_in_another`, and `an_index_of_the_last_layout_keeps_what_the_user_has_read_dismissed_and_written` for the change.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ A small row on the disk for each order that asks only others.
 
 ## Tests
 
-`replacements::so_is_one_that_was_added_before_it_was_confirmed_and_it_can_acknowledge_what_came_between`, and `a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders` in the index.
+`replacements::a_replacement_that_was_added_before_it_was_confirmed_is_told_so_and_can_acknowledge_what_came_between`, and `a_replacement_is_asked_what_the_lost_device_was_and_not_by_that_devices_own_orders` in the index.
 
 ## Attempts to break it
 

@@ -24,7 +24,7 @@ In such a group, a retry that the first overtakes has its `accepted` event read 
 
 ## Tests
 
-`outbox::a_retry_sends_nothing_more_after_a_lost_disk_however_soon_it_comes`, `outbox::nor_after_its_message_has_expired`
+`outbox::a_retry_sends_nothing_more_after_a_lost_disk_however_soon_it_comes`, `outbox::a_retry_sends_nothing_more_after_its_message_has_expired`
 
 ## Attempts to break it
 

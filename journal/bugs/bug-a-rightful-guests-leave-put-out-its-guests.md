@@ -20,7 +20,7 @@ If a witness removes a puppet only after its record, a member who was away leave
 
 ## Tests
 
-`lost_devices::nor_does_it_put_out_that_guests_own_guests_when_that_one_leaves`
+`lost_devices::an_earlier_guests_own_guests_stay_when_that_one_leaves`
 
 ## Attempts to break it
 

@@ -20,7 +20,7 @@ One more update in each group, each time.
 
 ## Tests
 
-`lost_devices::a_member_who_was_away_keeps_an_earlier_guest_after_a_second_revocation` and `lost_devices::so_it_does_after_the_witness_is_lost_too` failed before.
+`lost_devices::a_member_who_was_away_keeps_an_earlier_guest_after_a_second_revocation` and `lost_devices::an_earlier_guest_is_kept_after_the_witness_is_lost_too` failed before.
 
 ## Attempts to break it
 

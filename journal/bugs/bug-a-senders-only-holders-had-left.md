@@ -34,7 +34,7 @@ After a lost disk, a former member who is gone costs up to 20 s, and two cost on
 ## Tests
 
 `former_holders::` has leavers, the removed, a summary that hides them, a deleted group, a single holder and the tap. All of those failed before. Two more show who is not waited for.
-`a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` was the known issue. What is left: `former_holders::known_issue_nor_does_one_who_alone_has_a_whole_run`.
+`a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` was the known issue. What is left: `former_holders::known_issue_a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder`.
 
 ## Attempts to break it
 

@@ -33,7 +33,7 @@ No frame or stored type has changed. An earlier release tells its user of these 
 
 ## Tests
 
-`out::so_it_is_if_the_two_sides_have_counted_that_persons_seats_differently`, `out::so_it_is_if_very_many_later_removals_fall_with_it`, `out::it_is_not_told_again_of_each_seat_that_they_are_given_afterwards` and
+`out::a_fallen_removal_is_told_once_if_the_two_sides_have_counted_that_persons_seats_differently`, `out::a_fallen_removal_is_told_once_if_very_many_later_removals_fall_with_it`, `out::it_is_not_told_again_of_each_seat_that_they_are_given_afterwards` and
 `out::it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of` failed before. `removed::a_removal_in_one_group_is_not_tied_to_another_by_its_own_joins` holds that the joins open no way for a replay.
 `out::known_issue_whoever_is_told_of_it_is_asked_before_writing_to_that_person` is what is left.
 

@@ -34,7 +34,7 @@ In a group with admins, either costs each member a tap in place of that. So can 
 
 ## Tests
 
-`lost_devices::nor_does_one_whose_clock_stays_slow_when_the_notice_is_late`, `lost_devices::nor_does_it_if_the_others_have_been_started_again_since`.
+`lost_devices::a_clock_that_stays_slow_keeps_no_puppet_in_when_the_notice_is_late`, `lost_devices::a_clock_that_is_put_right_keeps_no_puppet_in_although_the_others_have_restarted_since`.
 `lost_devices::a_puppet_goes_although_a_clock_is_slow_by_less_than_the_notice_is_late` and `lost_devices::members_whose_clocks_differ_on_a_guest_are_asked_and_an_admin_can_remove_it` failed before the second fix.
 `lost_devices::one_answer_from_each_is_enough_though_no_witness_has_spoken` holds that the asking ends.
 What is left: `lost_devices::known_issue_a_puppet_goes_although_every_clock_is_as_slow_as_the_notice_is_late` and `lost_devices::known_issue_a_members_fast_clock_puts_out_no_earlier_guest`.

@@ -28,7 +28,7 @@ The wiped node gets the question, but no second `removal_fell` event.
 
 `missed_removals::the_question_about_a_fallen_removal_outlasts_a_wipe_and_can_be_withdrawn` and the three after it, with a later seat, a summary and both, failed before.
 `missed_removals::a_fallen_removal_that_has_been_repeated_is_not_asked_about_after_a_wipe` holds that a repeat ends the asking.
-`missed_removals::it_does_so_too_if_a_summary_stands_for_the_recall` and the two after it have a member whose first join was overturned, and failed until everyone was asked.
+`missed_removals::the_question_outlasts_a_wipe_if_a_summary_stands_for_the_recall` and the two after it have a member whose first join was overturned, and failed until everyone was asked.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ One row for each who left while a wiped node was a member. A node that has alrea
 
 ## Tests
 
-`marks::a_wiped_member_marks_nothing_of_someone_who_went_long_ago` and `marks::and_it_has_their_name` failed before.
+`marks::a_wiped_member_marks_nothing_of_someone_who_went_long_ago` and `marks::a_wiped_member_has_the_name_of_someone_who_went_long_ago` failed before.
 
 ## Attempts to break it
 

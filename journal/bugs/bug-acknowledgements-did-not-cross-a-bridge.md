@@ -21,7 +21,7 @@ Probes for a sender who is off, from each who has acknowledged, at the pace for 
 
 ## Tests
 
-`roll_calls::acknowledgements_cross_the_one_link_between_two_camps`, `roll_calls::so_does_a_roll_call`
+`roll_calls::acknowledgements_cross_the_one_link_between_two_camps`, `roll_calls::a_roll_call_crosses_the_one_link_between_two_camps`
 
 ## Attempts to break it
 

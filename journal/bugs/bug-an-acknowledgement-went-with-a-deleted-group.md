@@ -20,7 +20,7 @@ It stays, hidden, for as long as that sender is away.
 
 ## Tests
 
-`roll_calls::so_it_does_if_the_group_was_deleted_too_which_is_then_erased`
+`roll_calls::an_acknowledgement_arrives_although_its_giver_has_deleted_the_group_which_is_then_erased`
 
 ## Attempts to break it
 

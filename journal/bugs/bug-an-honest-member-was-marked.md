@@ -32,7 +32,7 @@ The API has a new event, and the disk a new table. A sender's marks are followed
 ## Attempts to break it
 
 A further reader had a thief's marks taken off. The thief changed the ledger first, a member who had taken that in good faith brought it only later, and the device was invited again.
-A mark on someone who has had a seat now comes off only if the epoch's ledger has that seat's removal and a later seat (`marks::nor_does_a_thief_get_its_marks_taken_off_by_changing_the_ledger_first`, which failed before, and `marks::a_member_who_is_back_is_cleared_…`).
+A mark on someone who has had a seat now comes off only if the epoch's ledger has that seat's removal and a later seat (`marks::a_thief_gets_no_mark_taken_off_by_changing_the_ledger_first`, which failed before, and `marks::a_member_who_is_back_is_cleared_…`).
 If a summary has come to stand for that epoch's ledger meanwhile, the mark stays. The app's ringing for a cleared message is now in `trouble.test.js`, which hands the page the events.
 The check of the promises found that the first form also rewrote the message's first event, so that the log read differently the second time (profile `schism`, seeds 512 and 513). That event now stays as it was (`marks::the_log_reads_the_same_after_a_mark_is_taken_off`).
 A tester found the log and the app unchanged by a restart, a copy and a rebuilt index, and a cleared message erased when it expired. But a member who got a thief's order only after that device was invited again was shown it unmarked, and pinned. That is [mended](bug-a-new-seat-hid-a-thiefs-mark.md).

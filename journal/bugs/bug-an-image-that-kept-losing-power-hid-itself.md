@@ -24,8 +24,8 @@ Up to 26 more bytes in a reminder, which mostly hands back one mark of 13 bytes 
 
 ## Tests
 
-`images::an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts` fails without the fix, and `images::so_is_one_that_was_made_among_short_runs` without its first part.
-The tests in `lives.rs` go through each part, and `known_issue_nor_do_long_runs_that_it_loses_track_of` shows what is left.
+`images::an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts` fails without the fix, and `images::an_image_that_was_made_among_short_runs_is_found_out` without its first part.
+The tests in `lives.rs` go through each part, and `known_issue_long_runs_that_a_member_loses_track_of_push_out_no_mark` shows what is left.
 `images::a_node_that_loses_power_again_and_again_is_not_taken_for_an_image` has an honest node lose power 72 times, in and out of reach, after up to three lost disks.
 
 ## Attempts to break it

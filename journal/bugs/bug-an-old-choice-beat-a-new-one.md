@@ -22,11 +22,11 @@ One new row, and one more update for each choice that was beaten.
 
 ## Tests
 
-`early_updates::what_is_chosen_after_a_restore_is_not_beaten_by_what_was_chosen_before`. `but_it_does_not_undo_what_is_chosen_in_knowledge_of_it` guards the other way.
+`early_updates::what_is_chosen_after_a_restore_is_not_beaten_by_what_was_chosen_before`. `a_choice_after_a_restore_does_not_undo_what_is_chosen_in_knowledge_of_it` guards the other way.
 
 ## Attempts to break it
 
-The first fix signed again after any rival that had not seen it. On real processes a tester so had an old choice, by a device that had started out of reach, beat another member's later one. That is mended: `early_updates::nor_another_members_later_choice`.
-Another found that it still did if the later choice had a value which that device had once chosen. That is mended too: `even_if_that_is_what_this_node_had_once_chosen`.
+The first fix signed again after any rival that had not seen it. On real processes a tester so had an old choice, by a device that had started out of reach, beat another member's later one. That is mended: `early_updates::a_choice_after_a_restore_does_not_undo_another_members_later_one`.
+Another found that it still did if the later choice had a value which that device had once chosen. That is mended too: `another_members_later_choice_stands_even_if_this_node_had_once_chosen_the_same`.
 A third tried 17 sequences on real processes. The last choice held in 14. In 3 it lost, where it was another member's and had a value that the restored device had chosen since its backup.
 The node now asks whether the update that holds is its own, and not the value: `or_if_that_is_what_its_lost_life_had_chosen`. [Another member's earlier choice](bug-anothers-old-choice-beat-a-new-one.md) can still win.

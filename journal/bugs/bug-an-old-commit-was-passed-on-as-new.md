@@ -27,8 +27,8 @@ Two frames, which earlier releases ignore. A round trip for one message in a spa
 
 ## Tests
 
-`expiry::and_those_of_members_to_whom_a_sleeper_passes_old_commits_on` is the case that showed it. In `epochs/tests.rs`, `commits_that_may_have_lain_in_a_queue_…` and `old_commits_of_a_higher_branch_…` push old commits with no sleeper.
-All three failed before the first fix, and `nor_are_two_old_commits_that_are_let_through_15_s_apart` after it. `expiry::also_if_those_come_in_two_lots` has whole nodes and an author who does not answer, but passed with the first fix too.
+`expiry::messages_are_shown_from_members_to_whom_a_sleeper_passes_old_commits_on` is the case that showed it. In `epochs/tests.rs`, `commits_that_may_have_lain_in_a_queue_…` and `old_commits_of_a_higher_branch_…` push old commits with no sleeper.
+All three failed before the first fix, and `two_old_commits_that_are_let_through_15_s_apart_are_not_sealed_under` after it. `expiry::also_if_those_come_in_two_lots` has whole nodes and an author who does not answer, but passed with the first fix too.
 `expiry::nobody_commits_for_it_while_the_heads_author_answers` bounds the cost. What is left is `known_issue_an_old_epoch_is_not_sealed_under_although_its_author_calls_it_new`.
 
 ## Attempts to break it

@@ -22,7 +22,7 @@ A new kind of event, and the disk format is 7. While such a message still waits,
 ## Tests
 
 `clocks::the_app_keeps_the_order_of_the_inbox_for_a_restored_sender_whose_clock_is_behind` is the case that showed it, and passes now, on the sender's screen too.
-`clocks::and_so_it_does_if_the_messages_wait_through_another_start` has leftovers, and `send_order::a_message_that_came_ahead_moves_below_the_one_that_it_turns_out_to_follow` one that was ahead.
+`clocks::the_app_keeps_the_order_of_a_restored_senders_messages_that_wait_through_another_start` has leftovers, and `send_order::a_message_that_came_ahead_moves_below_the_one_that_it_turns_out_to_follow` one that was ahead.
 
 ## Attempts to break it
 

@@ -40,5 +40,5 @@ Someone else showed that it still missed a change to an entry, if none was made 
 So checkpoints are now counted, on a page of their own and again beside the cursor, at the cost of two more pages in each.
 A further reader broke that twice, and both are mended. The checkpoint of closing the index was not counted, so a copy that was made across a restart passed (the same test now has that case).
 And in a folder whose name is not UTF-8, the log's size was never looked at, so it grew until the user did something (`keeper::tests::the_files_log_stays_short_…`). Both tests failed before.
-A copy that was made in the middle of a checkpoint could still have the new count and old entries (`keeper::tests::nor_does_one_that_was_read_in_the_middle_of_a_checkpoint`).
+A copy that was made in the middle of a checkpoint could still have the new count and old entries (`keeper::tests::a_copy_that_was_read_in_the_middle_of_a_checkpoint_misses_no_change`).
 So the index now notes the store's mark, and every copy is built again from the log. Its drafts, read marks and dismissals are carried over (`keeper::tests::a_copy_keeps_what_the_user_has_read_…`). By reading only, a second reader found one blemish: if the index was behind its log, and a group was deleted and joined again in between, its old draft comes back.

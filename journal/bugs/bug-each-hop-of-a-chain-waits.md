@@ -58,7 +58,7 @@ Up to four more soundings for each find, and the first laps' soundings come soon
 ## Tests
 
 `ten_seconds::a_group_of_60_that_has_just_grown_a_tail_of_6_resolves_a_fork` and `ten_seconds::a_member_of_72_loses_all_links_but_one_while_it_and_another_refresh` first showed it. They failed with 13.3 and 11.5 s, and now pass.
-`ten_seconds::so_does_one_whose_links_lose_a_quarter_of_all_datagrams` is the chain of 12.
+`ten_seconds::a_chain_of_12_whose_links_lose_a_quarter_of_all_datagrams_resolves_a_fork` is the chain of 12.
 Still open: `ten_seconds::known_issue_a_tail_of_6_that_loses_a_quarter_of_all_datagrams_resolves_a_fork`.
 
 ## Attempts to break it

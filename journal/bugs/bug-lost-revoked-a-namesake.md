@@ -21,7 +21,7 @@ In an organisation it takes the ID to report a guest who was never enrolled.
 
 ## Tests
 
-`organisation::nor_does_an_officer_revoke_a_device_by_a_name_that_it_has_chosen_itself`
+`organisation::an_officer_revokes_no_device_by_a_name_that_it_has_chosen_itself`
 
 ## Attempts to break it
 

@@ -22,10 +22,10 @@ If every holder of an epoch had been wiped, and the epoch did not list the confi
 
 `summaries::an_officer_who_never_had_a_seat_reads_nothing_from_a_former_member_whether_revoked_or_not` and `summaries::a_revoked_officers_thief_reads_nothing_through_a_wiped_member` are the first cases, and no key is given.
 The second is now also stopped by [leaving the false ledger](bug-false-summary-captures-a-wiped-node.md), so no test fails if the door forgets only that a node was wiped.
-`lost::a_revoked_officers_made_up_heir_gets_no_history_even_from_a_former_member_who_has_not_heard`, `summaries::nor_through_a_member_who_once_believed_a_false_summary`.
+`lost::a_revoked_officers_made_up_heir_gets_no_history_even_from_a_former_member_who_has_not_heard`, `summaries::a_revoked_officers_thief_reads_nothing_through_a_member_who_once_believed_a_false_summary`.
 
 ## Attempts to break it
 
 A second reader broke the first fix, which went by the people known at the first loss of a seat: a newcomer's first ledger can be the false one. That is the last test.
 Another broke the mending. A later joiner with a revoked officer's key [led a newcomer to a false ledger](bug-false-summary-captures-a-wiped-node.md), and got the key of an epoch from before its own join. A node that has gone over now knows nobody at first hand:
-`summaries::nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary`, which failed before. A third found nothing against that mending, by reading only.
+`summaries::a_revoked_officers_thief_reads_nothing_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary`, which failed before. A third found nothing against that mending, by reading only.

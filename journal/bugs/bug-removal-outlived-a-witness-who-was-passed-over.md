@@ -20,7 +20,7 @@ One more round of hellos after a tap, and another tap if someone has gone away m
 
 ## Tests
 
-`witnesses::nor_is_it_missed_when_its_witness_dies_and_is_passed_over`, which failed before and passes, and the verdict's `removal::passing_over_the_first_holder_does_not_excuse_one_to_whom_it_has_handed_the_removal`.
+`witnesses::a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness_dies_and_is_passed_over`, which failed before and passes, and the verdict's `removal::passing_over_the_first_holder_does_not_excuse_one_to_whom_it_has_handed_the_removal`.
 
 ## Attempts to break it
 

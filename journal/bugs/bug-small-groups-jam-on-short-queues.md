@@ -59,7 +59,7 @@ With half as much capacity again, two thirds of the late runs are in time. Most 
 
 Some sixty changes were switched on and off at random in 6,800 runs, with an error of about 2% each. Only a slow pace for openings, until the way has been seen to have room, gained clearly: 10% of the time to agree, where members restart.
 With that, a dozen smaller changes and precedence for commits and repeats of keys, 1,105 fresh seeds on thin or lossy networks had 34 late and 14 stuck, in place of 45 and 18. Those runs had a cheap stand-in for the cryptography.
-It was not kept, since `ten_seconds::so_does_one_whose_links_lose_a_quarter_of_all_datagrams` and a regression scenario then failed. These gained nothing:
+It was not kept, since `ten_seconds::a_chain_of_12_whose_links_lose_a_quarter_of_all_datagrams_resolves_a_fork` and a regression scenario then failed. These gained nothing:
 
 - a pace for all but fetches while keys go first, which made the drain 10% longer; hellos with news as fetches; telling the tree of keys that came by the push;
 - committing sooner after a start, which was 7% worse, or later; one hello for both a question and an answer; fewer hellos to former members;

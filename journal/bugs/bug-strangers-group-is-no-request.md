@@ -20,7 +20,7 @@ A node that began at a summary shows the group as a request until it has fetched
 
 ## Tests
 
-`strangers::a_strangers_group_is_a_request_whomever_its_summary_names_as_the_inviter` is the first case. `strangers::nor_does_it_help_to_give_a_colleagues_founding_as_the_invitation`, `strangers::a_colleagues_invitation_does_not_become_a_request_when_it_is_folded_away`.
+`strangers::a_strangers_group_is_a_request_whomever_its_summary_names_as_the_inviter` is the first case. `strangers::a_strangers_group_is_a_request_although_a_colleagues_founding_is_given_as_the_invitation`, `strangers::a_colleagues_invitation_does_not_become_a_request_when_it_is_folded_away`.
 
 ## Attempts to break it
 

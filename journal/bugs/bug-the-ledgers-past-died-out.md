@@ -43,4 +43,4 @@ A first version took at most 16,384 updates, waited 3 s, never asked a peer twic
 A third served made-up pasts as a stranger. False summaries broke nothing, but [short stretches](bug-short-stretches-made-long-requests.md) and [signatures](bug-signatures-were-not-rationed.md) escaped the bounds.
 
 A fourth cut the power of a joiner and of its giver twelve times just after the join, and it held. But the reading round a branch failed if the other side had taken one more update and never built on it: its joiners stayed unknown.
-That is mended, and `summaries::so_it_does_if_that_side_has_taken_one_more_update_and_never_built_on_it` fails without it.
+That is mended, and `summaries::a_member_learns_who_has_joined_the_other_side_although_that_never_built_on_its_last_update` fails without it.

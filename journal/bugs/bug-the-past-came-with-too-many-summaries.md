@@ -20,7 +20,7 @@ A joiner of an old group has fewer marks just before its join, so it reads back 
 
 ## Tests
 
-`lasting::and_so_it_does_after_thirty_thousand`, which failed before. The two tests of 100,000 updates have not been run again.
+`lasting::a_group_costs_little_more_after_thirty_thousand_updates`, which failed before. The two tests of 100,000 updates have not been run again.
 
 ## Attempts to break it
 

@@ -32,5 +32,5 @@ A second reader broke it. A node had dropped two removals of one person, its own
 Now it ends only when every dropped removal of them is back, or has been repeated by someone who was told of that very one. `missed_removals::one_fallen_removal_that_comes_back_does_not_answer_for_another` failed before.
 A node keeps only the last 64 that it has dropped, so from then on only its own user ends the asking, which costs a tap.
 
-The repeat of another's fallen removal did not break it (`missed_removals::nor_does_the_repeat_of_another`). Nobody has tried to break the mended rule.
+The repeat of another's fallen removal did not break it (`missed_removals::the_repeat_of_one_fallen_removal_does_not_answer_for_another`). Nobody has tried to break the mended rule.
 A tester found that the question outlasts a kill, and a restore from before or after the fall. It did not outlast a wipe: the starter was not asked again, though every member in reach had been told of the fall, and that person read its next message. That is [mended](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md).

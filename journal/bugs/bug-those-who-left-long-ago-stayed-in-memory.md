@@ -20,7 +20,7 @@ A pass over the links for each group, every 40 s.
 
 ## Tests
 
-`and_so_it_does_after_thirty_thousand` in `lasting.rs` is unchanged. It is near its bound without this, and failed in one run of two.
+`a_group_costs_little_more_after_thirty_thousand_updates` in `lasting.rs` is unchanged. It is near its bound without this, and failed in one run of two.
 
 ## Attempts to break it
 

@@ -22,7 +22,7 @@ A new kind of `After` on the wire, in the first message after a change of the ti
 ## Tests
 
 `expired_gaps::a_reader_who_missed_an_expired_message_is_shown_those_that_are_kept_for_good` showed it, and passes now.
-`expired_gaps::so_is_a_reader_who_is_wiped_long_afterwards_and_starts_again_while_it_waits` and `expired_gaps::messages_that_were_given_up_for_expired_and_come_after_all_are_late` also fail without the fix.
+`expired_gaps::a_reader_who_is_wiped_long_after_an_expiry_and_starts_again_is_shown_what_is_kept_for_good` and `expired_gaps::messages_that_were_given_up_for_expired_and_come_after_all_are_late` also fail without the fix.
 `expired_gaps::a_message_that_is_kept_for_good_is_never_given_up` is the control.
 
 ## Attempts to break it

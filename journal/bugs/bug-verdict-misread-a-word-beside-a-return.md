@@ -21,7 +21,7 @@ None.
 
 ## Tests
 
-The verdict's `order::so_does_one_whose_word_and_return_are_in_one_sync`, which also wants the word called untrue if the join is not carried out. The history that first showed it now passes.
+The verdict's `order::a_starter_whose_word_and_return_are_in_one_sync_speaks_of_the_groups_epochs`, which also wants the word called untrue if the join is not carried out. The history that first showed it now passes.
 
 ## Attempts to break it
 

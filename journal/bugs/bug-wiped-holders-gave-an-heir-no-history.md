@@ -21,7 +21,7 @@ The heir waits until a holder has heard every member, and has fetched the past. 
 
 ## Tests
 
-`replacements::and_so_it_does_from_members_who_were_all_wiped_in_turn`, with summaries and without. The attacks with false heirs still get nothing.
+`replacements::a_replacement_gets_its_history_from_members_who_were_all_wiped_in_turn`, with summaries and without. The attacks with false heirs still get nothing.
 
 ## Attempts to break it
 

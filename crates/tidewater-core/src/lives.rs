@@ -263,14 +263,14 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_short_runs_that_it_loses_track_of() {
+    fn short_runs_that_a_member_loses_track_of_push_out_no_mark() {
         assert!([1, 20].into_iter().all(|before| keeps_what_the_image_lacks(before, 12, true)));
     }
 
     /// A member who keeps only so many marks can't tell which of them the disk lacks.
     #[test]
     #[should_panic(expected = "the mark is gone")]
-    fn known_issue_nor_do_long_runs_that_it_loses_track_of() {
+    fn known_issue_long_runs_that_a_member_loses_track_of_push_out_no_mark() {
         assert!(keeps_what_the_image_lacks(1, 12, false), "the mark is gone");
     }
 }

@@ -90,7 +90,7 @@ fn a_quiet_day_in_which_every_node_refreshes_its_key_keeps_every_promise() {
 
 /// Each day has as many updates as ten real hours, and its night is long enough for several summaries.
 #[test]
-fn so_do_a_few_short_and_busy_days() {
+fn a_few_short_and_busy_days_keep_every_promise() {
     let night = |day: u64| {
         let (dusk, dawn) = (day * 1200 + 800, day * 1200 + 1199);
         format!(
@@ -262,17 +262,17 @@ fn after_a_hundred_thousand_updates_among_the_same_people_it_costs_twice_a_new_o
 
 /// By now a summary takes more pages than one peer is asked for in a turn.
 #[test]
-fn and_so_it_does_after_thirty_thousand() {
+fn a_group_costs_little_more_after_thirty_thousand_updates() {
     check_age(Churn::Strangers, 30_000);
 }
 
 #[test]
-fn and_so_it_does_after_two_thousand() {
+fn a_group_costs_little_more_after_two_thousand_updates() {
     check_age(Churn::Strangers, 2000);
 }
 
 #[test]
-fn and_after_two_thousand_among_the_same_people() {
+fn a_group_of_the_same_people_costs_little_more_after_two_thousand_updates() {
     check_age(Churn::Regulars, 2000);
 }
 

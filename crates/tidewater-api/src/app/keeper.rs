@@ -464,7 +464,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_one_that_was_read_in_the_middle_of_a_checkpoint() {
+    fn a_copy_that_was_read_in_the_middle_of_a_checkpoint_misses_no_change() {
         assert_a_copy_misses_no_move(3 * 4096, mark_read);
     }
 
@@ -512,7 +512,7 @@ mod tests {
     }
 
     #[test]
-    fn so_does_an_index_of_the_last_layout() {
+    fn an_index_of_the_last_layout_keeps_what_the_user_has_read_dismissed_and_written() {
         let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 300));
         let (mut file, draft) =
             (file_in(&folder), api::Content { text: "A report".into(), ..Default::default() });

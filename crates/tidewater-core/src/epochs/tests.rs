@@ -418,7 +418,7 @@ fn commits_that_may_have_lain_in_a_queue_are_not_sealed_under_until_their_author
 }
 
 #[test]
-fn nor_are_two_old_commits_that_are_let_through_15_s_apart() {
+fn two_old_commits_that_are_let_through_15_s_apart_are_not_sealed_under() {
     let [mut author, mut reader] = group();
     let [first, second] = [author.start(keep(60)), author.refresh()];
     reader.now = reader.now + Duration::from_secs(3600);
@@ -431,7 +431,7 @@ fn nor_are_two_old_commits_that_are_let_through_15_s_apart() {
 }
 
 #[test]
-fn nor_are_the_children_of_a_new_epoch_that_are_let_through_ever_later() {
+fn the_children_of_a_new_epoch_that_are_let_through_ever_later_are_not_sealed_under() {
     let [mut author, mut reader] = group();
     let commit = reader.start(keep(60));
     author.takes_for_new(&mut reader, &commit);

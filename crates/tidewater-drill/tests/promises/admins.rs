@@ -83,7 +83,7 @@ fn a_group_whose_only_admin_is_destroyed_has_another_an_hour_after_a_claim() {
 
 /// The others have only just started, and so have not seen the claim last.
 #[test]
-fn so_has_one_whose_other_members_were_off_for_that_hour() {
+fn a_group_whose_other_members_were_off_for_the_hour_of_a_claim_gets_an_admin() {
     let (mut mesh, group) = ruled();
     mesh.inflict(0, NodeFault::Destroy);
     (2..4).for_each(|node| mesh.inflict(node, NodeFault::Kill));

@@ -143,7 +143,7 @@ fn a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter() 
 
 /// The other side's ledger is long and changes all the while, and node 3 has restarted since.
 #[test]
-fn it_does_so_within_ten_seconds_on_a_busy_side_and_lossy_links() {
+fn an_applied_removal_holds_on_its_side_within_ten_seconds_on_a_busy_side_and_lossy_links() {
     for seed in 1..=4 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 4, crate::reference_link()), 2);
         mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);

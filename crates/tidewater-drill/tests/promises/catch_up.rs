@@ -230,7 +230,7 @@ fn a_member_who_was_off_for_a_week_of_updates_is_back_in_seconds_and_blames_nobo
 }
 
 #[test]
-fn so_it_is_if_the_others_made_them_all_at_once() {
+fn a_member_is_back_in_seconds_after_a_week_of_updates_that_were_made_all_at_once() {
     returns_after(3600, 3, 0);
 }
 

@@ -192,7 +192,7 @@ fn a_guest_gets_a_seat_whom_only_the_inviters_lost_life_had_removed() {
 }
 
 #[test]
-fn but_not_if_the_inviter_has_removed_them_again() {
+fn a_guest_gets_no_seat_whom_their_inviter_has_removed_again() {
     for split_s in [0, 60] {
         let (mut mesh, group, _) = invites_whom_it_had_let_in_and_removed();
         mesh.run_for(secs(split_s));
@@ -278,17 +278,17 @@ fn a_leave_from_an_old_disk_puts_out_none_of_its_guests() {
 }
 
 #[test]
-fn nor_does_one_from_an_empty_disk() {
+fn a_leave_from_an_empty_disk_puts_out_none_of_its_guests() {
     assert_eq!(leaves_after(NodeFault::Wipe, false), [0, 2, 3, 4].into());
 }
 
 #[test]
-fn nor_does_it_to_decline_the_group_there() {
+fn declining_a_group_on_an_empty_disk_puts_out_none_of_its_guests() {
     assert_eq!(leaves_after(NodeFault::Wipe, true), [0, 2, 3, 4].into(), "its guests are out");
 }
 
 #[test]
-fn nor_if_the_split_outlasts_the_time_for_which_a_deleted_group_is_kept() {
+fn declining_puts_out_no_guest_in_a_split_that_outlasts_the_keeping_of_a_deleted_group() {
     assert_eq!(leaves_in_a_split(NodeFault::Wipe, true, 3000), [0, 2, 3, 4].into());
 }
 
@@ -427,7 +427,7 @@ fn what_is_chosen_after_a_restore_is_not_beaten_by_what_was_chosen_before() {
 }
 
 #[test]
-fn but_it_does_not_undo_what_is_chosen_in_knowledge_of_it() {
+fn a_choice_after_a_restore_does_not_undo_what_is_chosen_in_knowledge_of_it() {
     let (mut mesh, group) = chooses_on_an_old_disk();
     mesh.inflict(0, NodeFault::Backup);
     // Node 0 goes on listening for this one.
@@ -445,7 +445,7 @@ fn but_it_does_not_undo_what_is_chosen_in_knowledge_of_it() {
 }
 
 #[test]
-fn nor_another_members_later_choice() {
+fn a_choice_after_a_restore_does_not_undo_another_members_later_one() {
     for fault in [NodeFault::Kill, NodeFault::Restore] {
         let (mut mesh, group) = settled(4, 4);
         choose(&mut mesh, 0, group, ("first", Some(3600), 4));
@@ -524,7 +524,7 @@ fn a_removal_and_then_an_invitation_leave_someone_in_whom_a_lost_life_had_remove
 }
 
 #[test]
-fn even_if_that_is_what_this_node_had_once_chosen() {
+fn another_members_later_choice_stands_even_if_this_node_had_once_chosen_the_same() {
     let (mut mesh, group) = settled(4, 4);
     choose(&mut mesh, 0, group, NEW);
     choose(&mut mesh, 0, group, ("first", Some(3600), 4));

@@ -26,7 +26,7 @@ fn a_reader_who_missed_an_expired_message_is_shown_those_that_are_kept_for_good(
 }
 
 #[test]
-fn so_is_a_reader_who_is_wiped_long_afterwards_and_starts_again_while_it_waits() {
+fn a_reader_who_is_wiped_long_after_an_expiry_and_starts_again_is_shown_what_is_kept_for_good() {
     let (mut mesh, group) = settled(3, 3);
     save(&mut mesh, 0, group, "before");
     keep(&mut mesh, 0, group, Some(KEEP_S));
@@ -71,7 +71,7 @@ fn messages_between_two_gaps_are_shown_although_the_second_is_given_up_first() {
 }
 
 #[test]
-fn so_are_thousands_and_those_of_an_earlier_run() {
+fn thousands_of_messages_between_two_gaps_are_shown_and_those_of_an_earlier_run() {
     be_wiped_after_two_times_of_expiry(3000, true);
 }
 

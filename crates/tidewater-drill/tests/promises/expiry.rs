@@ -385,7 +385,7 @@ fn readers_after_a_pause(before_s: Option<u64>, refreshes: u32) -> Vec<NodeIndex
 }
 
 #[test]
-fn so_is_one_from_a_node_that_wakes_to_a_shorter_time_or_to_several_commits() {
+fn a_message_is_shown_from_a_node_that_wakes_to_a_shorter_time_or_to_several_commits() {
     let times = [None, Some(24 * 3600), Some(KEEP_S)];
     let cases = times.into_iter().flat_map(|before_s| (0..4).map(move |it| (before_s, it)));
     let lost = cases.filter(|&(before_s, it)| readers_after_a_pause(before_s, it) != [0, 1, 2]);
@@ -394,7 +394,7 @@ fn so_is_one_from_a_node_that_wakes_to_a_shorter_time_or_to_several_commits() {
 
 /// Node 2 has been off since the time was chosen, and is the first whom node 3 hears again.
 #[test]
-fn and_one_from_a_node_that_fetches_the_old_child_of_its_head() {
+fn a_message_is_shown_from_a_node_that_fetches_the_old_child_of_its_head() {
     let (mut mesh, group) = settled(4, 4);
     mesh.commit(3, group, 1);
     mesh.partition([0..3, 3..4]);
@@ -442,7 +442,7 @@ fn crosses_after_a_relay_slept(seed: u64, before_s: Option<u64>, refreshes: u32)
 }
 
 #[test]
-fn and_those_of_members_to_whom_a_sleeper_passes_old_commits_on() {
+fn messages_are_shown_from_members_to_whom_a_sleeper_passes_old_commits_on() {
     let cases = [None, Some(24 * 3600)].into_iter().flat_map(|before_s| {
         (0..3).flat_map(move |seed| [0, 3].map(|refreshes| (seed, before_s, refreshes)))
     });
@@ -477,7 +477,7 @@ fn crosses_after_old_commits(before_s: Option<u64>, refreshes: u32) -> bool {
 }
 
 #[test]
-fn and_those_of_members_who_are_awake_and_are_pushed_old_commits() {
+fn messages_are_shown_from_members_who_are_awake_and_are_pushed_old_commits() {
     let times = [None, Some(24 * 3600), Some(KEEP_S)];
     let cases = times.into_iter().flat_map(|before_s| [0, 1, 3, 20].map(|it| (before_s, it)));
     let lost = cases.filter(|&(before_s, it)| !crosses_after_old_commits(before_s, it));

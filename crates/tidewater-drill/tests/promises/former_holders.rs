@@ -75,7 +75,7 @@ fn go_on(mesh: &mut Script, group: GroupId, turns: usize) {
 }
 
 #[test]
-fn so_it_does_if_a_summary_hides_them() {
+fn a_sender_waits_for_former_holders_whom_a_summary_hides() {
     let (mut mesh, group) = lose_the_holders(false);
     inflict_on_holders(&mut mesh, NodeFault::Kill);
     go_on(&mut mesh, group, 30);
@@ -86,7 +86,7 @@ fn so_it_does_if_a_summary_hides_them() {
 }
 
 #[test]
-fn so_does_one_who_has_deleted_the_group_and_is_back() {
+fn a_sender_who_has_deleted_the_group_and_is_back_waits_for_former_holders() {
     let (mut mesh, group) = write_first();
     mesh.remove(0, group, 0);
     mesh.run_for(secs(5));
@@ -136,7 +136,7 @@ fn a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back()
 
 #[test]
 #[should_panic(expected = "the order of sending")]
-fn known_issue_nor_does_one_who_alone_has_a_whole_run() {
+fn known_issue_a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder() {
     set_the_clock_back(lose_a_single_holder_of(true));
 }
 

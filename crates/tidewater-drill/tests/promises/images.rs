@@ -237,7 +237,7 @@ fn an_image_is_found_out_although_it_loses_power_again_and_again_as_it_starts() 
 }
 
 #[test]
-fn so_is_one_that_was_made_among_short_runs() {
+fn an_image_that_was_made_among_short_runs_is_found_out() {
     [3, 15].into_iter().for_each(|short_runs| assert_is_found_out(short_runs, 20));
 }
 

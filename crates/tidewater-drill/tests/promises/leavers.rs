@@ -56,7 +56,7 @@ fn holders_who_leave_and_delete_do_not_destroy_what_a_member_is_still_owed() {
 }
 
 #[test]
-fn nor_on_the_word_of_a_reader_who_has_yet_to_sync_it() {
+fn leavers_destroy_nothing_on_the_word_of_a_reader_who_has_yet_to_sync_it() {
     let (mut mesh, group) = settled_on(Script::start_on_slow_disks(5, secs(2)), 4);
     mesh.partition([vec![0, 1, 2, 4], vec![3]].map(NodeSet::from_iter));
     mesh.send(0, group, "handover notes");
@@ -79,7 +79,7 @@ fn nor_on_the_word_of_a_reader_who_has_yet_to_sync_it() {
 }
 
 #[test]
-fn nor_if_that_reader_has_yet_to_hear_that_they_have_left() {
+fn leavers_destroy_nothing_that_is_owed_to_a_reader_who_has_yet_to_hear_that_they_have_left() {
     let (mut mesh, group) = settled(3, 2);
     mesh.run_for(secs(5));
     mesh.set_sync_time(1, secs(3600).as_micros() as u64);

@@ -358,7 +358,7 @@ fn a_member_whose_clock_is_put_right_after_a_theft_keeps_no_puppet_in() {
 }
 
 #[test]
-fn nor_does_it_if_the_others_have_been_started_again_since() {
+fn a_clock_that_is_put_right_keeps_no_puppet_in_although_the_others_have_restarted_since() {
     let (mut mesh, group) = after_clocks_are_set(&[1], &[]);
     mesh.run_for(secs(5));
     (2..4).for_each(|it| mesh.restart(it, NodeFault::Kill));
@@ -390,7 +390,7 @@ fn after_a_late_notice(slow: &[NodeIndex], slow_s: f64) -> (Script, GroupId) {
 }
 
 #[test]
-fn nor_does_one_whose_clock_stays_slow_when_the_notice_is_late() {
+fn a_clock_that_stays_slow_keeps_no_puppet_in_when_the_notice_is_late() {
     let (mut mesh, group) = after_a_late_notice_to_a_slow_clock(3600.0);
     goes_on(&mut mesh, group, 1..4, &[0, 4]);
 }
@@ -439,7 +439,7 @@ fn a_puppet_reads_nothing_and_goes_at_one_tap_although_every_members_clock_is_pu
 }
 
 #[test]
-fn so_it_does_if_it_is_the_only_admin() {
+fn a_puppet_that_is_the_only_admin_goes_at_one_tap_although_every_clock_is_put_forward() {
     let (mut mesh, group) = after_clocks_are_set(&[1, 2, 3], &[]);
     let admins = [mesh.person(4)];
     mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
@@ -651,7 +651,7 @@ fn a_member_who_was_away_keeps_an_earlier_guest_after_a_second_revocation() {
 }
 
 #[test]
-fn so_it_does_after_the_witness_is_lost_too() {
+fn an_earlier_guest_is_kept_after_the_witness_is_lost_too() {
     for witness in 1..3 {
         away_until_after(|mesh| {
             mesh.revoke(5, witness, 1);
@@ -661,7 +661,7 @@ fn so_it_does_after_the_witness_is_lost_too() {
 }
 
 #[test]
-fn so_it_does_if_every_witness_has_been_off_since_the_loss() {
+fn an_earlier_guest_is_kept_if_every_witness_has_been_off_since_the_loss() {
     away_until_after(|mesh| {
         [1, 2, 4].into_iter().for_each(|it| mesh.restart(it, NodeFault::Kill));
         mesh.revoke(5, 0, 60);
@@ -670,7 +670,7 @@ fn so_it_does_if_every_witness_has_been_off_since_the_loss() {
 }
 
 #[test]
-fn nor_does_it_put_out_that_guests_own_guests_when_that_one_leaves() {
+fn an_earlier_guests_own_guests_stay_when_that_one_leaves() {
     let (mut mesh, group) = organised(7, 3);
     mesh.inflict(2, NodeFault::Kill);
     mesh.add(0, group, 3);
@@ -1085,7 +1085,7 @@ fn a_puppet_goes_although_one_enrolled_member_and_no_admin_is_in_reach() {
 }
 
 #[test]
-fn so_it_does_if_the_thief_has_made_it_the_only_admin() {
+fn a_puppet_goes_although_the_thief_has_made_it_the_only_admin() {
     let mut mesh = Script::start(6);
     mesh.enrol([0, 1, 5], [5]);
     let (mut mesh, group) = settled_on(mesh, 4);

@@ -142,7 +142,7 @@ fn what_was_written_after_a_removal_stays_marked_though_its_sender_is_invited_ag
 
 /// The thief's epoch names an update of its own, which node 3 took in good faith and brings only later.
 #[test]
-fn nor_does_a_thief_get_its_marks_taken_off_by_changing_the_ledger_first() {
+fn a_thief_gets_no_mark_taken_off_by_changing_the_ledger_first() {
     for is_invited_first in [false, true] {
         let (mut mesh, group) = settled_on(Script::start(5), 4);
         mesh.partition([0..2, 2..5]);
@@ -311,7 +311,7 @@ fn what_came_from_the_leaver_is_cleared_once_a_member_is_in_reach() {
 }
 
 #[test]
-fn so_are_many_long_ones_of_several_epochs_and_each_once_even_after_a_power_cut() {
+fn many_long_messages_of_a_leaver_in_several_epochs_are_cleared_once_even_after_a_power_cut() {
     let (mut mesh, group) = settled_on(Script::start(4), 4);
     mesh.inflict(3, NodeFault::Kill);
     for count in 0..400 {
@@ -341,7 +341,7 @@ fn so_are_many_long_ones_of_several_epochs_and_each_once_even_after_a_power_cut(
 }
 
 #[test]
-fn but_not_on_the_word_of_a_member_who_had_them_from_the_leaver_too() {
+fn a_leavers_messages_are_not_cleared_on_the_word_of_a_member_who_had_them_from_the_leaver_too() {
     let (mut mesh, group) = meet_only_the_leaver();
     mesh.restart(2, NodeFault::Wipe);
     mesh.wait_for(secs(120), |mesh| mesh.inbox(2, group).len() == 30);
@@ -383,7 +383,7 @@ fn a_wiped_member_marks_nothing_of_someone_who_went_long_ago() {
 }
 
 #[test]
-fn and_it_has_their_name() {
+fn a_wiped_member_has_the_name_of_someone_who_went_long_ago() {
     let (mut mesh, group) = wipe_long_after(1, quick_link());
     let (name, view) = (member(&mesh, 0, group, 1).name, mesh.group(3, group).unwrap());
     let mut names = mesh.command(3, |node, _| node.long_gone(group));

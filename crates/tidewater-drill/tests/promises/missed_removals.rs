@@ -58,7 +58,8 @@ fn a_remover_writes_nothing_to_someone_whom_an_earlier_invitation_has_brought_ba
 }
 
 #[test]
-fn nor_does_one_who_has_been_out_meanwhile() {
+fn a_remover_who_has_been_out_meanwhile_writes_nothing_to_someone_whom_an_earlier_invitation_brought_back()
+ {
     let (mut mesh, group) = missed();
     mesh.remove(0, group, 0);
     mesh.run_for(secs(5));
@@ -70,7 +71,7 @@ fn nor_does_one_who_has_been_out_meanwhile() {
 }
 
 #[test]
-fn nor_does_a_member_who_had_applied_the_removal_when_its_starter_is_gone() {
+fn a_member_who_had_applied_a_removal_writes_nothing_to_its_person_when_its_starter_is_gone() {
     let (mut mesh, group) = missed();
     mesh.inflict(0, NodeFault::Destroy);
     mesh.heal();
@@ -143,12 +144,12 @@ fn returns_after(own_updates: usize, their_updates: usize) {
 }
 
 #[test]
-fn nor_does_a_remover_who_drops_the_removal_as_it_takes_the_later_seat() {
+fn a_remover_who_drops_a_removal_as_it_takes_the_later_seat_writes_nothing_to_that_person() {
     returns_after(0, 0);
 }
 
 #[test]
-fn nor_does_one_who_begins_again_at_a_summary() {
+fn a_remover_who_begins_again_at_a_summary_writes_nothing_to_whom_it_had_removed() {
     returns_after(300, 1000);
 }
 
@@ -162,7 +163,7 @@ fn nobody_writes_to_someone_whose_removal_missed_a_later_seat() {
 }
 
 #[test]
-fn nor_does_a_member_who_is_no_admin_and_has_lost_its_disk() {
+fn a_wiped_member_who_is_no_admin_writes_nothing_to_someone_whose_removal_missed_a_later_seat() {
     let (mut mesh, group) = missed();
     mesh.heal();
     mesh.converge(group, 0..4);
@@ -277,7 +278,7 @@ fn an_invitation_that_had_not_seen_a_removal_is_not_started_again_on_top_of_it()
 
 /// The same, but the removal that the invitation had seen falls with it, so the ledger holds only one.
 #[test]
-fn nor_is_it_when_the_removal_that_it_had_seen_has_fallen_too() {
+fn an_invitation_is_not_started_again_when_the_removal_that_it_had_seen_has_fallen_too() {
     for first_remover in 2..5 {
         let mut mesh = Script::start(5);
         let group = mesh.create_group([0, 1, 2, 4]);
@@ -325,7 +326,7 @@ fn one_fallen_removal_that_comes_back_does_not_answer_for_another() {
 
 /// Node 3 repeats node 2's fallen removal of node 4, and lets it in again. Neither has heard of node 0's.
 #[test]
-fn nor_does_the_repeat_of_another() {
+fn the_repeat_of_one_fallen_removal_does_not_answer_for_another() {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..1, 1..2, 2..3, 3..5]);
     mesh.remove(2, group, 4);
@@ -474,16 +475,16 @@ fn the_question_outlasts_the_wipe_of_a_member_whose_first_join_was_overturned() 
 }
 
 #[test]
-fn it_does_so_too_if_a_summary_stands_for_the_recall() {
+fn the_question_outlasts_a_wipe_if_a_summary_stands_for_the_recall() {
     wiped_after_an_overturned_join(4, |_, _| (), 2000);
 }
 
 #[test]
-fn and_if_the_person_has_a_later_seat_as_well() {
+fn the_question_outlasts_a_wipe_if_the_person_has_a_later_seat_as_well() {
     wiped_after_an_overturned_join(4, seat_again, 2000);
 }
 
 #[test]
-fn and_if_the_recall_names_another_member() {
+fn the_question_outlasts_a_wipe_if_the_recall_names_another_member() {
     wiped_after_an_overturned_join(0, |_, _| (), 0);
 }

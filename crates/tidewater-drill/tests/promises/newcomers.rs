@@ -40,7 +40,7 @@ fn a_newcomer_who_writes_as_soon_as_it_has_a_seat_stands_below_the_history() {
 }
 
 #[test]
-fn so_does_one_who_has_started_again_since_with_nobody_in_reach() {
+fn a_newcomer_who_has_started_again_with_nobody_in_reach_writes_below_the_history() {
     let (mut mesh, group) = briefed(1);
     mesh.add(0, group, 3);
     mesh.converge(group, 0..4);
@@ -53,7 +53,7 @@ fn so_does_one_who_has_started_again_since_with_nobody_in_reach() {
 }
 
 #[test]
-fn so_does_someone_who_is_invited_again() {
+fn someone_who_is_invited_again_writes_below_the_history() {
     for seed in 1..=10 {
         let (mut mesh, group) = briefed(seed);
         mesh.remove(0, group, 2);
@@ -67,7 +67,7 @@ fn so_does_someone_who_is_invited_again() {
 }
 
 #[test]
-fn so_does_a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card() {
+fn a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card_writes_below_the_history() {
     for seed in 1..=10 {
         let (mut mesh, group) = briefed(seed);
         let card = mesh.card(3).parse().unwrap();
@@ -81,7 +81,7 @@ fn so_does_a_newcomer_whose_device_has_lost_its_disk_since_it_gave_its_card() {
 }
 
 #[test]
-fn so_does_someone_who_was_away_for_the_removal_and_has_messages_to_fetch() {
+fn someone_who_was_away_for_their_removal_and_has_messages_to_fetch_writes_below_the_history() {
     for seed in 1..=10 {
         let (mut mesh, group) = briefed(seed);
         mesh.inflict(2, NodeFault::Kill);

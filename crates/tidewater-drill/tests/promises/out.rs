@@ -217,7 +217,7 @@ fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, Grou
 }
 
 #[test]
-fn so_it_is_if_the_two_sides_have_counted_that_persons_seats_differently() {
+fn a_fallen_removal_is_told_once_if_the_two_sides_have_counted_that_persons_seats_differently() {
     for (seats, is_back) in [([3, 1], true), ([1, 3], false), ([1, 3], true)] {
         let (mesh, group) = a_side_falls(seats, 0, is_back);
         for member in 0..2 {
@@ -228,7 +228,7 @@ fn so_it_is_if_the_two_sides_have_counted_that_persons_seats_differently() {
 }
 
 #[test]
-fn so_it_is_if_very_many_later_removals_fall_with_it() {
+fn a_fallen_removal_is_told_once_if_very_many_later_removals_fall_with_it() {
     for (seats, is_back) in [([0, 0], false), ([0, 0], true), ([1, 3], false), ([1, 3], true)] {
         let (mesh, group) = a_side_falls(seats, 70, is_back);
         for member in 0..2 {

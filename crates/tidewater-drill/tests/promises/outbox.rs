@@ -211,7 +211,7 @@ fn a_retry_sends_nothing_more_after_a_lost_disk_however_soon_it_comes() {
 }
 
 #[test]
-fn nor_after_its_message_has_expired() {
+fn a_retry_sends_nothing_more_after_its_message_has_expired() {
     let (mut mesh, group) = settled(3, 3);
     mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(60))));
     send_once(&mut mesh, group, "two boats").unwrap();

@@ -70,7 +70,7 @@ fn an_old_disk_gets_back_its_latest_name_in_whichever_order_it_meets_its_groups(
 
 /// Its new address goes into the ledger with the old name, and with the highest version.
 #[test]
-fn so_does_one_that_has_moved_before_it_meets_anyone() {
+fn an_old_disk_that_has_moved_before_it_meets_anyone_gets_back_its_latest_name() {
     let (mut mesh, group) = settled(3, 3);
     rename(&mut mesh, "Ana");
     mesh.inflict(0, NodeFault::Backup);

@@ -521,7 +521,7 @@ fn leaves_and_unblocks(restarts: bool) {
 }
 
 #[test]
-fn but_a_leave_that_the_user_has_asked_for_meanwhile_is_made() {
+fn a_leave_that_the_user_has_asked_for_is_made_although_the_seat_turns_out_to_be_wanted() {
     leaves_and_unblocks(false);
 }
 

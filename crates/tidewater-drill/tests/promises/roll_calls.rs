@@ -160,7 +160,7 @@ fn acknowledgements_cross_the_one_link_between_two_camps() {
 }
 
 #[test]
-fn so_does_a_roll_call() {
+fn a_roll_call_crosses_the_one_link_between_two_camps() {
     for seed in 1..=4 {
         let (mut mesh, group) = two_camps(seed, 12);
         let id = mesh.send(0, group, "evacuate");
@@ -201,7 +201,7 @@ fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
 }
 
 #[test]
-fn so_it_does_if_the_group_was_deleted_too_which_is_then_erased() {
+fn an_acknowledgement_arrives_although_its_giver_has_deleted_the_group_which_is_then_erased() {
     let (mut mesh, group) = settled(4, 4);
     let id = order(&mut mesh, group, &[1]);
     mesh.run_for(secs(5));
@@ -241,7 +241,7 @@ fn acknowledgements_cross_between_camps_that_were_always_apart_on_lossy_links() 
 }
 
 #[test]
-fn so_does_a_roll_call_there() {
+fn a_roll_call_crosses_between_camps_that_were_always_apart_on_lossy_links() {
     for seed in 1..=4 {
         let (mut mesh, group) = lossy_camps(seed, 12);
         mesh.run_for(secs(120));

@@ -50,7 +50,7 @@ fn someone_who_is_reported_lost_is_asked_about_in_a_group_that_comes_back_later(
 }
 
 #[test]
-fn and_can_be_let_stay_there() {
+fn someone_who_is_reported_lost_can_be_let_stay_in_a_group_that_comes_back_later() {
     let (mut mesh, group) = reports_before_a_group_is_back(NodeFault::Restore);
     let found = mesh.person(3);
     mesh.command(0, |node, now| node.withdraw(now, group, found));
@@ -156,7 +156,7 @@ fn a_guest_who_declines_keeps_a_removal_until_two_members_have_it() {
 
 #[test]
 #[should_panic(expected = "the removal is gone")]
-fn known_issue_so_it_does_if_only_one_member_is_left() {
+fn known_issue_a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left() {
     let (mesh, group) = settles_by_a_guest_who_declines(2, NodeFault::Restore);
     assert_eq!(mesh.roster(0, group), [0].into(), "the removal is gone");
 }

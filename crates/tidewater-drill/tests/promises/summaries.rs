@@ -56,7 +56,8 @@ fn someone_who_was_removed_while_away_is_still_owed_their_messages_many_summarie
 }
 
 #[test]
-fn so_is_one_who_has_refreshed_and_been_wiped_and_whom_the_summary_only_counts() {
+fn someone_removed_who_has_refreshed_and_been_wiped_is_owed_their_messages_though_the_summary_only_counts_them()
+ {
     let mut mesh = Script::start_summarising(5, 2);
     let group = mesh.create_group(0..4);
     mesh.commit(3, group, 1);

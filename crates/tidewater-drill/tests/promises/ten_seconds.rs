@@ -164,7 +164,7 @@ fn a_group_of_12_that_has_just_become_a_chain_resolves_a_fork() {
 }
 
 #[test]
-fn so_does_one_whose_links_lose_a_quarter_of_all_datagrams() {
+fn a_chain_of_12_whose_links_lose_a_quarter_of_all_datagrams_resolves_a_fork() {
     assert_in_time((1..=24).map(|seed| chain(seed, 12, 10, 0.25)));
 }
 

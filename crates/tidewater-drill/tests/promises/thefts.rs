@@ -171,7 +171,7 @@ fn after_any_theft_the_members_are_back_the_enemies_read_nothing_and_the_replace
 }
 
 #[test]
-fn so_it_is_across_summaries_and_with_a_thief_who_chooses_admins() {
+fn any_theft_is_undone_across_summaries_and_with_a_thief_who_chooses_admins() {
     run_all(true);
 }
 

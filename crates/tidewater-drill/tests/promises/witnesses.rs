@@ -147,7 +147,7 @@ fn a_thief_cannot_hide_its_removal_from_a_restored_node_by_removing_the_witness(
 }
 
 #[test]
-fn nor_can_it_hide_it_from_a_wiped_node() {
+fn a_thief_cannot_hide_its_removal_from_a_wiped_node_by_removing_the_witness() {
     thief_removes_the_witness_first(NodeFault::Wipe);
 }
 
@@ -356,7 +356,8 @@ fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness
 }
 
 #[test]
-fn nor_is_it_missed_when_its_witness_dies_and_is_passed_over() {
+fn a_removal_that_passes_to_someone_who_was_heard_is_not_missed_when_its_witness_dies_and_is_passed_over()
+ {
     let (mut mesh, group) = hand_the_removal_on();
     mesh.inflict(WITNESS, NodeFault::Destroy);
     pass_over(&mut mesh, 0, group, &[WITNESS]);

@@ -122,7 +122,7 @@ fn a_removal_that_every_member_has_heard_is_not_undone_through_someone_who_joins
 }
 
 #[test]
-fn nor_is_it_in_a_group_of_a_hundred() {
+fn a_removal_in_a_group_of_a_hundred_is_not_undone_through_someone_who_joins_later() {
     recruit_a_later_joiner(100, SETTLE);
 }
 

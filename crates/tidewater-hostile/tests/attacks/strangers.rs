@@ -505,7 +505,7 @@ fn a_strangers_group_is_a_request_whomever_its_summary_names_as_the_inviter() {
 
 /// Node 1 is a colleague, and has founded a group whose ID the stranger knows.
 #[test]
-fn nor_does_it_help_to_give_a_colleagues_founding_as_the_invitation() {
+fn a_strangers_group_is_a_request_although_a_colleagues_founding_is_given_as_the_invitation() {
     let mut siege = Siege::start(2, 2);
     let (group, mut enemy) = (siege.create_group(1..2), siege.stranger(1, 1));
     let mut summary = forensics::ledger(siege.disk(1), group).summary();

@@ -125,7 +125,7 @@ fn a_revoked_officers_thief_reads_nothing_through_a_wiped_member() {
 /// Node 2 is first taken in by a ledger that names the heir's confirmer. It then belongs to the real
 /// group for a while, and is shown that ledger again once it is out.
 #[test]
-fn nor_through_a_member_who_once_believed_a_false_summary() {
+fn a_revoked_officers_thief_reads_nothing_through_a_member_who_once_believed_a_false_summary() {
     let mut siege = Siege::start_after(2, 5, |mesh| mesh.enrol(0..5, 3..5));
     let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
     let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
@@ -158,7 +158,8 @@ fn nor_through_a_member_who_once_believed_a_false_summary() {
 /// Node 2 is new, and node 3 joins after a message. It has a revoked officer's key too, and shows node 2
 /// a ledger in which those who told it of the group have no seat.
 #[test]
-fn nor_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary() {
+fn a_revoked_officers_thief_reads_nothing_through_a_newcomer_whom_a_later_one_has_led_to_a_false_summary()
+ {
     let mut siege = Siege::start_after(2, 6, |mesh| mesh.enrol(0..6, 4..6));
     let (id, signatory, victim) = (siege.id, officer(&siege, 4), siege.person(0));
     siege.revoke(5, 4, 0);

@@ -146,7 +146,7 @@ fn a_copy_that_was_made_across_a_fold_is_right_or_is_set_aside() {
 }
 
 #[test]
-fn and_so_it_is_if_it_is_written_over_the_files_in_place() {
+fn a_copy_across_a_fold_that_is_written_over_the_files_in_place_is_right_or_is_set_aside() {
     assert_no_mixed_copy_opens(true);
 }
 

@@ -151,7 +151,7 @@ fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
 }
 
 #[test]
-fn so_does_one_whose_word_and_return_are_in_one_sync() {
+fn a_starter_whose_word_and_return_are_in_one_sync_speaks_of_the_groups_epochs() {
     for carried_out in [false, true] {
         let mut story = Story::new();
         let join = story.start(3, Command::Join(4));

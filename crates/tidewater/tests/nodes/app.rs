@@ -34,7 +34,7 @@ fn a_deleted_group_gives_no_entries_while_it_stays_on_the_disk_for_others() {
 }
 
 #[test]
-fn nor_does_it_give_its_events() {
+fn a_deleted_group_gives_no_events_while_it_stays_on_the_disk_for_others() {
     let ([_base, mut boat], _) = with_a_hidden_group();
     assert_eq!(boat.inbox(), [""; 0], "the log still gives its texts");
     boat.stop();

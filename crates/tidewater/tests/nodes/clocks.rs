@@ -65,7 +65,7 @@ fn the_app_keeps_the_order_of_the_inbox_for_a_restored_sender_whose_clock_is_beh
 }
 
 #[test]
-fn and_so_it_does_if_the_messages_wait_through_another_start() {
+fn the_app_keeps_the_order_of_a_restored_senders_messages_that_wait_through_another_start() {
     assert_the_app_keeps_a_restored_senders_order(true);
 }
 

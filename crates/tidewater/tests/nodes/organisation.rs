@@ -118,7 +118,7 @@ fn a_name_does_not_revoke_the_old_device_again_when_its_replacement_is_lost() {
 }
 
 #[test]
-fn nor_does_an_officer_revoke_a_device_by_a_name_that_it_has_chosen_itself() {
+fn an_officer_revokes_no_device_by_a_name_that_it_has_chosen_itself() {
     let office = Office::open();
     let (made, [ana, chief]) = office.kit("kit", ["Ana,,,all", "Chief,,yes,all"]);
     let group = made["groups"][0]["id"].as_str().unwrap().parse().unwrap();
@@ -370,7 +370,7 @@ fn a_direct_conversation_stays_one_when_a_device_in_it_is_replaced() {
 }
 
 #[test]
-fn nor_does_one_in_the_headings_or_one_that_a_later_row_seems_to_close_hide_any() {
+fn a_quotation_mark_in_the_headings_or_one_that_a_later_row_seems_to_close_hides_no_rows() {
     let office = Office::open();
     for (sheet, row) in [
         ("name,groups,\"notes\nAna,G,x\nBen,G,\"y\"\nCy,G,", 1),

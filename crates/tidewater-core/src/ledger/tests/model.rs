@@ -314,12 +314,12 @@ fn no_summary_undoes_or_loses_a_removal_among_three_members_and_a_joiner() {
 }
 
 #[test]
-fn nor_do_summaries_on_both_sides_of_a_split() {
+fn summaries_on_both_sides_of_a_split_undo_and_lose_no_removal() {
     check::<3>(2, [2, 2, 0], &["ledgers that are apart", "a removal that is repeated"]);
 }
 
 #[test]
-fn nor_does_a_summary_that_lies() {
+fn a_summary_that_lies_undoes_and_loses_no_removal() {
     check::<3>(2, [3, 0, 1], &["a lie that a joiner believes"]);
     check::<3>(2, [2, 1, 1], &["a lie that a joiner believes"]);
 }

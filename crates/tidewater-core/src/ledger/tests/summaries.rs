@@ -273,7 +273,7 @@ fn a_member_learns_who_has_joined_the_other_side_of_a_schism_however_old_that_is
 }
 
 #[test]
-fn so_it_does_if_that_side_has_taken_one_more_update_and_never_built_on_it() {
+fn a_member_learns_who_has_joined_the_other_side_although_that_never_built_on_its_last_update() {
     let cast = Cast::new(3);
     let [mut member, mut rival, _] = Holder::all(&cast, 2);
     rival.sign(cast.join(&[2]));
