@@ -935,3 +935,9 @@ Nobody else has read these changes yet. [The reasons](membership.md#whom-a-summa
 | Twins for cause | `out`'s passes, after a fix. The two of lateness in `camps` are **known issues again**, as they were. The two that demand one epoch or one roster have none, since such sides stay two by design |
 | `out::…whoever_is_told_of_it_is_asked…`, and the ring in `out` for cause | Back, and plain |
 | `limits::a_removed_member_can_raise_a_false_schism…` and `hoarding::a_schism_that_comes_and_goes…` | Hellos alone no longer make a schism, so the thief first shows a ledger. They demand the same |
+
+## Places that are left to their heads
+
+| test | change |
+|---|---|
+| `maps::a_false_survey_is_undone_by_a_check`, and its known issue | They see that the lie was heeded 0.3 s after it. After their old wait the map had already been mended. What they demand at the end is the same |

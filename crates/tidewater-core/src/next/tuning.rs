@@ -50,8 +50,8 @@ pub const CUT_PRICE: Duration = s(60);
 pub const RELAY_PRICE: Duration = ms(30);
 /// and one more copy from a place for this.
 pub const COPY_PRICE: Duration = Duration::from_micros(80);
-/// The round trip of an uplink that two trunks may share unseen.
-pub const HIDDEN_UPLINK: Duration = ms(10);
+/// The round trip of an uplink that two trunks share: a shorter one is not thin, and a longer one no thinner.
+pub const UPLINK_TRIPS: (Duration, Duration) = (ms(3), ms(6));
 /// A stretch that two trunks share counts so many times for each that the place has,
 pub const CROWDING_PRICE: f32 = 4.0;
 /// and of the way from the root, this share counts.
@@ -116,12 +116,8 @@ pub const FEWEST_CHARTED: usize = 15;
 pub const MOST_CLAIM_BYTES: usize = 7000;
 /// A member leaves a survey to its seniors for this long, each time that their number doubles.
 pub const SURVEY_TURN: Wait = Wait { trips: 16, least: ms(1500), most: s(4) };
-/// One copy in so many sets off a check of its place: as a rule, and after a silence or behind a queue.
-pub const CHECK_ODDS: (u32, u32) = (800, 150);
-/// If every member of a place finds so many silent, about one of them checks it.
-pub const SILENCES_PER_CHECK: u32 = 3;
-/// A node draws such a lot no more often than this.
-pub const LOT_REST: Duration = s(1);
+/// In each second with news, one member in so many checks its place.
+pub const CHECK_ODDS: u32 = 400;
 /// The members whom a check knocks at first.
 pub const CHECKED_SAMPLE: usize = 12;
 /// It does not divide a place for fewer, since one node can be slow by itself.
@@ -133,6 +129,8 @@ pub const COMPANY: usize = 3;
 pub const TRIED_UNHEARD: usize = 2;
 /// How long such a sign counts.
 pub const SIGN_LIFE: Duration = s(4);
+/// The grace for a silent member abroad: after one false alarm, and at most.
+pub const GRACES: (Duration, Duration) = (ms(750), s(8));
 /// One round in so many greets all partners and bridges.
 pub const ROUNDS_PER_WIDE_ONE: u32 = 6;
 /// The children of each member in the heap. With more, a thin radio takes too long over a backlog.
@@ -148,6 +146,8 @@ pub const ROLL_GAP: Duration = ms(20);
 pub const SPLIT_SHARE: usize = 6;
 /// A split may have begun this long before it is found, and for this long after that its links are new.
 pub const FRESH_SPLIT: Duration = s(10);
+/// One of many places is mustered once it has been silent for this long. Most splits are over sooner.
+pub const LONGEST_LOSS: Duration = s(40);
 /// Between two knocks of a whole side: while any mesh can be asked to bear it, for a few who stay cut off,
 /// and when nothing is promised. On a bridged mesh each costs ARP broadcasts.
 pub const SWEEP_GAPS: [Duration; 3] = [Duration::from_micros(2500), ms(10), ms(40)];

@@ -53,7 +53,7 @@ fn crossings_after_a_false_map(draw: impl Fn(Positions) -> Claim) -> usize {
     let (id, claim) =
         (siege.id, Claim { label: Label::new(1000, None), ..draw(Positions::new(&all)) });
     culprit.broadcast(siege.person(0), Item::Place(culprit.forger.head.tag(), claim));
-    siege.pass(SETTLE, &mut [&mut culprit]);
+    siege.pass(Duration::from_millis(300), &mut [&mut culprit]);
     assert!(crossings(&mut siege) > 2, "the lie was not heeded");
     siege.remove(0, id, CULPRIT);
     for turn in 0..900 {

@@ -73,6 +73,10 @@ pub trait Peers {
     /// The lower, the sooner the peer is asked.
     fn distance(&self, peer: PersonId) -> Duration;
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant;
+    /// Whether a thin link may lie on the way to a peer.
+    fn is_abroad(&self, _: PersonId) -> bool {
+        false
+    }
 }
 
 /// One group's asker.
@@ -253,7 +257,7 @@ impl<W: Topical> Asker<W> {
 
     /// When a lead's topic is free for it. An answer that keeps arriving is never overdue, so one
     /// who drags it out is joined by another, after twice as long each time. Keys don't wait for one who
-    /// is mute, if this lead is not: on a bad link it takes seconds to give anyone up.
+    /// is mute or abroad, if this lead is not: on a bad link it takes seconds to give anyone up.
     fn free_at(&self, peers: &impl Peers, lead: &Lead<W>) -> Option<Instant> {
         let (mut free_at, mut patience) = (Instant::default(), lead.want.patience());
         for other in self.leads.iter().filter(|it| it.is_member == lead.is_member) {
@@ -262,7 +266,11 @@ impl<W: Topical> Asker<W> {
             {
                 (other.peer != lead.peer).then_some(())?;
                 let is_sound = || !peers.is_mute(lead.peer, at);
-                if lead.want.is_pressing() && peers.is_mute(other.peer, at) && is_sound() {
+                let is_nearer = || peers.is_abroad(other.peer) && !peers.is_abroad(lead.peer);
+                if lead.want.is_pressing()
+                    && (peers.is_mute(other.peer, at) || is_nearer())
+                    && is_sound()
+                {
                     continue;
                 }
                 (free_at, patience) = (free_at.max(at + patience), patience * 2);

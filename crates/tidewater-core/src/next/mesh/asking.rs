@@ -126,7 +126,13 @@ fn request(
     if let Want::Places(tag, _) = &mut lead.want {
         // The peer has probably held this node's head, if it is not in the same.
         *tag = common.keys.keyring.recent(*tag).map(|_| *tag).or(common.keys.head.tag())?;
-        return common.mesh.maps.take(cx.now).then_some(Request::Places(*tag));
+        let (places, known) = (&common.mesh.places, common.keys.keyring.recent(*tag));
+        return common.mesh.maps.take(cx.now).then(|| {
+            match known.filter(|_| places.count() > tuning::COMPANY) {
+                Some(known) => Request::Claims(*tag, places.prints(&known.epoch.roster)),
+                None => Request::Places(*tag),
+            }
+        });
     }
     let is_ledger_coming =
         lead.failures() < tuning::HEAD_PATIENCE && common.mesh.is_asking_for_updates();
@@ -174,9 +180,11 @@ fn turn_after_head(
     let (mesh, peer) = (&mut common.mesh, lead.peer);
     let is_paired = super::seconds::are_paired(cx, mesh, peer);
     let Want::Messages(_) = lead.want else {
+        let start =
+            tuning::HEAD_STARTS.0.max(3 * link::timeout(cx, peer)).min(tuning::HEAD_STARTS.1);
         let wait = || match is_paired {
             true => tuning::SETTLING,
-            false => tuning::HEAD_STARTS.0.mul_f32(1.0 + cx.rng.random::<f32>()),
+            false => start.mul_f32(1.0 + cx.rng.random::<f32>()),
         };
         let turn_at = (!mesh.is_mine(cx.me, peer)).then(wait)?;
         return Some(*lead.turn_at.get_or_insert(cx.now + turn_at)).filter(|&at| cx.now < at);
@@ -223,9 +231,14 @@ fn on_places(
 }
 
 /// The answer to a member who asks for the places.
-pub fn serve_places(_: &Context, common: &Common, epoch: EpochTag) -> Option<Answer> {
+pub fn serve_places(
+    _: &Context,
+    common: &Common,
+    epoch: EpochTag,
+    prints: &[[u8; 2]],
+) -> Option<Answer> {
     let roster = &common.keys.keyring.recent(epoch)?.epoch.roster;
-    Some(Answer::Places(common.mesh.places.claims(roster)))
+    Some(Answer::Places(common.mesh.places.claims_beyond(roster, prints)))
 }
 
 /// This peer is in reach, and may have the ledger's past.

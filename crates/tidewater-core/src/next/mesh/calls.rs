@@ -2,7 +2,7 @@
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{link, ring::Ring};
+use super::{link, places::Places, ring::Ring};
 use crate::{context::Context, ids::PersonId, time::Instant, tuning};
 
 /// One group's calls.
@@ -32,10 +32,11 @@ impl Calls {
     }
 
     /// Someone is back. Has all who are absent knocked at, unless that has just been done.
-    pub fn on_return(&mut self, now: Instant, ring: &Ring) {
+    pub fn on_return(&mut self, cx: &Context, places: &Places, ring: &Ring) {
+        let now = cx.now;
+        let people = ring.absent().filter(|&it| !is_junior_abroad(cx, places, it));
         if self.roll.is_empty() && self.rolled_at.is_none_or(|at| now - at > tuning::BUSY_ROUND) {
-            (self.roll, self.rolled_at, self.due_at) =
-                (ring.absent().collect(), Some(now), Some(now));
+            (self.roll, self.rolled_at, self.due_at) = (people.collect(), Some(now), Some(now));
         }
     }
 
@@ -55,7 +56,7 @@ impl Calls {
     }
 
     /// Knocks if that is due. It is done seldom unless there has been news, last at `news_at`, which the missing may lack.
-    pub fn poll(&mut self, cx: &mut Context, ring: &Ring, news_at: Instant) {
+    pub fn poll(&mut self, cx: &mut Context, (places, ring): (&Places, &Ring), news_at: Instant) {
         let (least, lap) = tuning::CALL_GAPS;
         self.missing_since =
             self.missing_since.or(Some(cx.now)).filter(|_| !ring.missing.is_empty());
@@ -82,7 +83,17 @@ impl Calls {
             let latest = || ring.missing.iter().copied().max_by_key(|&it| ring.sign_at(cx, it));
             let other = self.scouted.take().or_else(|| ring.is_lonely.then(latest)?);
             for (person, rest) in next.into_iter().chain(other.map(|it| (it, usual))) {
-                link::try_sound(cx, person, rest);
+                // After a heal each who echoes would be dialled, over a link that all groups need then.
+                let is_spare = is_junior_abroad(cx, places, person)
+                    || ring.head.is_some() && places.are_joined(cx.me, person);
+                link::try_sound(cx, person, rest.max(tuning::BUSY_ROUND * is_spare.into()));
+                if let Some(&senior) = places
+                    .around(person)
+                    .first()
+                    .filter(|it| is_spare && ring.head.is_none() && ring.missing.contains(it))
+                {
+                    link::try_sound(cx, senior, usual);
+                }
             }
         }
         let count = ring.missing.len() + usize::from(self.scouted.is_some());
@@ -94,4 +105,8 @@ impl Calls {
             self.due_at = Some(cx.now + gap.mul_f32(0.75 + cx.rng.random::<f32>() / 2.0));
         }
     }
+}
+
+fn is_junior_abroad(cx: &Context, places: &Places, person: PersonId) -> bool {
+    places.are_joined(cx.me, person) && places.around(person).first() != Some(&person)
 }

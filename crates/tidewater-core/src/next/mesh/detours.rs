@@ -126,7 +126,19 @@ impl Detours {
                     new.extend((!*is_sent).then(|| copy.clone()));
                     return false;
                 }
-                let is_lost = !*is_sent || link::is_missed(cx, copy.to, now - *since);
+                // If its place is heard, there is a queue on the way, or a junior there takes its duty.
+                let is_way_open = || {
+                    let is_heard = |&it: &PersonId| ring.sign_at(cx, it) > Some(*since);
+                    let is_early =
+                        places.are_joined(cx.me, copy.to) && now - *since < tuning::SETTLING;
+                    (is_early || ring.is_crowded(cx, places, copy.to))
+                        && !ring.is_absent(cx, copy.to)
+                        || places.are_joined(cx.me, copy.to)
+                            && !copy.readers.is_empty()
+                            && places.around(copy.to).iter().any(is_heard)
+                };
+                let is_lost =
+                    !*is_sent || link::is_missed(cx, copy.to, now - *since) && !is_way_open();
                 let is_helped = is_lost && self.help(cx, (places, ring), parcel, &mut new, copy);
                 unheard.extend(
                     (is_lost && !is_helped && !unheard.contains(&copy.to)).then_some(copy.to),
@@ -172,12 +184,16 @@ impl Detours {
         let ((least, most), (due_at, rest)) = (tuning::DETOUR_RESTS, self.rest);
         let rest = if cx.now - due_at > 2 * most { least } else { (2 * rest).clamp(least, most) };
         self.rest = (cx.now + 2 * link::timeout(cx, cx.me), rest);
+        // Hundreds may miss one neighbour by chance, and each would dial across a thin link.
+        let is_grave = unheard.iter().any(|&it| !places.are_together(cx.me, it))
+            || unheard.iter().filter(|it| self.asked.contains(it)).count() >= tuning::FEWEST_FAR;
         self.asked.extend(&unheard);
         self.helpers.retain(|it, _| !unheard.contains(it));
         let may_be_cut = super::census::is_open(cx, places)
             || unheard.iter().any(|&it| !places.are_together(cx.me, it));
         let is_fit = |it: &&PersonId| {
-            (may_be_cut || places.are_together(cx.me, **it))
+            (may_be_cut && is_grave && !ring.is_crowded(cx, places, **it)
+                || places.are_together(cx.me, **it))
                 && ring.sign_at(cx, **it).is_some()
                 && !ring.is_absent(cx, **it)
                 && !unheard.contains(it)
@@ -185,12 +201,19 @@ impl Detours {
         // The latest who were heard are on this side of a partition.
         let mut fit = Vec::from_iter(ring.others().iter().filter(is_fit).copied());
         fit.sort_by_cached_key(|&it| std::cmp::Reverse(ring.sign_at(cx, it)));
-        fit.truncate(2 * tuning::FEW);
+        let is_for_heads = places.count() > tuning::FEW
+            && !ring.bridges.is_empty()
+            && unheard.iter().all(|&it| !places.are_together(cx.me, it));
+        fit.truncate(if is_for_heads { 0 } else { 2 * tuning::FEW });
         fit.sort_unstable();
         // Those whom one member of a place does not hear, another place is likelier to than a neighbour.
         let abroad = (0..places.count()).filter(|&it| may_be_cut && Some(it) != places.of(cx.me));
         let heads = abroad.filter_map(|it| {
             ring.first_of(cx, places.members(it).iter().copied().filter(|it| !unheard.contains(it)))
+        });
+        let heads = heads.filter(|&it| {
+            !ring.is_crowded(cx, places, it)
+                && (is_grave && !is_for_heads || ring.bridges.contains(&it))
         });
         let mut asked = Vec::from_iter(heads).into_iter().sample(&mut cx.rng, tuning::DETOURS - 1);
         for _ in 0..fit.len().min(tuning::DETOURS - asked.len()) {

@@ -139,6 +139,13 @@ impl Duties {
                 *slot = None;
                 return true;
             }
+            // One long frame holds up a thin link for a moment, and nothing has shown that yet.
+            let is_early = places.are_joined(cx.me, copy.to) && now - *begun_at < tuning::SETTLING;
+            let is_excused = is_early || ring.is_crowded(cx, places, copy.to);
+            if is_excused && !doubt.is_lost && !ring.is_absent(cx, copy.to) {
+                doubt.due_at = now + tuning::SETTLING / 2;
+                return true;
+            }
             // Behind a queue one echo gets through where another does not, and a second copy is dear.
             let least = if doubt.is_lost || link::is_calm(cx, copy.to) {
                 0
@@ -159,12 +166,15 @@ impl Duties {
                 return false;
             }
             // In a burst, one round of knocks serves all of a relay's duties.
+            let is_dear = places.are_joined(cx.me, copy.to);
             if !knocked.contains(&copy.to) {
                 let next =
                     juniors.filter(|&&it| !ring.is_absent(cx, it)).take(tuning::STANDBYS).copied();
                 let count = tuning::STANDBYS << doubt.rounds.min(2);
                 let mut people = vec![copy.to; usize::from(link::tries(cx) / 2).clamp(2, 6)];
+                people.truncate(if is_dear { people.len() / 2 } else { people.len() });
                 people.extend(next);
+                let count = if is_dear { count / 4 } else { count };
                 people.extend(copy.readers.iter().copied().sample(&mut cx.rng, count));
                 people.into_iter().for_each(|person| link::try_knock(cx, group, person));
                 knocked.push(copy.to);

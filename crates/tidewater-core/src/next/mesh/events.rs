@@ -65,12 +65,12 @@ impl Group {
             if (is_next || mesh.has_committed || mesh.sweep.has_told(peer))
                 && !mesh.sweep.unheard().contains(&peer)
                 && !is_only_one
+                && !mesh.places.are_joined(cx.me, peer)
             {
                 mesh.muster.doubt(cx.now, Some(peer));
             }
             mesh.shunned.add(peer);
-            mesh.ring.on_silent(peer);
-            mesh.census.on_silent(cx, &mesh.places, &mesh.ring, peer);
+            mesh.ring.on_missed(cx, &mesh.places, peer);
         }
     }
 
@@ -80,7 +80,8 @@ impl Group {
             self.driver.rounds.on_loss(cx, &mut self.common, peer);
         }
         if self.seats(peer) {
-            self.common.mesh.ring.on_silent(peer);
+            let mesh = &mut self.common.mesh;
+            mesh.ring.on_missed(cx, &mesh.places, peer);
         }
     }
 

@@ -131,6 +131,7 @@ fn fetch(cx: &Context, common: &mut Common, peer: PersonId, want: Want) {
         // A whole ledger is long, and someone nearer may be about to offer it too.
         Want::Ledger(_) if common.is_prospect() => {
             (cx.transport.distance(peer) * 2).min(tuning::LONGEST_OFFER_WAIT)
+                + tuning::SETTLING * cx.transport.is_abroad(peer).into()
         }
         // A reader's name is far more often in an update that is on its way.
         Want::Names { .. } if common.knows(peer) => tuning::PRECEDENCE,

@@ -135,9 +135,14 @@ fn say(
 
 /// A digest of all of this node's state but its messages.
 pub fn keys_digest(common: &Common) -> [u8; 16] {
+    digest_with(common, common.mesh.places.digest())
+}
+
+/// The same as if it had another map.
+pub fn digest_with(common: &Common, places: PlacesDigest) -> [u8; 16] {
     let Common { keys, mesh, .. } = common;
     let leaves = (keys.leaves.digest(&keys.book), mesh.leaves.count(keys).refreshes);
-    digest(common, (keys.book.digest(), leaves, keys.head.tag()), mesh.places.digest())
+    digest(common, (keys.book.digest(), leaves, keys.head.tag()), places)
 }
 
 fn digest(

@@ -82,6 +82,12 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
 }
 
+/// Whether a queue stands on the way to some who are said to be at home, and not to the others.
+pub fn has_strays(cx: &Context) -> bool {
+    let ways = cx.transport.net.ways();
+    !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
+}
+
 /// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
 pub fn has_own_air(cx: &Context) -> bool {
     let is_in_cell = is_routed(cx) || cx.transport.surroundings.site.is_some();
@@ -206,6 +212,10 @@ impl Peers for Transport {
 
     fn distance(&self, peer: PersonId) -> Duration {
         self.net.round_trip_to(peer).unwrap_or(self.net.round_trip())
+    }
+
+    fn is_abroad(&self, peer: PersonId) -> bool {
+        matches!(self.net.lane(peer), crate::net::Place::Label(_) | crate::net::Place::Subnet(_))
     }
 
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {

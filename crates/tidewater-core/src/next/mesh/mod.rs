@@ -9,8 +9,8 @@
 //! | [`facing`] | The view that the state reads, and what each of its outputs does. |
 //! | [`events`] | What the transport tells a group. |
 //! | [`link`] | All that the mesh knows and asks of the node's network. |
-//! | [`places`], [`sites`], [`survey`], [`census`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
-//! | [`ring`], [`calls`], [`muster`], [`sweep`] | Who answers, and whom this node keeps in step with. |
+//! | [`places`], [`sites`], [`survey`], [`census`], [`finding`], [`trunks`], [`atlas`] | Who is in which place, and how places are joined. |
+//! | [`ring`], [`grace`], [`calls`], [`muster`], [`sweep`] | Who answers, and whom this node keeps in step with. |
 //! | [`push`], [`relays`], [`duties`], [`detours`], [`spreading`], [`parking`] | Who is sent a copy of each new item. |
 //! | [`gossip`], [`rounds`], [`greetings`], [`errands`] | Whom to greet, and when. |
 //! | [`seconds`], [`shirkers`] | Getting round a member who passes nothing on. |
@@ -29,7 +29,9 @@ mod duties;
 mod errands;
 mod events;
 mod facing;
+mod finding;
 mod gossip;
+mod grace;
 mod greetings;
 mod leaves;
 mod link;
@@ -228,13 +230,14 @@ impl Mesh {
         self.shunned.on_sign(person);
         self.detours.on_sign(person);
         self.sweep.on_sign(person);
+        self.ring.grace.on_sign(cx.now, person);
         if self.ring.on_sign(person) {
             if self.gossip.owed().any(|it| it == person) && self.places.are_together(cx.me, person)
             {
                 self.gossip.tell(person, cx.now);
             }
             self.census.on_return(cx, &self.places, self.ring.head.is_none(), person);
-            self.calls.on_return(cx.now, &self.ring);
+            self.calls.on_return(cx, &self.places, &self.ring);
         }
     }
 
@@ -316,9 +319,24 @@ impl Driver {
         sweep::poll(cx, common);
         rounds::follow_ring(cx, common);
         let swept_at = earliest([common.mesh.muster.deadline(), common.mesh.sweep.deadline()]);
-        let Mesh { census, sites, ring, calls, muster, duties, detours, gossip, receipts, .. } =
-            &mut common.mesh;
-        calls.poll(cx, ring, muster.keyed_at().max(gossip.message_at.unwrap_or_default()));
+        let Mesh {
+            places,
+            census,
+            sites,
+            ring,
+            calls,
+            muster,
+            duties,
+            detours,
+            gossip,
+            receipts,
+            ..
+        } = &mut common.mesh;
+        calls.poll(
+            cx,
+            (places, ring),
+            muster.keyed_at().max(gossip.message_at.unwrap_or_default()),
+        );
         earliest([
             receipts.deadline(),
             cx.transport.yields_until(),
@@ -327,6 +345,7 @@ impl Driver {
             census.deadline(),
             sites.deadline(),
             calls.deadline(),
+            ring.grace.deadline(),
             swept_at,
             duties.deadline(),
             detours.deadline(),
@@ -403,7 +422,7 @@ pub fn on_talk(cx: &mut Context, common: &mut Common, peer: PersonId, talk: &Tal
                 detours.has_asked(it)
                     && ring.sign_at(cx, it).is_none_or(|at| cx.now - at > tuning::RESTLESS_ROUND)
             });
-            census.on_helped(cx, places, &Vec::from_iter(unheard));
+            census.on_bypassed(cx, places, ring, &Vec::from_iter(unheard));
             detours.on_answer(
                 cx.now,
                 peer,

@@ -3,6 +3,9 @@
 //! The ring shows each member only its neighbours. So whoever misses one of those tells the most senior
 //! member who answers, and only that one, the *caller*, looks further: at a sample, and at everyone if much
 //! of that is silent. It hands the result to the [sweep](super::sweep), with the pace that it is worth.
+//!
+//! Other places are left to their heads, since a thin link can't bear that. Only one that has long been
+//! silent is mustered too, for the sake of a pair that may hear each other all the same.
 
 use std::time::Duration;
 
@@ -39,6 +42,9 @@ pub struct Muster {
     lacks_company: bool,
     /// When to see what has become of the copies of a commit.
     glance_at: Option<Instant>,
+    /// When it is to look abroad too, if a place stays silent, and whether it does.
+    widens_at: Option<Instant>,
+    is_wide: bool,
     /// What it has found as the caller.
     split: Option<Split>,
     /// The head, and since when it has been that.
@@ -80,7 +86,7 @@ struct Call {
 
 impl Muster {
     pub fn deadline(&self) -> Option<Instant> {
-        earliest([self.step_at(), self.glance_at])
+        earliest([self.step_at(), self.glance_at, self.widens_at])
     }
 
     fn step_at(&self) -> Option<Instant> {
@@ -124,6 +130,7 @@ impl Muster {
 /// Takes the next step, if one is due.
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let (now, head) = (cx.now, common.keys.head.tag());
+    widen(cx, &mut common.mesh);
     let Mesh { muster, ring, sweep, gossip, .. } = &mut common.mesh;
     if muster.head.0 != head {
         muster.head = (head, now);
@@ -158,7 +165,8 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     }
     let Mesh { muster, gossip, sweep, .. } = &mut common.mesh;
     if let Some(split) = muster.split.as_mut().filter(|_| muster.call.is_none()) {
-        let is_news = |at| split.since - at < tuning::FRESH_SPLIT;
+        let unseen = tuning::FRESH_SPLIT + tuning::LONGEST_LOSS * muster.is_wide.into();
+        let is_news = |at| split.since - at < unseen;
         let news = (is_news(muster.head.1), gossip.message_at.is_some_and(is_news));
         let (count, age) = (split.unheard.len(), now - split.since);
         split.is_bridged |=
@@ -172,6 +180,29 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     }
 }
 
+fn widen(&Context { now, me, .. }: &Context, mesh: &mut Mesh) {
+    // In a smaller group the head tries each of its fellows as a relay. Among many places, another hears it.
+    let is_soon = mesh.is_large() && mesh.places.count() <= tuning::COMPANY;
+    let Mesh { muster, ring, places, .. } = mesh;
+    let unheard = muster.split.as_ref().map_or(&ring.missing, |it| &it.unheard);
+    let unheard = unheard.iter().filter(|&&it| places.are_together(me, it)).count();
+    let is_outpost = unheard >= tuning::COMPANY
+        && (ring.is_lonely || is_soon && places.around(me).len() <= unheard + tuning::COMPANY);
+    let wait = match (is_soon, is_outpost) {
+        (true, true) => Duration::ZERO,
+        (false, false) => tuning::LONGEST_LOSS,
+        _ => tuning::LONGEST_HUSH,
+    };
+    let has_cause = ring.has_lost_place || is_outpost && places.count() > 1;
+    muster.is_wide &= has_cause || muster.split.is_some();
+    let is_due = has_cause && !muster.is_wide && !ring.grace.is_long(now);
+    muster.widens_at = is_due.then(|| muster.widens_at.unwrap_or(now + wait).min(now + wait));
+    if muster.widens_at.take_if(|at| *at <= now).is_some() {
+        muster.is_wide = true;
+        muster.doubt(now, None);
+    }
+}
+
 fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
     let (now, muster) = (cx.now, &mut mesh.muster);
     muster.rested_at = now + tuning::RESTLESS_ROUND;
@@ -180,6 +211,7 @@ fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
     muster.impatient_at = is_impatient.then(|| now + tuning::IDLE_ROUND).or(muster.impatient_at);
     let cause = muster.due.take().and_then(|it| it.1);
     let stage = match std::mem::take(&mut muster.lacks_company) {
+        _ if muster.is_wide => Stage::All,
         _ if is_impatient => Stage::Sample,
         true => Stage::Company,
         false => Stage::Seniors,
@@ -222,6 +254,7 @@ impl Call {
                 all
             }
         };
+        people.retain(|&it| muster.is_wide || !places.are_joined(cx.me, it));
         // The far end of a thread is on the other side.
         people.retain(|&it| !gossip.is_thread(it) || !muster.explains(Some(it)));
         Call { since, cause, stage, people, passes: 0, next: 0, silent: usize::MAX, due_at: cx.now }

@@ -96,6 +96,9 @@ pub struct Places {
     measured: BTreeMap<Label, Vec<(PersonId, Trip)>>,
     distances: OnceCell<Distances>,
     trunks: OnceCell<Option<Trunks>>,
+    surveyors: OnceCell<Vec<Option<PersonId>>>,
+    /// For each place, one that stands for all to which measured ways lead from there.
+    parts: OnceCell<Vec<Place>>,
     highest: Label,
     digest: PlacesDigest,
     /// Rises with each change.
@@ -175,7 +178,39 @@ impl Places {
 impl Places {
     /// Whether none of a place's members has surveyed it.
     pub fn is_orphan(&self, place: Place) -> bool {
-        self.members(place).iter().all(|&it| self.chart(it).is_none())
+        self.surveyor(place).is_none()
+    }
+
+    /// One who has.
+    pub fn surveyor(&self, place: Place) -> Option<PersonId> {
+        let find = |all: &Vec<PersonId>| all.iter().copied().find(|&it| self.chart(it).is_some());
+        *self.surveyors.get_or_init(|| self.places.iter().map(find).collect()).get(place)?
+    }
+
+    /// Whether a link lies between two members, as opposed to nothing or to a silence. Their places
+    /// have been read, or measured ways lead from one to the other, or there are many.
+    pub fn are_joined(&self, one: PersonId, other: PersonId) -> bool {
+        let Some((from, to)) = self.of(one).zip(self.of(other)).filter(|it| it.0 != it.1) else {
+            return false;
+        };
+        let parts = self.parts.get_or_init(|| {
+            let mut parts = Vec::from_iter(0..self.count());
+            for (&(a, b), _) in self.distances().iter().filter(|it| it.1.is_some()) {
+                let (a, b) = (parts[a], parts[b]);
+                parts
+                    .iter_mut()
+                    .take_while(|_| a != b)
+                    .filter(|it| **it == b)
+                    .for_each(|it| *it = a);
+            }
+            parts
+        });
+        let within = self.trip(from, from).max(self.trip(to, to)).unwrap_or_default();
+        let is_apart = |trip| trip > within + tuning::LEAST_GAP.max(within / 8);
+        !(self.is_divisible(one) && self.is_divisible(other))
+            || self.count() > tuning::FEW
+            || parts[from] == parts[to]
+                && (self.count() > tuning::COMPANY || self.trip(from, to).is_none_or(is_apart))
     }
 
     /// The round trip between two places, or within one, if it has been measured.
@@ -188,12 +223,6 @@ impl Places {
         matches!(self.distances().get(&(one.min(other), one.max(other))), Some(None))
     }
 
-    /// Whether two places have been found far from each other, and were not just parted by silence.
-    pub fn are_apart(&self, one: Place, other: Place) -> bool {
-        let within = self.trip(one, one).max(self.trip(other, other)).unwrap_or_default();
-        self.trip(one, other).is_some_and(|it| it > within + tuning::LEAST_GAP.max(within / 8))
-    }
-
     /// The shortest of all.
     pub fn least_trip(&self) -> Option<Duration> {
         self.distances().values().flatten().map(|it| it.time).min()
@@ -202,6 +231,16 @@ impl Places {
     /// The tree that joins the places, once any way between them has been measured.
     pub fn trunks(&self) -> Option<&Trunks> {
         self.trunks.get_or_init(|| Trunks::draw(self.count(), self.distances())).as_ref()
+    }
+
+    /// The first place that `is_there` on the trunks from one to another.
+    pub fn towards(
+        &self,
+        from: Place,
+        to: Place,
+        is_there: impl Fn(Place) -> bool,
+    ) -> Option<Place> {
+        self.trunks()?.towards(from, to, is_there)
     }
 
     /// What a trip to this member has to carry, to count.
@@ -235,8 +274,13 @@ impl Places {
                     let pair = (from.place.min(to.place), from.place.max(to.place));
                     let old = distances.entry(pair).or_default();
                     let time = trip.time.map(|it| TRIP_UNIT * it.into());
-                    let time = time.map(|time| old.map_or(time, |old| (old.time + time) / 2));
-                    *old = time.map(|time| Distance { time, routers: trip.routers });
+                    *old = time.map(|time| {
+                        let error = old.map(|old| old.time.abs_diff(time));
+                        let least = old.map_or(time, |old| old.time.min(time));
+                        // Much more than the other's has met a queue.
+                        let more = error.filter(|&it| it < least / 4).unwrap_or_default();
+                        Distance { time: least + more / 2, routers: trip.routers, error }
+                    });
                 }
             }
             distances
@@ -291,6 +335,17 @@ impl Places {
             Claim { chart, sites: sites.into(), bands: bands.into(), ..claim }
         };
         labels.into_iter().map(claim).collect()
+    }
+
+    /// Those of them that are not among these `prints`.
+    pub fn claims_beyond(&self, roster: &Roster, prints: &[[u8; 2]]) -> Vec<Claim> {
+        let prints = BTreeSet::from_iter(prints.iter().take(MAX_MEMBERS));
+        self.claims(roster).into_iter().filter(|it| !prints.contains(&print(it))).collect()
+    }
+
+    /// Two bytes for each of them.
+    pub fn prints(&self, roster: &Roster) -> Vec<[u8; 2]> {
+        self.claims(roster).iter().map(print).collect()
     }
 
     /// Takes in claims about this roster, and says whether they had anything new.
@@ -359,13 +414,17 @@ impl Places {
             member.ranks.1 = counts[member.place];
             counts[member.place] += 1;
         }
-        (self.distances, self.trunks) = Default::default();
+        (self.distances, self.trunks, self.surveyors, self.parts) = Default::default();
         let labels = Vec::from_iter(self.members.values().map(|member| member.label));
         let serials = labels.iter().fold(0, |sum: u64, it| sum.saturating_add(it.0 >> MARK_BITS));
         let hash = if serials == 0 { [0] } else { codec::hash("places", &labels) };
         (self.digest, self.main_subnet) = (PlacesDigest { serials, hash }, main_subnet);
         self.version += 1;
     }
+}
+
+fn print(claim: &Claim) -> [u8; 2] {
+    codec::hash("claim", &(claim.label, &claim.members, &claim.bands, &claim.sites))
 }
 
 /// The value that over three quarters of these have.

@@ -6,10 +6,10 @@ use crate::{time::Instant, tuning};
 
 /// A sum that fades.
 #[derive(Clone, Copy, Default)]
-struct Fading(f32, Instant);
+pub struct Fading(pub f32, pub Instant);
 
 impl Fading {
-    fn at(self, now: Instant) -> f32 {
+    pub fn at(self, now: Instant) -> f32 {
         self.0 * (-(now - self.1).div_duration_f32(tuning::HALF_LIFE)).exp2()
     }
 }

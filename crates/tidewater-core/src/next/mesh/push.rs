@@ -162,10 +162,9 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
             .sort_by_cached_key(|&it| (mesh.shirkers.rank(cx, it), places.seat(it).map(|it| it.1)));
         let is_held = |&it: &PersonId| mesh.gossip.is_thread(it) && !ring.is_absent(cx, it);
         let thread = readers.iter().copied().find(is_held);
-        match thread.or_else(|| ring.first_of(cx, readers.iter().copied())) {
-            Some(head) => _ = heads.insert(place, head),
-            None => left.append(readers),
-        }
+        heads.extend(
+            thread.or_else(|| ring.first_of(cx, readers.iter().copied())).map(|it| (place, it)),
+        );
     }
     let (live, mut branches) =
         (Vec::from_iter(heads.keys().copied()), BTreeMap::<_, Vec<_>>::new());
@@ -185,11 +184,31 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
             .or_default()
             .append(readers.entry(place).or_default());
     }
-    let mut copies =
-        Vec::from_iter(branches.into_iter().map(|(first, all)| Copy::among(heads[&first], all)));
+    for (&place, readers) in readers.iter_mut().filter(|it| !it.1.is_empty()) {
+        let home = places.of(cx.me).filter(|_| places.are_joined(cx.me, readers[0]));
+        let first = home.and_then(|home| places.towards(home, place, |it| heads.contains_key(&it)));
+        first.map_or(&mut left, |it| branches.entry(it).or_default()).append(readers);
+    }
+    let passes_one = |first| {
+        places
+            .of(cx.me)
+            .and_then(|it| places.towards(it, first, |_| true))
+            .is_some_and(|it| it != first)
+    };
+    let (mut copies, mut passing) = (Vec::new(), Vec::new());
+    for (first, all) in branches {
+        if passes_one(first) { &mut passing } else { &mut copies }
+            .push(Copy::among(heads[&first], all));
+    }
+    // They all take one trunk.
+    copies.extend(fold(passing, 0));
     copies.sort_by_key(|copy| std::cmp::Reverse(copy.readers.len()));
-    // Routers lead everywhere or nowhere.
-    let ways = if places.is_divisible(cx.me) { tuning::DETOURS } else { 1 };
+    // Each who is handed them hands them on, which many places can't afford. Routers lead everywhere or nowhere.
+    let ways = match places.is_divisible(cx.me) {
+        _ if places.count() > tuning::FEW => 0,
+        true => tuning::DETOURS,
+        false => usize::from(!ring.grace.is_long(cx.now)),
+    };
     copies.iter_mut().take(ways).for_each(|copy| copy.readers.extend(&left));
     (copies, left)
 }

@@ -116,7 +116,12 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         // At first it is those who were sent the first copies.
         let is_new = |it| receipts.wait >= tuning::RESTLESS_ROUND || !ring.partners.contains(&it);
         holders.sort_by_key(|&it| {
-            (is_gone(it), is_new(it), !places.are_together(cx.me, it), reach(it))
+            // Of the silent abroad, seniors are the ones with whom there will be a session anyway.
+            let rank = places
+                .seat(it)
+                .filter(|_| is_gone(it) && places.are_joined(cx.me, it))
+                .map(|it| it.1.min(2));
+            (is_gone(it), is_new(it), !places.are_together(cx.me, it), rank, reach(it))
         });
         is_cut_off |= holders.iter().take(enough).any(|&it| is_gone(it));
         // A guide may be wrong, or lie, so those whom it has named have only half of the turns.
@@ -124,9 +129,18 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let first = holders.extract_if(.., is_named).take(tuning::RECEIPTS_ASKED / 2);
         let first = Vec::from_iter(first);
         holders.splice(..0, first);
+        // Behind a queue, more questions would only stand behind those that are on their way.
+        let is_waiting = |&&it: &&PersonId| {
+            !link::is_calm(cx, it)
+                && !link::is_silent(cx, it)
+                && link::has_frame_for(cx, it, |_| true)
+        };
+        let waiting = holders.iter().filter(is_waiting).count() * 2;
         for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
             if cx.transport.view().reach(holder) == Reach::Down {
                 cx.transport.seek(holder, true);
+            } else if places.are_joined(cx.me, holder) && waiting >= tuning::RECEIPTS_ASKED - 1 {
+                longest = tuning::RECEIPT_WAITS.0;
             } else {
                 let query = epoch.map_or(Talk::Query(run), |it| Talk::QueryShelf(run, it));
                 cx.transport.talk(holder, Class::Live, *id, query);

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
+    grace::Grace,
     link,
     places::{Place, Places},
     trunks::Trunks,
@@ -33,6 +34,7 @@ pub struct Ring {
     absent: BTreeSet<PersonId>,
     /// Those whom a muster has not heard, and who have given none either.
     unheard: BTreeSet<PersonId>,
+    pub grace: Grace,
     /// When each has last echoed a knock.
     echoed_at: BTreeMap<PersonId, Instant>,
     /// The next few who answer. The first is greeted in each round.
@@ -45,6 +47,8 @@ pub struct Ring {
     pub head: Option<PersonId>,
     /// Whether some are missing, and hardly anyone answers.
     pub is_lonely: bool,
+    /// For a head: whether a whole place is.
+    pub has_lost_place: bool,
     /// How many go before this node when a commit is due.
     pub rank: usize,
     /// The first of them.
@@ -60,7 +64,7 @@ impl Ring {
     }
 
     pub fn is_absent(&self, cx: &Context, person: PersonId) -> bool {
-        self.is_away(person) || link::is_silent(cx, person)
+        self.is_away(person) || link::is_silent(cx, person) && !self.grace.covers(person)
     }
 
     pub fn is_away(&self, person: PersonId) -> bool {
@@ -79,6 +83,22 @@ impl Ring {
     /// When there was last any sign of someone, with no relay between.
     pub fn sign_at(&self, cx: &Context, person: PersonId) -> Option<Instant> {
         link::met_at(cx, person).max(self.echoed_at.get(&person).copied())
+    }
+
+    /// A member has missed its tries, or its duty.
+    pub fn on_missed(&mut self, cx: &Context, places: &Places, person: PersonId) {
+        if !(!places.are_together(cx.me, person)
+            && !self.absent.contains(&person)
+            && self.grace.give(cx.now, person))
+        {
+            self.on_silent(person);
+        }
+    }
+
+    /// Whether the way to a member leads over a link that is probably full, so that its silence says little.
+    pub fn is_crowded(&self, cx: &Context, places: &Places, person: PersonId) -> bool {
+        !places.are_together(cx.me, person)
+            && (self.grace.is_long(cx.now) || !link::is_calm(cx, person))
     }
 
     pub fn on_silent(&mut self, person: PersonId) {
@@ -163,6 +183,7 @@ impl Ring {
         others.retain(|&it| it != me);
         self.absent.retain(|&it| places.of(it).is_some());
         self.echoed_at.retain(|&it, _| places.of(it).is_some());
+        self.grace.on_members(|it| places.of(it).is_some());
         self.others = others;
     }
 
@@ -191,6 +212,13 @@ impl Ring {
             }
         }
         self.is_lonely = partners.len() < tuning::COMPANY && !missing.is_empty();
+        // A small place is no outpost, as long as it is whole and another answers.
+        let is_joined = |it: &PersonId| places.are_joined(cx.me, *it);
+        let is_open = |it: Place| {
+            self.first_of(cx, places.members(it).iter().copied().filter(is_joined)).is_some()
+        };
+        self.is_lonely =
+            self.is_lonely && !(missing.iter().all(is_joined) && (0..places.count()).any(is_open));
         let later = missing[nearest..].iter().copied().filter(|_| !self.is_lonely);
         self.behind_partners = later.filter(|&it| places.are_together(cx.me, it)).collect();
         self.head = seniors.clone().find(|it| self.is_there(cx, *it, 0) && !missing.contains(it));
@@ -209,6 +237,8 @@ impl Ring {
         }
         let home = places.of(cx.me).filter(|_| self.head.is_none());
         self.bridges = home.map_or_else(Vec::new, |it| self.bridge(cx, places, it, &mut missing));
+        let is_last = |it: &PersonId| is_joined(it) && places.around(*it).last() == Some(it);
+        self.has_lost_place = home.is_some() && missing.iter().any(is_last);
         let head_of = |it: Place| self.first_of(cx, places.members(it).iter().copied());
         let heads = Vec::from_iter((0..places.of(cx.me).unwrap_or(0)).filter_map(head_of));
         self.senior = heads.first().copied().or(self.head);
@@ -227,22 +257,35 @@ impl Ring {
         home: Place,
         missing: &mut Vec<PersonId>,
     ) -> Vec<PersonId> {
-        let mut heads = Vec::new();
-        for place in 0..places.count() {
-            let members = places.members(place).iter().copied();
-            let head = if place == home { Some(cx.me) } else { self.first_of(cx, members.clone()) };
-            heads.extend(head.map(|head| (place, head)));
-            if place != home && !self.is_lonely {
-                missing.extend(members.take_while(|&it| Some(it) != head));
-            }
-        }
-        let heads = BTreeMap::from_iter(heads);
+        let head_of = |it: Place| match it == home {
+            true => Some((it, cx.me)),
+            false => Some((it, self.first_of(cx, places.members(it).iter().copied())?)),
+        };
+        let heads = BTreeMap::from_iter((0..places.count()).filter_map(head_of));
         let heap = Trunks::heap(places.count());
         let trunks = places.trunks().unwrap_or(&heap);
-        let others = trunks.round_from(home).into_iter().filter(|it| heads.contains_key(it));
+        let round = trunks.round_from(home);
+        for &place in &round {
+            let (members, head) = (places.members(place).iter(), heads.get(&place));
+            // Those behind another place are for its head to miss.
+            let is_behind = || {
+                places.are_joined(cx.me, places.members(place)[0])
+                    && places
+                        .towards(home, place, |it| heads.contains_key(&it))
+                        .is_some_and(|it| it != place)
+            };
+            missing.extend(members.take_while(|&it| Some(it) != head && !is_behind()));
+        }
+        let others = round.into_iter().filter(|it| heads.contains_key(it));
         let is_next =
             |&it: &Place| trunks.towards(home, it, |it| heads.contains_key(&it)) == Some(it);
-        let bridges = others.clone().take(1).chain(others.skip(1).filter(is_next));
+        let is_direct = |&it: &Place| trunks.towards(home, it, |_| true) == Some(it);
+        let (direct, passing): (Vec<_>, Vec<_>) =
+            others.clone().skip(1).filter(is_next).partition(is_direct);
+        // All who miss a hub would otherwise dial each other.
+        let passing =
+            BTreeSet::from_iter(passing.last().into_iter().chain(passing.iter().min()).copied());
+        let bridges = others.take(1).chain(direct).chain(passing);
         bridges.map(|it| heads[&it]).collect()
     }
 }

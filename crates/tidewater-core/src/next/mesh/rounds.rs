@@ -17,18 +17,21 @@ use crate::{
     sync::Topic,
     time::Instant,
     tuning,
-    wire::Tone,
+    wire::{PlacesDigest, Tone},
 };
 
 /// One group's rounds.
 #[derive(Default)]
 pub struct Rounds {
-    /// The digest of the keys that were last told.
+    /// The digests of the keys and the map that were last told.
     keys: [u8; 16],
+    places: PlacesDigest,
     /// How many messages this node held that its partner or a bridge is not owed, when elders were
     /// last told. And those of them who could not be, or are in another place.
     unshared: u64,
     elders: Vec<PersonId>,
+    /// How many of those, the first ones, were there.
+    elders_told: usize,
     /// Whether there may be neighbours in the push with whom there is no session.
     is_cold: bool,
     /// When the keys last changed.
@@ -108,7 +111,18 @@ impl Rounds {
 
     /// Has a round come once a change of keys has had time to be pushed everywhere.
     fn follow_keys(&mut self, cx: &Context, common: &mut Common) {
-        let keys = greetings::keys_digest(common);
+        let places = common.mesh.places.digest();
+        // A claim is pushed, and whoever misses it loses only time.
+        if std::mem::replace(&mut self.places, places) != places {
+            self.is_cold = true;
+            let wait = if common.mesh.is_in_use {
+                tuning::MESSAGE_ROUND
+            } else {
+                super::settling_time(cx)
+            };
+            common.mesh.gossip.have_round_by(cx.now + wait);
+        }
+        let keys = greetings::digest_with(common, PlacesDigest::default());
         if std::mem::replace(&mut self.keys, keys) != keys {
             (self.is_cold, self.changed_at) = (true, cx.now);
             welcome(cx, common);
@@ -199,7 +213,11 @@ impl Rounds {
         let shared = |person| mail.archive.total_for(person).count;
         let (held, next) = (shared(cx.me), ring.partners.iter().take(1).chain(&ring.bridges));
         let unshared = held.saturating_sub(next.map(|&it| shared(it)).fold(held, u64::min));
-        if std::mem::replace(&mut self.unshared, unshared) == unshared {
+        // One who needed no telling may have gone before it has told the next.
+        let has_gone = self.elders[..self.elders_told]
+            .iter()
+            .any(|&it| ring.is_absent(cx, it) && cx.view().reach(it) != Reach::Up);
+        if std::mem::replace(&mut self.unshared, unshared) == unshared && !has_gone {
             return;
         }
         let is_there = |it: &PersonId| {
@@ -209,7 +227,7 @@ impl Rounds {
         let (there, beyond): (Vec<_>, Vec<_>) = ring.others().iter().copied().partition(is_there);
         let elders = gossip::elders(there.into_iter(), held, shared);
         let beyond = gossip::elders(beyond.into_iter().filter(|_| unshared > 0), held, shared);
-        self.elders = [&elders[..], &beyond].concat();
+        (self.elders, self.elders_told) = ([&elders[..], &beyond].concat(), elders.len());
         // If it is in another place, the bridges have their chance first, so that news crosses once.
         let wait = |it| tuning::HEAD_STARTS.1 * u32::from(!places.are_together(cx.me, it));
         let elders = Vec::from_iter(elders.into_iter().map(|it| (it, cx.now + wait(it))));
@@ -221,6 +239,7 @@ impl Rounds {
 /// Walks the ring if anything has changed, and has new partners greeted.
 pub fn follow_ring(cx: &mut Context, common: &mut Common) {
     let Mesh { ring, places, gossip, census, .. } = &mut common.mesh;
+    ring.grace.take_ended(cx.now).into_iter().for_each(|it| ring.on_silent(it));
     if !ring.is_stale(places) {
         return;
     }

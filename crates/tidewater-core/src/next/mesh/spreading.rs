@@ -136,10 +136,9 @@ fn relay(
         {
             cx.transport.ping(parcel.author);
         }
-        let misses_some = mesh.ring.missing.iter().any(|&it| mesh.places.are_together(cx.me, it));
         mesh.pulse.on_new(cx.now, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
-        mesh.census.on_item(cx, &mesh.places, &mesh.ring, parcel.author);
-        mesh.census.draw_lot(cx, misses_some);
+        mesh.census.on_bypassed(cx, &mesh.places, &mesh.ring, &[parcel.author]);
+        mesh.census.draw_lot(cx, mesh.ring.head.is_none());
         let dependants = mesh.dependants(cx.me, [*from, parcel.author]);
         positions.extend(dependants.into_iter().filter_map(|it| parcel.roster.position(it)));
     }
@@ -174,6 +173,9 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         tracing::debug!(from = ?copy.to, ?standby, readers = copy.readers.len(), "moves a duty");
         let (mesh, relay) = (&mut common.mesh, copy.to);
         mesh.ring.on_silent(relay);
+        if !mesh.places.are_together(cx.me, relay) {
+            mesh.ring.grace.on_alarm(relay);
+        }
         mesh.shunned.add(relay);
         mesh.detours.on_moved(&parcel, relay);
         copy.readers.push(relay);
@@ -185,7 +187,6 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
             juniors.take(1 + tuning::STANDBYS).for_each(|&it| mesh.ring.on_silent(it));
             push::plan(cx, mesh, &parcel, copy.readers, relay)
         };
-        mesh.census.on_silent(cx, &mesh.places, &mesh.ring, relay);
         let duty = |_| Duty { is_repeat: true, ..Duty::default() };
         send_all(cx, common, &parcel, plan, (duty, begun_at));
     }

@@ -49,20 +49,37 @@ pub struct Survey {
     pace: (Duration, usize),
     /// How much longer than their least the latest trips were. If all were, a queue stands at this end.
     surpluses: [f32; 6],
+    least_tries: usize,
+    passes: usize,
+    /// Whether the silent are probably behind a queue or a cut, and not just switched off.
+    pub is_silence_far: bool,
     pub due_at: Instant,
 }
 
 impl Survey {
     pub fn new(now: Instant, pace: (Duration, usize)) -> Survey {
         let (gauges, pass, surpluses) = Default::default();
-        Survey { gauges, pass, awaited: 0, pace, surpluses, due_at: now }
+        Survey {
+            gauges,
+            pass,
+            awaited: 0,
+            pace,
+            surpluses,
+            least_tries: 0,
+            passes: 0,
+            is_silence_far: false,
+            due_at: now,
+        }
     }
 
-    /// Another at the same pace, of these people.
-    pub fn anew(&self, now: Instant, people: Vec<PersonId>) -> Survey {
-        let mut survey = Survey::new(now, self.pace);
-        survey.add(people);
-        survey
+    /// Goes on at another pace.
+    pub fn set_pace(&mut self, pace: (Duration, usize)) {
+        self.pace = pace;
+    }
+
+    /// Has nobody count as silent before so many tries. Where none echo, it can't tell how much is lost.
+    pub fn insist(&mut self, tries: usize) {
+        self.least_tries = tries;
     }
 
     /// Has these people measured.
@@ -82,8 +99,9 @@ impl Survey {
         self.gauges.get(&person).map_or(0, |it| it.routers)
     }
 
-    pub fn people(&self) -> Vec<PersonId> {
-        self.gauges.keys().copied().collect()
+    /// Whether all of these are measured.
+    pub fn takes_in<'a>(&self, people: impl IntoIterator<Item = &'a PersonId>) -> bool {
+        people.into_iter().all(|it| self.gauges.contains_key(it))
     }
 
     pub fn on_echo(&mut self, now: Instant, person: PersonId, echo: Echo) {
@@ -91,7 +109,8 @@ impl Survey {
             return;
         };
         *routers = echo.routers.unwrap_or(0);
-        if trips.len() < *knocks {
+        // Whoever is behind a longer queue is as good as silent.
+        if trips.len() < *knocks && echo.trip < tuning::ECHO_WAITS.1 {
             let trip = echo.trip.as_secs_f32();
             trips.insert(trips.partition_point(|&it| it < trip), trip);
             self.surpluses.rotate_right(1);
@@ -106,6 +125,7 @@ impl Survey {
     pub fn step(&mut self, now: Instant, usual: Duration, rng: &mut impl Rng) -> Vec<PersonId> {
         if self.pass.is_empty() {
             (self.pass, self.awaited) = (self.next_pass(), 0);
+            self.passes += 1;
             self.pass.shuffle(rng);
         }
         let queue = Duration::from_secs_f32(self.surpluses.into_iter().fold(f32::MAX, f32::min));
@@ -119,13 +139,15 @@ impl Survey {
             let slowest = self.gauges.values().filter_map(Gauge::trip).fold(0.0, f32::max);
             let wait = Duration::from_secs_f32(slowest).max(usual) * 3 / 2;
             // Whoever has been silent through two passes may be behind a satellite.
-            let is_missed = |it: &Gauge| {
+            let is_missed = |it: &&Gauge| {
                 it.trips.is_empty()
                     && it.knocks > tuning::FEWEST_ECHOES
                     && self.pace.0 < tuning::SURVEY_GAPS.0
             };
-            let wait =
-                wait.max(tuning::ECHO_WAITS.1 / 2 * self.gauges.values().any(is_missed).into());
+            let missed = self.gauges.values().filter(is_missed).count();
+            let wait = wait.max(
+                tuning::ECHO_WAITS.1 / 2 * (tuning::RANGE * missed >= self.gauges.len()).into(),
+            );
             self.due_at = now + wait.clamp(tuning::ECHO_WAITS.0, tuning::ECHO_WAITS.1);
         }
         people
@@ -138,10 +160,38 @@ impl Survey {
 
     /// The others, the nearest band first.
     pub fn bands(&self) -> Vec<Band> {
-        let (jitter, mut left, mut bands) = (self.jitter(), vec![self.ranked()], Vec::new());
+        self.bands_of(|_| true)
+    }
+
+    /// The near and the far, where they differ most.
+    pub fn sides(&self) -> [Vec<PersonId>; 2] {
+        let ranked = self.ranked();
+        let silent = Vec::from_iter(self.silent().filter(|_| self.is_silence_far));
+        // Beside a queue that silences some, a small step is chance.
+        let is_plain = |&at: &usize| silent.is_empty() || ranked[at].0 > 2.0 * ranked[at / 2].0;
+        let at = self.cut(&ranked, self.jitter()).filter(is_plain).unwrap_or(ranked.len());
+        let people = ranked.iter().map(|it| it.1);
+        [people.clone().take(at).collect(), people.skip(at).chain(silent).collect()]
+    }
+
+    fn cut(&self, band: &Band, jitter: f32) -> Option<usize> {
+        let echoes = band.iter().map(|(_, it)| self.gauges[it].trips.len()).sum::<usize>();
+        best_cut(band, margin(jitter, echoes.checked_div(band.len())?))
+    }
+
+    /// Whether most of an earlier survey's sides are on the same here.
+    pub fn bears_out(&self, [near, far]: &[Vec<PersonId>; 2]) -> bool {
+        let [_, own] = self.sides();
+        let count = |side: &[PersonId]| 4 * side.iter().filter(|it| own.contains(it)).count();
+        count(near) <= near.len() && count(far) >= 3 * far.len()
+    }
+
+    /// The bands of some.
+    pub fn bands_of(&self, is_meant: impl Fn(PersonId) -> bool) -> Vec<Band> {
+        let ranked = Band::from_iter(self.ranked().into_iter().filter(|it| is_meant(it.1)));
+        let (jitter, mut left, mut bands) = (self.jitter(), vec![ranked], Vec::new());
         while let Some(mut band) = left.pop().filter(|band| !band.is_empty()) {
-            let echoes = band.iter().map(|(_, it)| self.gauges[it].trips.len()).sum::<usize>();
-            match best_cut(&band, margin(jitter, echoes / band.len())) {
+            match self.cut(&band, jitter) {
                 Some(at) => left.extend([band.split_off(at), band]),
                 None => bands.push(band),
             }
@@ -189,16 +239,23 @@ impl Survey {
             heard.fold((1, 1), |sum, it| (sum.0 + it.knocks, sum.1 + it.trips.len()));
         // Whoever misses so many is not just unlucky.
         let tries = 4 + (16 * (knocks - echoes)).div_ceil(knocks);
+        let tries = tries.max(self.least_tries);
+        // What is told apart now saves a later survey, which may have to be made in traffic.
+        let is_thorough = self.pace.0 * (needed * self.gauges.len()) as u32 <= tuning::ECHO_WAITS.1;
         let more = |gauge: &Gauge| match (gauge.trip().zip(near), gauge.trips.len()) {
-            _ if gauge.knocks == 0 && gauge.wanted == 1 => 1,
+            _ if gauge.knocks == 0 && gauge.wanted > 0 => gauge.wanted.min(tuning::FEWEST_ECHOES),
             _ if gauge.knocks == 0 => tuning::FEWEST_ECHOES.min(self.pace.1),
             (_, 1..) if self.pace.1 == 1 => 0,
             (Some(_), count) if gauge.wanted > 0 => {
                 let wanted = gauge.wanted.min(if gauge.routers > 0 { 0 } else { needed });
                 wanted.saturating_sub(count) * usize::from(gauge.knocks < wanted)
             }
-            (None, _) => tries.saturating_sub(gauge.knocks).min(gauge.knocks + 1),
-            (Some((trip, near)), count) if trip > near.0 + 2.0 * margin(jitter, count) => {
+            (None, _) => tries.saturating_sub(gauge.knocks).min(2 * gauge.knocks),
+            // Each pass takes a round trip, and the few who lack an echo are not worth another.
+            (_, tuning::FEWEST_ECHOES..) if self.passes >= tuning::FEWEST_ECHOES => 0,
+            (Some((trip, near)), count)
+                if !is_thorough && trip > near.0 + 2.0 * margin(jitter, count) =>
+            {
                 usize::from(count < 2 && gauge.knocks < 2 * tuning::FEWEST_ECHOES) * 2
             }
             (_, count) if 4 * count >= 3 * needed || gauge.knocks >= tries + 2 * needed => 0,

@@ -144,7 +144,12 @@ fn take(
 ) {
     let Mesh { ring, places, sweep, gossip, .. } = mesh;
     people.sort_unstable();
-    let is_there = |it| people.binary_search(&it).is_err() && !link::is_silent(cx, it);
+    let is_wide = people.iter().any(|&it| places.are_joined(cx.me, it));
+    let is_there = |it| {
+        people.binary_search(&it).is_err()
+            && !link::is_silent(cx, it)
+            && (is_wide || !places.are_joined(cx.me, it))
+    };
     let mut children = neighbours(cx.me, places, parent.is_none(), is_there);
     children.retain(|&it| Some(it) != parent);
     if let Some(head) = keys.head.epoch() {
@@ -164,16 +169,11 @@ fn take(
     sweep.due_at = earliest([sweep.due_at, Some(cx.now + gap.mul_f32(cx.rng.random()))]);
     sweep.seen.truncate(tuning::FEW);
     sweep.seen.push_front(id);
-    sweep.list = Some(List {
-        id,
-        people,
-        gap,
-        told_at: cx.now,
-        parent,
-        children,
-        found: None,
-        is_bridged: false,
-    });
+    // The answer to a find may be on its way.
+    let found = sweep.list.as_ref().and_then(|it| it.found);
+    let found = found.filter(|&(it, at)| cx.now - at < tuning::BUSY_ROUND && people.contains(&it));
+    sweep.list =
+        Some(List { id, people, gap, told_at: cx.now, parent, children, found, is_bridged: false });
     sweep.threads_until = None;
 }
 

@@ -14,6 +14,8 @@ pub struct Distance {
     /// The round trip.
     pub time: Duration,
     pub routers: u8,
+    /// By how much its two ends differ, if both have measured it.
+    pub error: Option<Duration>,
 }
 
 /// Those that have been tried, with the lower place first. A pair that has none is *cut*.
@@ -26,6 +28,8 @@ pub struct Trunks(Vec<Place>);
 struct Terrain {
     count: usize,
     ways: Vec<(f32, f32)>,
+    /// The round trip of an uplink that could hide in the errors.
+    blur: f32,
 }
 
 impl Trunks {
@@ -108,7 +112,11 @@ impl Trunks {
 impl Terrain {
     fn new(count: usize, distances: &Distances) -> Option<Terrain> {
         distances.keys().find(|(one, other)| one != other)?;
-        let floor = distances.values().flatten().map(|it| it.time).min()?;
+        let at_home =
+            distances.iter().filter(|it| it.0.0 == it.0.1).filter_map(|it| Some((*it.1)?.time));
+        let floor = median(at_home).or(distances.values().flatten().map(|it| it.time).min())?;
+        let error = median(distances.values().flatten().filter_map(|it| it.error));
+        let blur = error.map_or(tuning::UPLINK_TRIPS.1, |it| 3 * it).as_secs_f32();
         let (mut ways, mut furthest) = (vec![None; count * count], (0.0_f32, 0.0_f32));
         for (&(one, other), it) in distances {
             let Some(it) = it else { continue };
@@ -119,7 +127,7 @@ impl Terrain {
                 tuning::ROUTER_PRICE * it.routers.into()
             };
             let routers = tuning::ROUTER_PRICE.as_secs_f32() * f32::from(it.routers);
-            let way = ((it.time - floor).min(most).as_secs_f32(), routers);
+            let way = (it.time.saturating_sub(floor).min(most).as_secs_f32(), routers);
             (ways[one * count + other], ways[other * count + one]) = (Some(way), Some(way));
             furthest = (furthest.0.max(way.0), furthest.1.max(way.1));
         }
@@ -132,7 +140,7 @@ impl Terrain {
             true => (0.0, 0.0),
             false => way.unwrap_or(unknown),
         };
-        Some(Terrain { count, ways: ways.into_iter().enumerate().map(way).collect() })
+        Some(Terrain { count, blur, ways: ways.into_iter().enumerate().map(way).collect() })
     }
 
     fn way(&self, from: Place, to: Place) -> (f32, f32) {
@@ -149,11 +157,17 @@ impl Terrain {
         let parts_here =
             one.1 > 0.0 && one.1 + other.1 - between.1 < tuning::ROUTER_PRICE.as_secs_f32();
         // Unless routers show that they part at once, a short and thin uplink may hide in the jitter.
-        let shorter = one.0.min(other.0);
-        let least = (shorter / 2.0).min(tuning::HIDDEN_UPLINK.as_secs_f32());
-        let time = ((one.0 + other.0 - between.0) / 2.0).clamp(least, shorter);
-        tuning::COPY_PRICE.as_secs_f32() + if parts_here { 0.0 } else { time }
+        let time = ((one.0 + other.0 - between.0) / 2.0).max(self.blur);
+        let (shortest, plain) = tuning::UPLINK_TRIPS;
+        let is_shared = !parts_here && time >= shortest.as_secs_f32();
+        tuning::COPY_PRICE.as_secs_f32() + time.min(plain.as_secs_f32()) * f32::from(is_shared)
     }
+}
+
+fn median(times: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times.get(times.len().checked_sub(1)? / 2).copied()
 }
 
 #[cfg(test)]
@@ -167,6 +181,7 @@ mod tests {
             let [a, b] = [a, b].map(|it| links.lineage(it + skipped));
             let only = a.iter().chain(&b).filter(|it| !(a.contains(it) && b.contains(it)));
             Distance {
+                error: None,
                 time: Duration::from_millis(4 + only.map(|&it| cells[it].1).sum::<u64>()),
                 routers: 0,
             }
@@ -187,10 +202,10 @@ mod tests {
 
     #[test]
     fn spokes_that_are_cut_from_each_other_all_hang_on_their_hub() {
-        let spoke = Distance { time: Duration::from_millis(80), routers: 0 };
+        let spoke = Distance { error: None, time: Duration::from_millis(80), routers: 0 };
         let pairs =
             (0..12).flat_map(|a| (a + 1..12).map(move |b| ((a, b), (a == 0).then_some(spoke))));
-        let home = ((0, 0), Some(Distance { time: Duration::ZERO, routers: 0 }));
+        let home = ((0, 0), Some(Distance { error: None, time: Duration::ZERO, routers: 0 }));
         assert_eq!(Trunks::draw(12, &pairs.chain([home]).collect()).unwrap().0, [0; 12]);
     }
 
@@ -217,7 +232,11 @@ mod tests {
     fn a_hub_that_routers_show_serves_each_spoke_itself() {
         let distance = |a: usize, b: usize| {
             let routers = if a == b { 0 } else { 1 + u8::from(a > 0) };
-            Distance { time: Duration::from_millis(4 + 20 * u64::from(routers)), routers }
+            Distance {
+                error: None,
+                time: Duration::from_millis(4 + 20 * u64::from(routers)),
+                routers,
+            }
         };
         let pairs = (0..9).flat_map(|a| (a..9).map(move |b| ((a, b), Some(distance(a, b)))));
         assert_eq!(Trunks::draw(9, &pairs.collect()).unwrap().0, [0; 9]);
@@ -228,7 +247,9 @@ mod tests {
         let uplink = |it: usize| if it == 0 { 4 } else { 10 + it as u64 };
         let time = |a, b| Duration::from_millis(if a == b { 4 } else { 4 + uplink(a) + uplink(b) });
         let pairs = (0..24).flat_map(|a| {
-            (a..40).map(move |b| ((a, b), Some(Distance { time: time(a, b), routers: 0 })))
+            (a..40).map(move |b| {
+                ((a, b), Some(Distance { error: None, time: time(a, b), routers: 0 }))
+            })
         });
         let trunks = Trunks::draw(40, &pairs.collect()).unwrap();
         let children = |place| (0..40).filter(|&it| it != place && trunks.0[it] == place).count();

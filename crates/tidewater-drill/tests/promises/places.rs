@@ -1,0 +1,42 @@
+//! Groups that span several places, with thin links or cuts between them.
+
+use test_case::test_matrix;
+use tidewater_drill::{director::Log, scenario::Scenario, sim};
+use tidewater_verdict::report::Report;
+
+fn play(text: &str, seed: u64) -> Report {
+    let scenario = Scenario { seed, ..text.parse().unwrap() };
+    let (log, _) = sim::run(&scenario, Log::in_memory(), |_| ()).unwrap();
+    log.close().unwrap().unwrap().finish().unwrap()
+}
+
+#[test_matrix([1, 2])]
+fn a_row_of_sites_that_hear_only_their_neighbours_is_mapped_before_its_pipes_fill(seed: u64) {
+    let report = play(include_str!("../../../../scenarios/jams/row-of-sites.toml"), seed);
+    assert!(report.diagnostics.broken.is_empty(), "{:?}", report.diagnostics.broken);
+    assert!(report.shown_ms.p99.unwrap() < 10_000.0, "{:?}", report.shown_ms.p99);
+}
+
+#[test_matrix([1, 2])]
+fn a_burst_over_thin_links_in_series_sets_off_no_search_that_fills_them(seed: u64) {
+    let report = play(include_str!("../../../../scenarios/jams/small-valleys.toml"), seed);
+    assert!(report.diagnostics.broken.is_empty(), "{:?}", report.diagnostics.broken);
+    assert!(report.shown_ms.p99.unwrap() < 6_000.0, "{:?}", report.shown_ms.p99);
+}
+
+#[test]
+#[should_panic(expected = "they agreed late")]
+fn known_issue_one_pair_joins_the_halves_of_four_places_soon_after_they_are_split() {
+    let text = include_str!("../../../../scenarios/jams/one-pair.toml");
+    let report = play(&text.replace("count = 2", "count = 4"), 1);
+    assert!(report.diagnostics.broken.is_empty(), "they agreed late");
+}
+
+#[test]
+fn one_pair_joins_the_halves_of_four_places_once_they_have_been_split_for_a_minute() {
+    let text = include_str!("../../../../scenarios/jams/one-pair.toml")
+        .replace("count = 2", "count = 4")
+        .replace("at_s = 30", "at_s = 60")
+        .replace("duration_s = 45", "duration_s = 80");
+    assert_eq!(play(&text, 1).diagnostics.agreed_for_good_ms, Some(0.0));
+}
