@@ -48,6 +48,7 @@ mod journal;
 mod keys;
 mod layers;
 mod origin;
+mod recent;
 mod recovery;
 mod store;
 mod tables;
