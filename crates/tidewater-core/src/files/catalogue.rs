@@ -102,8 +102,9 @@ impl Entry {
             }
             Origin::Shelf(place) => {
                 let key = keyring::load_key(records, group, place.0)?;
-                let sealed = archive::first_to_come(records, group, place, Some(&key))?;
-                Some(Extension::read_all(&sealed.open(&key)?.extensions))
+                Some(Extension::read_all(
+                    &archive::body_at(records, group, place, &key)?.extensions,
+                ))
             }
         };
         let mut origins = self.messages.iter().filter(|it| it.0 == message);
