@@ -62,10 +62,4 @@ impl Clock {
         self.slept += news;
         news
     }
-
-    /// The same moment on the runtime's clock, if the machine stays awake.
-    pub(super) fn real(self, at: Instant) -> tokio::time::Instant {
-        let wait = at - self.now().instant;
-        tokio::time::Instant::now() + wait
-    }
 }

@@ -11,7 +11,8 @@ mod system;
 use std::{
     collections::BTreeSet,
     io,
-    net::{SocketAddr, SocketAddrV6},
+    net::{SocketAddr, SocketAddrV6, UdpSocket},
+    os::fd::OwnedFd,
     time::{Duration, Instant},
 };
 
@@ -19,7 +20,10 @@ use neighbours::Neighbours;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Type};
 use tidewater_core::{Arrival, MAX_DATAGRAM_BYTES};
-use tokio::{io::Interest, net::UdpSocket, sync::watch};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    sync::watch,
+};
 
 use crate::interfaces::Link;
 
@@ -32,7 +36,7 @@ const BATCH: usize = 64;
 
 /// A bound UDP socket that never blocks.
 pub struct Socket {
-    inner: UdpSocket,
+    inner: AsyncFd<OwnedFd>,
     address: SocketAddr,
     links: watch::Receiver<Vec<Link>>,
     neighbours: Neighbours,
@@ -55,11 +59,11 @@ impl Socket {
         }
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
-        let inner = UdpSocket::from_std(socket.into())?;
+        let socket = UdpSocket::from(socket);
         let (links, neighbours) = (watch::channel(Vec::new()).1, Neighbours::default());
         Ok(Socket {
-            address: inner.local_addr()?,
-            inner,
+            address: socket.local_addr()?,
+            inner: watch_for_reading(socket.into())?,
             links,
             neighbours,
             empty_at: Instant::now(),
@@ -85,7 +89,7 @@ impl Socket {
     /// Hands over one batch of the datagrams that have arrived, and says whether more are waiting.
     pub fn receive_batch(&mut self, mut take: impl FnMut(Arrival, &[u8])) -> bool {
         let socket = SockRef::from(&self.inner);
-        let has_complaints = self.inner.try_io(Interest::ERROR, || {
+        let has_complaints = self.inner.try_io(Interest::ERROR, |_| {
             system::drop_complaints(&socket).then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
         });
         // One byte over, so that a datagram which is too long is not cut to a legal length.
@@ -93,7 +97,7 @@ impl Socket {
         for _ in 0..BATCH {
             // The runtime may say that there is nothing without asking the system.
             let mut asked_at = self.empty_at;
-            let receive = || {
+            let receive = |_: &OwnedFd| {
                 asked_at = Instant::now();
                 system::receive(&socket, &mut buffer)
             };
@@ -148,7 +152,6 @@ impl Socket {
     }
 
     fn send_to(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
-        // Past the runtime, which would refuse until it had once seen the socket writable.
         let socket = SockRef::from(&self.inner);
         let send = || socket.send_to(datagram, &to.into()).map(drop);
         // A failure may be about an earlier datagram, to someone else.
@@ -165,6 +168,12 @@ impl Socket {
         poll(&mut sockets, Some(&Timespec::default())).is_ok()
             && !sockets[0].revents().contains(PollFlags::OUT)
     }
+}
+
+/// The runtime's own sockets are also watched for writing, and so wake the thread after each send.
+#[expect(deprecated, reason = "it is unsound only for a descriptor that it does not own")]
+pub(super) fn watch_for_reading(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    AsyncFd::with_interest(descriptor, Interest::READABLE)
 }
 
 /// The node knows an IPv4 peer by one address, whichever kind of socket it came in on.
