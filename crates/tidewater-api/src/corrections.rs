@@ -7,7 +7,6 @@ use tidewater_core::{
     api::{Content, DeliveryState, Error, Extension, MAX_REPLACED, Message, Revision},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use crate::{
     Api, Json, Path, Problem, Reply, Routes, logbook,
@@ -15,7 +14,7 @@ use crate::{
 };
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(correction)).with(|| routes!(unable))
+    Routes::new().with(route!(correction)).with(route!(unable))
 }
 
 /// What it takes to change a message. Give one of the drafts its text, and send it as any other.

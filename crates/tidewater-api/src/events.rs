@@ -22,7 +22,6 @@ use serde::Deserialize;
 use tidewater_core::api::Event;
 use tokio::sync::broadcast::{self, error::RecvError};
 use utoipa::IntoParams;
-use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Query, Reply, Routes};
 use crate::handle::{CallError, Feed, NodeHandle};
@@ -35,7 +34,7 @@ const MAX_LIMIT: usize = 1000;
 const HEARTBEAT: Duration = Duration::from_secs(4);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(list_events)).with(|| routes!(stream_events))
+    Routes::new().with(route!(list_events)).with(route!(stream_events))
 }
 
 #[derive(Deserialize, IntoParams)]

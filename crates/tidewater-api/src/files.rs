@@ -12,7 +12,6 @@ use tidewater_core::{
     api::{Error, FileProgress, MAX_FILE_BYTES},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{
     Api, Json, MAX_BODY_BYTES, Path, Problem, Reply, Routes,
@@ -33,10 +32,10 @@ pub(super) const INERT: [(HeaderName, &str); 4] = [
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(send_file))
-        .with(|| routes!(file_progress, fetch_file))
-        .with(|| routes!(file_bytes))
-        .with(|| routes!(file_usage))
+        .with(route!(send_file))
+        .with(route!(file_progress, fetch_file))
+        .with(route!(file_bytes))
+        .with(route!(file_usage))
 }
 
 /// A file to send.

@@ -7,7 +7,6 @@ use tidewater_core::{
     api::{Content, Extension, Forwarded, is_blank},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use crate::{
     Api, Json, Path, Problem, Reply, Routes, files, logbook,
@@ -15,7 +14,7 @@ use crate::{
 };
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(forward))
+    Routes::new().with(route!(forward))
 }
 
 /// Where a copy goes.

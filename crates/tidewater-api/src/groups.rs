@@ -10,33 +10,32 @@ use tidewater_core::{
     ledger::settings::Setting,
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::{Api, Json, Path, Problem, Query, Reply, Routes, node::Name, retry::Retry};
 use crate::names;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(list_groups, create_group))
-        .with(|| routes!(show_group, delete_group))
-        .with(|| routes!(accept))
-        .with(|| routes!(rename_group))
-        .with(|| routes!(keep_messages))
-        .with(|| routes!(choose_admins))
-        .with(|| routes!(claim_admin))
-        .with(|| routes!(add_members))
-        .with(|| routes!(admit))
-        .with(|| routes!(remove_member))
-        .with(|| routes!(let_in))
-        .with(|| routes!(answer_other_side))
-        .with(|| routes!(leave))
-        .with(|| routes!(refresh))
-        .with(|| routes!(withdraw))
-        .with(|| routes!(pass_over))
-        .with(|| routes!(pass_over_all))
-        .with(|| routes!(pass_over_everywhere))
-        .with(|| routes!(updates))
-        .with(|| routes!(epochs))
+        .with(route!(list_groups, create_group))
+        .with(route!(show_group, delete_group))
+        .with(route!(accept))
+        .with(route!(rename_group))
+        .with(route!(keep_messages))
+        .with(route!(choose_admins))
+        .with(route!(claim_admin))
+        .with(route!(add_members))
+        .with(route!(admit))
+        .with(route!(remove_member))
+        .with(route!(let_in))
+        .with(route!(answer_other_side))
+        .with(route!(leave))
+        .with(route!(refresh))
+        .with(route!(withdraw))
+        .with(route!(pass_over))
+        .with(route!(pass_over_all))
+        .with(route!(pass_over_everywhere))
+        .with(route!(updates))
+        .with(route!(epochs))
 }
 
 /// Those who are waited for no longer.

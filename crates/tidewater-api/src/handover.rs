@@ -10,7 +10,6 @@ use tidewater_core::{
     messages::quotes::{Quotable, Quotes},
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use crate::{
     Api, Json, Path, Problem, Query, Reply, Routes, files, logbook, messages::Accepted,
@@ -24,10 +23,10 @@ const PAGE: usize = 200;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(brief))
-        .with(|| routes!(plan_handover))
-        .with(|| routes!(hand_over))
-        .with(|| routes!(quotes))
+        .with(route!(brief))
+        .with(route!(plan_handover))
+        .with(route!(hand_over))
+        .with(route!(quotes))
 }
 
 /// A group's brief. To change it, send a message with the extension `pin`.

@@ -3,6 +3,9 @@
 //!
 //! Whoever runs a node gives it a [`Host`], decides who may call, and brings it the requests.
 
+#[macro_use]
+mod routes;
+
 pub mod app;
 pub mod corrections;
 mod events;
@@ -23,7 +26,6 @@ pub mod organisation;
 pub mod people;
 mod problem;
 mod retry;
-mod routes;
 mod schema;
 pub mod search;
 mod stamps;
@@ -42,7 +44,7 @@ use axum::{
 use handle::{CallError, NodeHandle};
 use host::Host;
 pub use problem::{Json, Path, Problem, Query, Reply};
-pub use routes::Routes;
+pub use routes::{Route, Routes};
 use tidewater_core::Identity;
 use tokio::sync::oneshot;
 

@@ -9,7 +9,6 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_core::{GroupId, MessageId, api::Group};
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::{
     Api, Json, Path, Problem, Query, Reply, Routes,
@@ -24,7 +23,7 @@ use crate::{
 const MOST_HEADING_CHARS: usize = 200;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(log)).with(|| routes!(is_marked, mark, unmark))
+    Routes::new().with(route!(log)).with(route!(is_marked, mark, unmark))
 }
 
 /// How a log is written.

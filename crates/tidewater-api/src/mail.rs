@@ -6,7 +6,6 @@ use tidewater_core::{
     Loading, Node, Now, PersonId, Stick,
     api::{Error, Loaded, Mail},
 };
-use utoipa_axum::routes;
 
 use super::{
     Api, Json, Path, Problem, Reply, Routes,
@@ -17,13 +16,13 @@ use super::{
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(mail))
-        .with(|| routes!(carry_mail))
-        .with(|| routes!(use_carrier))
-        .with(|| routes!(forget_carrier))
-        .with(|| routes!(visit_carriers))
-        .with(|| routes!(write_mail))
-        .with(|| routes!(load_mail))
+        .with(route!(mail))
+        .with(route!(carry_mail))
+        .with(route!(use_carrier))
+        .with(route!(forget_carrier))
+        .with(route!(visit_carriers))
+        .with(route!(write_mail))
+        .with(route!(load_mail))
 }
 
 /// What this node carries for others, and with whom it leaves its own mail.

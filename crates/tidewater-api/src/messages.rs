@@ -8,18 +8,17 @@ use tidewater_core::{
     },
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{Api, Json, Path, Reply, Routes, groups::Done, people};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(send))
-        .with(|| routes!(delivery))
-        .with(|| routes!(unsent))
-        .with(|| routes!(send_anew, discard))
-        .with(|| routes!(roll_call, call_roll))
-        .with(|| routes!(acknowledge))
+        .with(route!(send))
+        .with(route!(delivery))
+        .with(route!(unsent))
+        .with(route!(send_anew, discard))
+        .with(route!(roll_call, call_roll))
+        .with(route!(acknowledge))
 }
 
 /// A message to send.

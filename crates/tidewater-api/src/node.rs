@@ -9,7 +9,6 @@ use tidewater_core::{
     api::{Error, Peer, Stats, Warnings, Whereabouts},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Reply, Routes};
 use crate::{
@@ -22,14 +21,14 @@ const CLOCKS_ANSWER_IN: Duration = Duration::from_millis(100);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(me, set_name))
-        .with(|| routes!(whereabouts, set_address))
-        .with(|| routes!(set_place))
-        .with(|| routes!(stats))
-        .with(|| routes!(disk))
-        .with(|| routes!(awaited_groups))
-        .with(|| routes!(peers))
-        .with(|| routes!(warnings))
+        .with(route!(me, set_name))
+        .with(route!(whereabouts, set_address))
+        .with(route!(set_place))
+        .with(route!(stats))
+        .with(route!(disk))
+        .with(route!(awaited_groups))
+        .with(route!(peers))
+        .with(route!(warnings))
 }
 
 /// The person whose node this is.

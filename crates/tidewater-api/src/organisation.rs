@@ -6,7 +6,6 @@ use tidewater_core::{
     api::{Colleague, Error, Group, Organisation, SignedRevocation, Standing},
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{
     Api, Json, Path, Problem, Query, Reply, Routes,
@@ -16,15 +15,15 @@ use super::{
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(membership, enrol))
-        .with(|| routes!(colleagues))
-        .with(|| routes!(certify))
-        .with(|| routes!(revocations, revoke))
-        .with(|| routes!(deputise))
-        .with(|| routes!(take_notice))
-        .with(|| routes!(bring_back))
-        .with(|| routes!(confirm_replacement, decline_replacement))
-        .with(|| routes!(offer_again))
+        .with(route!(membership, enrol))
+        .with(route!(colleagues))
+        .with(route!(certify))
+        .with(route!(revocations, revoke))
+        .with(route!(deputise))
+        .with(route!(take_notice))
+        .with(route!(bring_back))
+        .with(route!(confirm_replacement, decline_replacement))
+        .with(route!(offer_again))
 }
 
 /// What this node belongs to.

@@ -8,7 +8,6 @@ use tidewater_core::{
     safety_number,
 };
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use super::{
     Api, Json, Path, Problem, Query, Reply, Routes,
@@ -22,19 +21,19 @@ use crate::{
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(read_card))
-        .with(|| routes!(meet))
-        .with(|| routes!(show_person))
-        .with(|| routes!(direct))
-        .with(|| routes!(report_lost))
-        .with(|| routes!(lookalikes))
-        .with(|| routes!(renamed))
-        .with(|| routes!(long_gone))
-        .with(|| routes!(blocked))
-        .with(|| routes!(blocked_people))
-        .with(|| routes!(block, unblock))
-        .with(|| routes!(nearby))
-        .with(|| routes!(discovery, set_discovery))
+        .with(route!(read_card))
+        .with(route!(meet))
+        .with(route!(show_person))
+        .with(route!(direct))
+        .with(route!(report_lost))
+        .with(route!(lookalikes))
+        .with(route!(renamed))
+        .with(route!(long_gone))
+        .with(route!(blocked))
+        .with(route!(blocked_people))
+        .with(route!(block, unblock))
+        .with(route!(nearby))
+        .with(route!(discovery, set_discovery))
 }
 
 /// A contact card.

@@ -12,7 +12,6 @@ use tidewater_core::{
     api::{Event, Pick, Sieve, Slice},
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::{Api, Json, Problem, Query, Reply, Routes};
 use crate::handle::{CallError, NodeHandle};
@@ -21,7 +20,7 @@ use crate::handle::{CallError, NodeHandle};
 const ENOUGH: usize = 1000;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(search_events))
+    Routes::new().with(route!(search_events))
 }
 
 /// What is sought.

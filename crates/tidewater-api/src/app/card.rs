@@ -4,12 +4,11 @@ use axum::http::StatusCode;
 use qrcode::{Color, EcLevel, QrCode};
 use serde::Serialize;
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use crate::{Api, Json, Problem, Reply, Routes, organisation::Enrolment};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(card_code)).with(|| routes!(enrolment_code))
+    Routes::new().with(route!(card_code)).with(route!(enrolment_code))
 }
 
 /// A contact card and its QR code.

@@ -6,7 +6,6 @@ use tidewater_core::{
     api::{Content, DeliveryState, Group, Happening},
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::index::{Conversation, Found, Page, Pin, Place, Scope, Search, Tally};
 use crate::{
@@ -19,16 +18,16 @@ const MOST_TALLIES: usize = 10;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(cursor))
-        .with(|| routes!(list_conversations))
-        .with(|| routes!(entries))
-        .with(|| routes!(mark_read))
-        .with(|| routes!(dismiss))
-        .with(|| routes!(dismiss_earlier))
-        .with(|| routes!(dismiss_gap))
-        .with(|| routes!(keep_draft))
-        .with(|| routes!(search))
-        .with(|| routes!(watch))
+        .with(route!(cursor))
+        .with(route!(list_conversations))
+        .with(route!(entries))
+        .with(route!(mark_read))
+        .with(route!(dismiss))
+        .with(route!(dismiss_earlier))
+        .with(route!(dismiss_gap))
+        .with(route!(keep_draft))
+        .with(route!(search))
+        .with(route!(watch))
 }
 
 /// The cursor of the node's last event as a string, since JavaScript would round the number.

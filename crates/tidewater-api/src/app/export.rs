@@ -10,7 +10,6 @@ use tidewater_core::{
     api::{Event, Pick, Sieve},
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use super::index::{Entry, Place};
 use crate::{
@@ -27,7 +26,7 @@ use crate::{
 const ENTRIES_PER_CHUNK: usize = 1000;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(export))
+    Routes::new().with(route!(export))
 }
 
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]

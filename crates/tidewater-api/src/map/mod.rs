@@ -10,16 +10,15 @@ use tidewater_core::{
     api::{GroupMap, Location},
 };
 use utoipa::{IntoParams, ToSchema};
-use utoipa_axum::routes;
 
 use crate::{Api, Json, Path, Problem, Query, Reply, Routes};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(map))
-        .with(|| routes!(export_map))
-        .with(|| routes!(share_location, hide_location))
-        .with(|| routes!(location_shares, locate))
+        .with(route!(map))
+        .with(route!(export_map))
+        .with(route!(share_location, hide_location))
+        .with(route!(location_shares, locate))
 }
 
 /// Where a group's members last were, and its markers. No event tells of a new location, so ask again.

@@ -7,8 +7,8 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
     registry::Registry,
 };
+use tidewater_api::route;
 use tidewater_core::api::{Group, Peer, Standing, Stats};
-use utoipa_axum::routes;
 
 use crate::{
     api::{Api, Routes, groups},
@@ -18,7 +18,7 @@ use crate::{
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(metrics))
+    Routes::new().with(route!(metrics))
 }
 
 /// Metrics in the OpenMetrics text format. They are served while the disk is failing, too.

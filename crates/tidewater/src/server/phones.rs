@@ -11,10 +11,10 @@ use axum::{
     response::Response,
 };
 use serde::{Deserialize, Serialize};
+use tidewater_api::route;
 use tidewater_core::api::check_name;
 use time::OffsetDateTime;
 use utoipa::ToSchema;
-use utoipa_axum::routes;
 
 use crate::{
     api::{
@@ -29,9 +29,9 @@ type Own = Extension<Arc<Phones>>;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .with(|| routes!(list_phones, offer_pairing))
-        .with(|| routes!(listen_for_phones))
-        .with(|| routes!(unpair))
+        .with(route!(list_phones, offer_pairing))
+        .with(route!(listen_for_phones))
+        .with(route!(unpair))
         .map(|handlers| handlers.route_layer(middleware::from_fn(refuse_phones)))
 }
 

@@ -4,8 +4,8 @@ use std::{io, path::Path, sync::Arc};
 
 use axum::{Extension, http::StatusCode};
 use serde::Deserialize;
+use tidewater_api::route;
 use utoipa::IntoParams;
-use utoipa_axum::routes;
 
 use crate::{
     api::{Problem, Query, Routes, files::Binary},
@@ -20,7 +20,7 @@ const MOST_BYTES: u64 = 8 << 20;
 pub struct MapFile(pub Arc<Path>);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(|| routes!(map_bytes))
+    Routes::new().with(route!(map_bytes))
 }
 
 #[derive(Deserialize, IntoParams)]
