@@ -26,8 +26,14 @@ const VECTOR_TILES = 1;
 /** @typedef {{ lat_e7: number, lon_e7: number }} Position */
 /** @typedef {{ key: string, position: Position, label: string, kind: string }} Spot */
 
-/** @param {Position} position */
-const degrees = ({ lat_e7, lon_e7 }) => [lat_e7 / 1e7, lon_e7 / 1e7];
+/**
+ * On that side of the date line which is nearer to a longitude.
+ * @type {(position: Position, near: number) => number[]}
+ */
+const degrees = ({ lat_e7, lon_e7 }, near) => [
+  lat_e7 / 1e7,
+  lon_e7 / 1e7 + 360 * Math.round((near - lon_e7 / 1e7) / 360),
+];
 
 export class Chart {
   /** @type {Map<string, any>} */
@@ -93,6 +99,7 @@ export class Chart {
 
   /** @param {Spot[]} spots */
   show(spots) {
+    if (!this.hasAimed && spots.length > 0) this.aim(spots.map((it) => it.position));
     const gone = new Map(this.pins);
     for (const { key, position, label, kind } of spots) {
       if (!gone.delete(key)) {
@@ -106,21 +113,26 @@ export class Chart {
           L.marker([0, 0], { icon, interactive: false, keyboard: false }).addTo(this.map),
         );
       }
-      const element = this.pins.get(key).setLatLng(degrees(position)).getElement();
+      const element = this.pins
+        .get(key)
+        .setLatLng(degrees(position, this.map.getCenter().lng))
+        .getElement();
       [element.dataset.kind, element.firstChild.textContent] = [kind, label];
     }
     gone.forEach((pin, key) => (pin.remove(), this.pins.delete(key)));
-    if (!this.hasAimed && spots.length > 0) this.aim(spots.map((it) => it.position));
   }
 
   /** @param {Position[]} positions */
   aim(positions) {
     this.hasAimed = true;
-    this.map.fitBounds(positions.map(degrees), {
-      maxZoom: ZOOMS.street,
-      padding: [50, 50],
-      animate: false,
-    });
+    this.map.fitBounds(
+      positions.map((it) => degrees(it, positions[0].lon_e7 / 1e7)),
+      {
+        maxZoom: ZOOMS.street,
+        padding: [50, 50],
+        animate: false,
+      },
+    );
   }
 
   drawGrid() {

@@ -31,6 +31,12 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message) {
     message.unmarks().inspect(|&it| records.erase_all(&cleared_key(group, it)));
 }
 
+/// For how long a marker is kept, if it is on the map. The highest number means for good.
+pub fn life_s(records: &Records, group: GroupId, original: MessageId) -> Option<u32> {
+    let place = records.scan(&all(group).and(original.0), 1).pop()?;
+    Some(archive::message_at(records, group, place)?.0.header.keep_s.unwrap_or(u32::MAX))
+}
+
 /// Whether this node is to add no more.
 pub fn is_full(records: &Records, group: GroupId) -> bool {
     records.scan::<Place>(&all(group), MAX_MARKERS).len() == MAX_MARKERS

@@ -109,6 +109,18 @@ pub fn owed(
     })
 }
 
+/// For how long the longest-lived of these pins is kept, as [`super::markers::life_s`] gives it.
+pub fn life_s(records: &Records, group: GroupId, pins: &[MessageId]) -> Option<u32> {
+    let life_s = |it: &Current| {
+        let (epoch, message) = archive::message_at(records, group, it.place)?;
+        Some(
+            if it.is_copy { words_of(&message)?.keep_s } else { epoch.header.keep_s }
+                .unwrap_or(u32::MAX),
+        )
+    };
+    load(records, group).iter().filter(|it| pins.contains(&it.of)).filter_map(life_s).max()
+}
+
 fn read(records: &Records, group: GroupId, current: &Current) -> Option<(Message, PinCopy)> {
     let (epoch, message) = archive::message_at(records, group, current.place)?;
     let copy = PinCopy { keep_s: epoch.header.keep_s, ..words_of(&message)? };

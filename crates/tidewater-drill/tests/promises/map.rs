@@ -3,15 +3,15 @@
 use tidewater_core::{
     Disk, GroupId, MessageId,
     api::{
-        Content, Error, Extension, GroupMap, Location, MAX_MARKERS, Marker, Position, Revision,
-        Symbol, Unmark,
+        Content, Error, Extension, GroupMap, Location, MAX_MARKERS, Marker, Pin, Position,
+        Revision, Symbol, Unmark,
     },
     codec,
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
 use crate::{
-    expiry::{GONE_S, KEEP_S, expiring},
+    expiry::{GONE_S, KEEP_S, expiring, keep},
     is_frame, ms, refusal, secs, settled, tap,
 };
 
@@ -85,8 +85,12 @@ fn a_location_crosses_a_healed_split_with_its_true_age_and_comes_off_when_it_is_
     mesh.run_for(secs(130));
     assert!((428..=430).contains(&map(&mesh, 3, group).members[0].age_s));
     mesh.command(0, |node, now| node.hide_location(now, group));
+    mesh.partition([0..1, 1..4]);
+    mesh.run_for(secs(3));
+    mesh.heal();
+    mesh.restart(0, NodeFault::Kill);
     locate(&mut mesh, 0, 8);
-    mesh.run_for(secs(5));
+    mesh.run_for(secs(40));
     assert!((0..4).all(|it| seen(&mesh, it, group).is_empty() && !is_on_disk(&mesh, it, 7)));
 }
 
@@ -130,6 +134,8 @@ fn a_backup_brings_back_no_sharing_and_a_removed_member_comes_off_the_map() {
     mesh.run_for(secs(60));
     assert_eq!(seen(&mesh, 1, group), [7]);
     mesh.remove(2, group, 0);
+    mesh.run_for(secs(3));
+    mesh.add(2, group, 0);
     mesh.run_for(secs(3));
     assert!(seen(&mesh, 1, group).is_empty());
 }
@@ -186,9 +192,25 @@ fn a_full_map_takes_no_marker_and_where_messages_expire_so_do_markers_and_locati
     let one_more =
         refusal(&mut mesh, 1, |node, now| node.send_with(now, group, content(1), &[HAZARD], None));
     assert!(one_more == Error::MapFull && is_on_disk(&mesh, 2, 7));
-    mesh.inflict(0, NodeFault::Kill);
     mesh.run_for(secs(KEEP_S));
     assert!(!is_on_disk(&mesh, 2, 7));
     mesh.run_for(secs(GONE_S - KEEP_S));
     assert_eq!(map(&mesh, 2, group), GroupMap::default());
+}
+
+#[test]
+fn a_marker_and_a_brief_that_are_kept_for_good_stay_ended_for_a_wiped_member_after_the_group_has_chosen_expiry()
+ {
+    let (mut mesh, group) = settled(3, 3);
+    let of = say(&mut mesh, 0, group, 1, &[HAZARD]);
+    let old = say(&mut mesh, 0, group, 1, &[Extension::Pin(Pin::default())]);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    say(&mut mesh, 1, group, 0, &[Extension::Unmark(Unmark { of })]);
+    say(&mut mesh, 1, group, 0, &[Extension::Pin(Pin { replaces: vec![old] })]);
+    mesh.run_for(secs(GONE_S + 60));
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    assert!(mesh.events(2, group).iter().any(|it| it.message().is_some_and(|it| it.id == old)));
+    assert!(map(&mesh, 2, group).markers.is_empty());
+    assert!(mesh.node(2).unwrap().0.brief(group).unwrap().pins.is_empty());
 }

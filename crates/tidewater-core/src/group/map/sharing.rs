@@ -25,6 +25,8 @@ use crate::{
 
 /// When a sharing began and ends, by the wall clock.
 pub(crate) type Row = (u64, u64);
+/// It has ended, and the group has yet to be told.
+const HIDING: Row = (0, 0);
 
 /// One group's.
 #[derive(Default)]
@@ -51,10 +53,12 @@ struct Round {
 impl Sharing {
     /// It goes on after a restart, unless the clock has been set back.
     pub fn load(cx: &Context, group: GroupId) -> Sharing {
-        let row =
-            cx.records.get(&key(group)).filter(|&(from, to): &Row| (from..to).contains(&cx.unix_s));
+        let row: Option<Row> = cx.records.get(&key(group));
+        let left_s = row.filter(|it| (it.0..it.1).contains(&cx.unix_s)).map(|it| it.1 - cx.unix_s);
+        let due_at = (row == Some(HIDING)).then_some(cx.now);
         Sharing {
-            until: row.map(|it| cx.now + Duration::from_secs(it.1 - cx.unix_s)),
+            until: left_s.map(|it| cx.now + Duration::from_secs(it)),
+            due_at,
             ..Sharing::default()
         }
     }
@@ -67,6 +71,7 @@ impl Sharing {
             }
             None => {
                 self.end(cx, group);
+                cx.records.put(&key(group), &HIDING);
                 self.due_at = Some(cx.now);
             }
         }
@@ -157,6 +162,9 @@ impl Sharing {
         let word = self.here.map(|(location, at)| (location, (cx.now - at).as_secs() as u32));
         let fix = Fix::new(&cx.identity, (&known.epoch, known.own_key()?), name, word)?;
         let (parcel, _) = sightings::on_fix(cx, common, &fix).ok()??;
+        if word.is_none() && self.until.is_none() {
+            cx.records.delete(&key(common.id));
+        }
         common.emit(cx, GroupOutput::Publish(parcel, Vec::new()));
         Some(())
     }

@@ -11,6 +11,7 @@ use crate::{
     epochs::header::Epoch,
     group::{common::Common, pushes::Taken},
     ids::{GroupId, Number, PersonId, Run},
+    ledger::LedgerDigest,
     messages::fix::{Fix, Word},
     records::{Key, Records, Table},
     seam::{Class, Need, Parcel},
@@ -41,13 +42,14 @@ struct Sighting {
 pub struct Sightings {
     group: GroupId,
     loaded_at: Instant,
+    ledger: Option<LedgerDigest>,
     pub sweep_at: Option<Instant>,
 }
 
 impl Sightings {
     pub fn load(group: GroupId, records: &Records, now: Instant) -> Sightings {
         let any = records.scan::<Row>(&all(group), 1).pop();
-        Sightings { group, loaded_at: now, sweep_at: any.map(|_| now) }
+        Sightings { group, loaded_at: now, ledger: None, sweep_at: any.map(|_| now) }
     }
 
     pub fn all(&self, cx: &Context, now: Now) -> Vec<Located> {
@@ -85,7 +87,13 @@ impl Sightings {
         row.counts.insert(0, number);
         row.counts.truncate(tuning::MOST_RUNS_SEEN);
         let keep_s = epoch.header.keep_s.unwrap_or(u32::MAX).min(tuning::FIX_LIFE_S);
-        row.last = word.map(|(location, age_s)| Sighting { location, age_s, keep_s });
+        // A repeat must not give it a new life.
+        let keep_s = keep_s.saturating_sub(word.map_or(0, |it| it.1));
+        row.last = word.filter(|_| keep_s > 0).map(|(location, age_s)| Sighting {
+            location,
+            age_s,
+            keep_s,
+        });
         if word.is_some() {
             row.taken = (cx.run, cx.now.0, cx.unix_s);
             self.sweep_at =
@@ -113,7 +121,9 @@ impl Sightings {
 
 /// Erases those whose time is up, and all trace of people who are out.
 pub fn sweep(cx: &mut Context, common: &mut Common) {
-    if common.sightings.sweep_at.take_if(|at| *at <= cx.now).is_none() {
+    let ledger = Some(common.keys.book.digest());
+    let has_changed = std::mem::replace(&mut common.sightings.ledger, ledger) != ledger;
+    if common.sightings.sweep_at.take_if(|at| *at <= cx.now || has_changed).is_none() {
         return;
     }
     for row in cx.records.scan::<Row>(&all(common.id), usize::MAX) {
