@@ -128,6 +128,7 @@ def seats_in(judge: "Judge", life: "Life", group: str, events: list[Any]) -> Fin
     sure, possible = first_ledger(judge, life, group, events)
     listed: set[int] = set()  # By one of its epochs, and seated ever since.
     sealed = set()
+    silent = {x["id"] for _, _, _, kind, x, inherited in events if kind == "silent" and not x["ep"] and not inherited}
     for moment, _, _, kind, x, _ in events:
         if kind == "seat" and x["st"] == "standing":
             sure, possible = sure | {x["p"]}, possible | {x["p"]}
@@ -145,9 +146,10 @@ def seats_in(judge: "Judge", life: "Life", group: str, events: list[Any]) -> Fin
             if not least <= x["left_out"] <= most:
                 yield "wrong_left_out", group, (f"{life} says at {judge.at(moment)} that {x['id']} left out "
                                                 f"{x['left_out']}, and not {least} to {most}")
-        elif kind == "delivery" and x["id"] not in sealed and x["id"] in judge.messages:
+        elif kind == "delivery" and x["id"] not in sealed and (x["id"] in judge.messages or x["id"] in silent):
             sealed.add(x["id"])
-            if judge.messages[x["id"]]["call"]["l"] == life.l and (listed - roster or roster - possible):
+            is_of_this_life = x["id"] in silent or judge.messages[x["id"]]["call"]["l"] == life.l
+            if is_of_this_life and (listed - roster or roster - possible):
                 yield "sealed_for_others", group, (f"{life} sealed {x['id']} at {judge.at(moment)} without members "
                                                    f"{sorted(listed - roster)}, and for {sorted(roster - possible)}")
 
@@ -236,6 +238,7 @@ def processes(judge: "Judge") -> Findings:
     for call in judge.calls:
         status, error = call["status"] or 0, call["error"]
         is_stale = (status, error) == (404, "nothing_to_confirm") and (call.get("tap") or call["op"] == "take")
+        is_stale = is_stale or status == 409 and error in call.get("may", ())
         if 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
             yield "wrong_error", call["g"], f"node {call['n']}'s {call['op']} at {judge.at(call['t'])} got {error}"
     if (largest := max((entry.get("largest", 0) for entry in judge.kinds["relay"]), default=0)) > MOST_BYTES:

@@ -12,6 +12,7 @@ import sys
 from collections import Counter, defaultdict
 
 import accounts
+import duty_clauses
 from relay import is_linked, reached_from, resolve
 from world import ANSWER_S, PASS_OVER_S, SEATED, checksum
 
@@ -37,12 +38,17 @@ CLAUSES = {
     "saved_without_holders": 1, "other_content": 3, "two_names": 7, "refreshed_too_early": 14, "stream_ended": 22, "too_many_members": 32,
     "saved_taken_back": 60, "wrong_clock": 61, "wrong_date": 62, "went_back": 63, "sealed_for_others": 64, "wrong_left_out": 64, "left_waiting": 65,
     "answer_differs_from_log": 66, "wrong_conversation": 41, "wrong_safety_number": 67, "wrong_identity": 68, "wrong_error": 69, "datagram_too_large": 70,
+    # Those of duty_clauses.py.
+    "false_brief": 83, "brief_missing": 83, "unshared_message_read": 84, "wrong_quote": 85, "handover_missing": 85, "withdrawn_words_shared": 86,
+    "outdated_unmarked": 87, "false_outdated": 87, "location_not_shared": 90, "location_for_removed": 91, "wrong_location": 92, "wrong_markers": 93,
+    "saved_by_mail": 97, "never_mailed": 98, "mail_never_agreed": 98, "bad_stick_unnoticed": 100,
 }
 # Each story is a clause. `slow_story` has the time limits of them all.
 STORIES = {
     "troubled_members": 34, "disk_at_its_reserve": 27, "removal_from_a_backup": 71, "removal_in_a_backup": 71, "lone_start": 9, "message_in_a_backup": 12,
     "death_in_a_trio": 4, "lost_device": 72, "bad_requests": 69, "strangers_requests": 48, "roll_call": 36, "gap": 36, "log_of_a_shift": 56,
     "signed_names": 73, "theft": 51, "first_strike": 51, "admins": 35, "time_to_keep": 28, "files": 81, "corrections": 82, "slow_story": 7,
+    "handover": 84, "forwards": 88, "whereabouts": 91, "dated_loss": 95, "by_stick": 98, "by_box": 99,
 }
 CLAUSES |= STORIES
 # These say only that something took too long, so a late relay makes them worthless.
@@ -50,7 +56,7 @@ TIMED = {"slow_story", "agreed_late", "slow_catch_up", "group_stalled", "hang", 
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
-         "two_names", "left_waiting"}
+         "two_names", "left_waiting", "brief_missing", "handover_missing", "outdated_unmarked"}
 # Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
 WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
 
@@ -103,7 +109,7 @@ class Judge:
             check()
 
     def own_accounts(self):
-        for check in accounts.CHECKS:
+        for check in accounts.CHECKS + duty_clauses.CHECKS:
             for finding in check(self):
                 self.breaks(*finding)
 
@@ -704,13 +710,21 @@ class Judge:
                 or any(t < moment and (n, l, kind, name) == (life.n, life.l, "epoch", epoch) for t, n, l, kind, name in self.timeline[group]))
 
     def _could_have_heard(self, speaker, hearer, since, until):
-        """Whether any chain of links, each open one way at any time between, led from one to the other."""
-        indexes = range(bisect.bisect_right(self.net_times, since) - 1, bisect.bisect_right(self.net_times, until))
-        return since <= until and hearer in self._downstream(speaker, indexes)
+        """Whether any chain of links, each open one way at any time between, led from one to the other. A stick is such a link."""
+        if since > until:
+            return False
+        told = self.downstream(speaker, since, until)
+        for stick in self.kinds["stick"]:
+            if since <= stick["written"] + SLACK_S and stick["asked"] <= until and stick["writer"] in told:
+                told = told | self.downstream(stick["n"], since, until)
+        return hearer in told
+
+    def downstream(self, speaker, since, until, without=frozenset()):
+        return self._downstream(speaker, range(bisect.bisect_right(self.net_times, since) - 1, bisect.bisect_right(self.net_times, until)), without)
 
     @functools.cache
-    def _downstream(self, speaker, indexes):
-        found, left = [speaker], set(range(len(self.lives))) - {speaker}
+    def _downstream(self, speaker, indexes, without):
+        found, left = [speaker], set(range(len(self.lives))) - {speaker} - without
         for a in found:
             near = {b for b in left if any(not resolve(self.nets[index][1], a, b)["cut"] for index in indexes)}
             left -= near
@@ -997,7 +1011,7 @@ class Judge:
                 self.checked["told to wait"] += 1
             elif status in (404, 409) and call["op"] in ("send", "join", "remove", "refresh") and not call.get("again") and not life.l and not self.lost_seat(call["g"], life.n):
                 is_in = any(x == "member" and t < call["t"] for t, x in life.standings.get(call["g"], ()))
-                if is_in and call["error"] != "unknown_person" and not any(self.lost_seat(call["g"], p) for p in call.get("people", ())):
+                if is_in and call["error"] not in ("unknown_person", *call.get("may", ())) and not any(self.lost_seat(call["g"], p) for p in call.get("people", ())):
                     self.breaks("turned_away", call["g"], f"{what} got {status} {call['error']}, though it never lost its seat")
         outcomes = defaultdict(list)
         for call in self.calls:

@@ -1,6 +1,7 @@
 """What the responders do, and what is done to them. Each profile says how many nodes it needs."""
 
 import asyncio
+import itertools
 import os
 import subprocess
 import time
@@ -9,7 +10,9 @@ from asyncio import sleep
 import stage
 import stories_of_authority
 import stories_of_clients
+import stories_of_duties
 import stories_of_faults
+from duties import Duties
 from relay import MARK
 from world import Node, Unusable
 
@@ -99,9 +102,9 @@ async def quick(w):
     await stories
 
 
-@profile(8, actors=30)
+@profile(8, actors=37)
 async def authority(w):
-    """The stories of an organisation, a theft, a thief who strikes first, admins and expiry."""
+    """The stories of an organisation, a theft, a dated loss, a thief who strikes first, admins and expiry."""
     await stage.play(w, stories_of_authority.STORIES, w.plan.choice([0.02, 0.05, 0.1]))
 
 
@@ -711,3 +714,72 @@ async def revocation(w):
                 await w.call(confirmer, group, "return", "POST", base + "/returns", {"people": [w.nodes[n].person for n in view["wronged"]]}, people=view["wronged"])
             await w.call(confirmer, group, "confirm", "PUT", f"{base}/replacements/{heir.person}", people=[heir.n], old=thief.n)
         await w.calm()
+
+
+@profile(24, actors=12)
+async def shift(w):
+    """Every kind of fault at once, while members pin, correct, hand over, forward, mark the map and share where they are."""
+    duties = Duties(w)
+    for size in (16, 9, 6, 5):
+        await w.found(w.rng.sample(w.everyone, size), w.everyone)
+    w.link(loss=w.plan.choice([0.02, 0.05, 0.1]))
+    w.talk(4)
+    duties.begin(25)
+    await asyncio.gather(chaos(w, 130, faults=5, storm=8), stage.play(w, stories_of_duties.OF_A_SHIFT, 0.05))
+
+
+@profile(20, actors=9)
+async def mail(w):
+    """The same duties in camps of 2, 6 and 10 that have no link. Two couriers and many sticks, some of them bad, pass between them while nodes fail."""
+    rng, duties, camps, couriers = w.rng, Duties(w), [range(2), range(2, 8), range(8, 18)], w.nodes[18:]
+    groups = [await w.found(members, range(18)) for members in (range(15), (0, 2, 3, 4, 8, 9), (0, 1, 2, 8, 15, 16))]
+    clerks = [w.nodes[camp[0]] for camp in camps]  # They keep their disks and their seats, so that each camp can always write.
+
+    async def equip(courier):
+        await courier.ask("PUT", "/v1/mail/bag", {"enabled": True})
+        for node in w.nodes[:18]:
+            w.spawn(node.ask("POST", "/v1/mail/carriers", {"card": courier.card}))
+
+    async def travel(courier):
+        while True:
+            w.rule(f"fault/road/{courier.n}", [courier.n], w.everyone, cut=True)
+            await asyncio.shield(w.spawn(outage(w, courier, rng.choice(["pause", "kill", "kill", "wipe"]), 1)))
+            await equip(courier)
+            camp = rng.choice(camps)
+            w.rule(f"fault/road/{courier.n}", [courier.n], set(w.everyone) - set(camp), cut=True)
+            for _ in range(2):
+                for n in camp:
+                    w.spawn(w.nodes[n].ask("POST", "/v1/mail/visits"))
+                await sleep(4)
+
+    async def sticks():
+        while True:
+            writer, reader = (w.nodes[rng.choice(camp)] for camp in rng.sample(camps, 2))
+            w.spawn(duties.carry(writer, reader, rng.choice(["sound"] * 4 + ["lost", "old", "damaged", "cut"])))
+            await sleep(rng.expovariate(0.5))
+    for courier in couriers:
+        courier.note("carrier")
+    w.link(loss=w.plan.choice([0.02, 0.05]))
+    stories = w.spawn(stage.play(w, stories_of_duties.OF_MAIL, 0.05))
+    await sleep(3)
+    w.partition(camps, "fault/camps")
+    traffic = [w.spawn(sticks()), *(w.spawn(travel(courier)) for courier in couriers)]
+    await sleep(1)
+    traffic += [w.talk(4), duties.begin(12), w.churn(0.4, spare=[clerk.n for clerk in clerks], mix=(2, 1, 3))]
+    await w.each(range(18), Node.back_up)
+    for how in w.plan.sample(["kill"] * 8 + ["pause"] * 5 + ["restore", "wipe"], 15):
+        node = rng.choice([node for node in w.nodes[:18] if how in ("kill", "pause") or node not in clerks])
+        await asyncio.gather(outage(w, node, how, rng.uniform(0, 6)), sleep(7))
+    for task in traffic:
+        task.cancel()
+    for courier in couriers:
+        w.rule(f"fault/road/{courier.n}", [courier.n], w.everyone, cut=True)
+    await sleep(10)
+    began = time.time()
+    for _ in range(6):  # A join takes three crossings, and agreement two more.
+        for writer, reader in itertools.permutations(clerks, 2):
+            await duties.carry(writer, reader)
+        await sleep(6)
+    await sleep(6)
+    w.note("mailed", began=began, epochs={group: [[node.n, node.epoch.get(group)] for node in w.members(group)] for group in groups})
+    await stories

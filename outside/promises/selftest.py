@@ -4,6 +4,7 @@ from collections import Counter
 
 import stories_of_authority
 import stories_of_clients
+import stories_of_duties
 import stories_of_faults
 from judge import CLAUSES, STORIES, Judge
 from world import checksum
@@ -346,7 +347,92 @@ def behind_a_late_relay(r, clause):
     r.relay.update(late={"0": 900, "40": 100})
 
 
+def extended(r, t, n, name, readers=REST, **extras):
+    """A message with extensions."""
+    r.message(t, n, name, E2, readers)
+    for entry in r.entries:
+        for it in (entry, entry.get("x")):
+            if isinstance(it, dict) and it.get("tx") == name:
+                it["extras"] = extras
+
+
+def looks(r, n, kind, t=299, **fields):
+    r.add(t, kind, n=n, g=G, why="end" if t == 299 else None, asked=t, **fields)
+
+
+def pins(r, last=("e",), copy=("e", "e"), reader=2):
+    extended(r, 50, 0, "d", pin=[])
+    extended(r, 51, 0, "e", pin=["d"])
+    r.event(60, reader, "silent", id="s", by=1, ep=E2, copy=copy)
+    looks(r, 2, "brief", pins=[[name, name] for name in last])
+
+
+def passes_on(r, epoch):
+    extended(r, 50, 0, "d", pin=[])
+    r.event(60, 2, "silent", id="s", by=2, ep=None, copy=["d", "d"])
+    r.event(61, 2, "delivery", id="s", st="sent", ep=epoch, holders=[])
+
+
+def hands_over(r, reader=2, withdrawn_at=70, quotes=(("a", 0, "a", False), ("b", 0, "b", True)), refused=0, **facts):
+    """Node 1 shares two messages with node 2. The second is withdrawn."""
+    for t, step in sorted([(60, "share"), (withdrawn_at, "withdraw")]):
+        name = "d" if t == min(60, withdrawn_at) else "e"
+        if step == "withdraw":
+            extended(r, t, 0, name, revise=["b"])
+            continue
+        r.message(t, 1, name, E2, REST)
+        next(e for e in r.entries if e.get("tx") == name).update({"to": [2], "quoted": ["b", "a"], **facts})
+        looks(r, reader, "quotes", id=name, quotes=quotes, refused=refused)
+
+
+def walks(r, reader=2, shown=(1, 2), group=G, hides_at=200, at=50):
+    """Node 0 shares with a group, and is at two places."""
+    for t, op, place in ((at, "share", None), (at + 1, "here", 1), (at + 3, "here", 2), (hides_at, "hide", None)):
+        r.add(t, "charting", n=0, g=group, op=op, asked=t, status=200, place=place)
+    for step, place in enumerate(shown):
+        looks(r, reader, "map", 100 + step, places=[[0, place]], markers=[])
+
+
+def marks(r, *shown):
+    """One marker is moved, and another taken off."""
+    extended(r, 50, 0, "d", marker="place")
+    extended(r, 51, 0, "e", marker="place", revise=["d"])
+    extended(r, 52, 0, "f", marker="hazard")
+    extended(r, 53, 1, "g", unmark=["f"])
+    looks(r, 2, "map", places=[], markers=list(shown))
+
+
+def mails(r, states=("sent",), readers=REST, epoch=E2, fate="sound", **counts):
+    """Node 0 has no link, and its message crosses by a stick."""
+    r.net(45, cut={"a": [0], "b": [1, 2, 3, 4, 5], "cut": True})
+    r.message(50, 0, "d", E2, readers, states)
+    r.add(50.1, "stick", n=1, writer=0, written=50.05, asked=50.06, fate=fate, counts={"taken": 1, **counts})
+    r.add(60, "mailed", began=55, epochs={G: [[0, epoch], [1, E2], [2, E2], [3, E2]]})
+    r.net(70)
+    r.event(71, 0, "delivery", id="d", st="saved", ep=E2, holders=[1, 2])
+
+
+# Each of these must break nothing at all.
+HONEST_DUTIES = [pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
+                 lambda r: mails(r, fate="damaged", damaged=1)]
+
 FORGERIES = {
+    "false_brief": lambda r: pins(r, last=("d", "e")),
+    "brief_missing": lambda r: pins(r, last=()),
+    "unshared_message_read": lambda r: hands_over(r, quotes=[("c", 0, "c", False)]),
+    "wrong_quote": lambda r: hands_over(r, quotes=[("a", 3, "a", False)]),
+    "handover_missing": lambda r: hands_over(r, quotes=None),
+    "withdrawn_words_shared": lambda r: hands_over(r, withdrawn_at=50),
+    "outdated_unmarked": lambda r: hands_over(r, quotes=[("b", 0, "b", False)]),
+    "false_outdated": lambda r: hands_over(r, quotes=[("a", 0, "a", True)]),
+    "location_not_shared": lambda r: walks(r, group="another"),
+    "location_for_removed": lambda r: walks(r, reader=4),
+    "wrong_location": lambda r: walks(r, shown=[3]),
+    "wrong_markers": lambda r: marks(r),
+    "saved_by_mail": lambda r: mails(r, states=("sent", "saved")),
+    "never_mailed": lambda r: mails(r, readers=[0, 1, 2]),
+    "mail_never_agreed": lambda r: mails(r, epoch=E1),
+    "bad_stick_unnoticed": lambda r: mails(r, fate="damaged"),
     "saved_too_early": lambda r: [r.delay(7 + n, n, "shown", id="b") for n in (1, 2, 3)],
     "never_shown": lambda r: r.drop(4, "shown", id="b"),
     "only_ahead": lambda r: r.find(3, "shown", id="c").update(w="ahead"),
@@ -434,6 +520,19 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a copy of the brief with other words": ("false_brief", True, lambda r: pins(r, copy=("e", "d"))),
+    "a copy of a message that is no pin": ("false_brief", True, lambda r: pins(r, copy=("a", "a"))),
+    "a copy at someone removed": ("shown_to_outsider", True, lambda r: pins(r, reader=4)),
+    "a copy that is sealed for someone removed": ("sealed_for_others", True, lambda r: passes_on(r, E1)),
+    "word of an outdated quote with no handover": ("false_outdated", True, lambda r: pins(r, copy=None)),
+    "another's handover that opens": ("unshared_message_read", True, lambda r: hands_over(r, reader=3)),
+    "an honest quote that is refused": ("wrong_quote", True, lambda r: hands_over(r, refused=1)),
+    "a forward of withdrawn words": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, quotes=[], is_forward=True)),
+    "a location that was given after hiding": ("location_not_shared", True, lambda r: walks(r, hides_at=52)),
+    "a location for someone removed, after a wipe": ("location_for_removed", True, lambda r: (r.wipe(45, 0), walks(r, reader=4))),
+    "an older location after a newer": ("wrong_location", True, lambda r: walks(r, shown=(2, 1))),
+    "a marker that was moved and stays": ("wrong_markers", True, lambda r: marks(r, "d", "e")),
+    "a marker that was taken off and stays": ("wrong_markers", True, lambda r: marks(r, "e", "f")),
     "a question about someone who was removed": ("false_question", False, lambda r: r.views[2].update(questions=[4])),
     "a question that comes before the removal": ("false_question", True, lambda r: r.view(10, 2, E1, ALL, None).update(questions=[4])),
     "a fallen removal that was made": ("false_question", False, lambda r: r.event(50, 2, "removal_fell", person=4, by=0)),
@@ -550,7 +649,7 @@ def faults_with_passes():
 
 def main():
     failures = [f"no forgery for {clause}" for clause in CLAUSES if clause not in FORGERIES]
-    failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_faults)
+    failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_duties, stories_of_faults)
                  for story in file.STORIES if story.__name__ not in STORIES]
     honest, wiped, late = Record(), Record(), Record()
     inquires(honest), inquires(honest, 1)
@@ -560,6 +659,10 @@ def main():
     for name, record, status in (("an honest record", honest, 0), ("an honest wipe", wiped, 0), ("slow agreement behind a late relay", late, 2)):
         if (report := record.verdict())["status"] != status:
             failures.append(f"{name} gives {report['status']}: {report['broken']}")
+    for index, make in enumerate(HONEST_DUTIES):
+        make(record := Record())
+        if broken := record.verdict()["broken"]:
+            failures.append(f"honest duty {index} breaks {broken}")
     for clause, forge in FORGERIES.items():
         forge(record := Record())
         if clause not in record.verdict()["broken"]:
@@ -586,5 +689,5 @@ def main():
             failures.append(f"{name} is misjudged")
     failures += faults_with_passes()
     forged = sum(is_forged for _, is_forged, _ in EDGES.values())
-    print(*failures or [f"All {8 + len(EDGES) - forged} controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1 + forged} forgeries are caught."], sep="\n")
+    print(*failures or [f"All {8 + len(HONEST_DUTIES) + len(EDGES) - forged} controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1 + forged} forgeries are caught."], sep="\n")
     return 1 if failures else 0

@@ -119,6 +119,36 @@ async def theft(
     s.expect("its standing in the other group", await heir.sees(with_officer, "standing"), None)
 
 
+async def dated_loss(
+    s: Stage, officer: Actor, witness: Actor, lost: Actor, victim: Actor, guest: Actor, puppet: Actor, later: Actor
+) -> None:
+    """An owner invites a guest, and a thief a puppet. The witnesses are away when a later member hears of the loss."""
+    await organise(s, officer, witness, lost, victim, guest, later)
+    await s.found(officer, witness, later)  # The officer's way to them.
+    group = await s.found(witness, lost, victim)
+    await lost.add(group, guest)
+    await s.agree(group, witness, lost, victim, guest)
+    await sleep(2 * ARRIVAL_S)
+    stolen = time.time()
+    await lost.add(group, puppet)
+    await lost.remove(group, victim)
+    await s.agree(group, witness, lost, guest, puppet)
+    await witness.add(group, later)
+    await s.agree(group, witness, lost, guest, puppet, later)
+    s.cut_off([witness, victim, guest], [lost])
+    await revoke(officer, lost, stolen)
+    await s.eventually("the later member hears of the loss", partial(knows_of_loss, later, lost))
+    message = await later.write(group)
+    await sleep(3 * ARRIVAL_S)
+    s.cut_off()
+    await s.agree(group, witness, guest, later)
+    await s.read(message, witness, guest)
+    s.expect("what the puppet got", puppet.offers(message), [])
+    await witness.restart("wipe")
+    await s.eventually("whom the wiped witness is offered", partial(witness.sees, group, "wronged"), [victim.person])
+    await s.agree(group, witness, guest, later)
+
+
 async def first_strike(s: Stage, officer: Actor, ann: Actor, bo: Actor, lost: Actor) -> None:
     """A thief removes everyone. One victim takes the group back, on a warrant and not before."""
     await organise(s, officer, ann, bo, lost)
@@ -209,4 +239,4 @@ async def time_to_keep(s: Stage, sender: Actor, steady: Actor, restarted: Actor,
     await s.eventually("what the absent one gets", partial(held, absent), [0, 2])
 
 
-STORIES: list[Story] = [signed_names, theft, first_strike, admins, time_to_keep]
+STORIES: list[Story] = [signed_names, theft, dated_loss, first_strike, admins, time_to_keep]

@@ -39,8 +39,26 @@ def digest(text):
     return text.split(" ", 1)[0] + "#" + hashlib.sha256(text.encode()).hexdigest()[:8]
 
 
-def extras(content):
-    return {key: content[key][:16] if key == "reply_to" else content[key] for key in ("urgent", "position", "reply_to") if content.get(key)} or None
+def extensions_of(message):
+    return {kind: body for extension in message.get("extensions", ()) for kind, body in extension.items()}
+
+
+def name_of(group, message):
+    """What tells a message from all others that clients have sent. For most that is the text."""
+    text, extensions = digest(message["content"]["text"]), extensions_of(message)
+    if handover := extensions.get("handover"):
+        return f"handover/{group}/{message['sender'][:8]}/{handover['since_unix_s']}/" + "+".join(sorted(person[:8] for person in handover["to"]))
+    return f"forward/{group}/{message['sender'][:8]}/{text}" if "forwarded" in extensions else text
+
+
+def extras(content, message):
+    found = {key: content[key][:16] if key == "reply_to" else content[key] for key in ("urgent", "position", "reply_to") if content.get(key)}
+    for kind, body in extensions_of(message).items():
+        if kind in ("pin", "revise", "unmark"):  # The messages that it names, the original first.
+            found[kind] = [name[:16] for name in filter(None, [body.get("of"), *sorted(body.get("replaces", ()))])]
+        elif kind == "marker":
+            found[kind] = body["symbol"]
+    return found or None
 
 
 def checksum(group, kind, data):
@@ -90,6 +108,7 @@ class Node:
         self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
         self.turns, self.waiting = defaultdict(asyncio.Lock), defaultdict(int)
         self._switch, self._waited = asyncio.Lock(), (None, 0)
+        self.messages = defaultdict(list)  # Those that this life was shown, by group.
         self.sent, self._last_saved = {}, None  # How to repeat each send of this life, and the last that was saved.
 
     @property
@@ -192,7 +211,7 @@ class Node:
                     shutil.copytree(self.folder / "backup", self.data)
                 if self.cursor:
                     self.stale_cursors.append((self.life, self.cursor))
-                self.life, self.cursor, self.sent = self.life + 1, 0, {}
+                self.life, self.cursor, self.sent, self.messages = self.life + 1, 0, {}, defaultdict(list)
                 self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
                 self.note("life", how=then, parent=self.backup_life if then == "restore" else None)
 
@@ -228,7 +247,7 @@ class Node:
         asked, groups = time.time(), (await self.get("/v1/groups"))[1]
         if groups:
             status, log = await self.get("/v1/log?groups=" + ",".join(group["id"] for group in groups))
-            lines = [[line["id"][:16], self.world.who(line["sender"]), digest(line["text"]), line["arrived_at_unix_s"]]
+            lines = [[line["id"][:16], self.world.who(line["sender"]), self.world.aliases.get(line["id"]) or digest(line["text"]), line["arrived_at_unix_s"]]
                      for line in (log["lines"] if status == 200 else ()) if line["sender"]]
             self.note("logbook", asked=asked, status=status, lines=lines)
 
@@ -351,7 +370,9 @@ class Node:
             self.world.changed_at = time.time()
         if kind == "update" and data["op"] == "join":
             self.world.invitations[data["id"]] = data["st"] == "pending" and (self.n, group, data["p"])
-        if kind == "asked":
+        if kind == "shown" and self.world.last_looks:
+            self.messages[group].append(event["what"][kind])
+        elif kind == "asked":
             self.world.spawn(self.world.say_yes(self, group))
         elif kind == "standing":
             if data == "member" and self.standing.get(group) != data:
@@ -384,6 +405,9 @@ class World:
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
         self.expiring, self.is_quiet = set(), False
         self.share_for_cause, self._deciding, self.invitations = 0.3, set(), {}
+        self.share_for_cause, self._deciding = 0.3, set()
+        self.last_looks = []  # What else each node is asked whenever the run may end.
+        self.aliases = {}  # The names of the messages that have no text of their own.
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
 
     def note(self, kind, **fields):
@@ -405,9 +429,15 @@ class World:
     def compact(self, event):
         what, who = event["what"], self.who
         kind, x = (what, None) if isinstance(what, str) else next(iter(what.items()))
-        if kind in ("shown", "ahead", "late", "accepted"):
-            x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": digest(x["content"]["text"]),
-                 "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "left_out": x["left_out"], "extras": extras(x["content"]),
+        is_message = kind in ("shown", "ahead", "late", "accepted")
+        if is_message and not x["content"]["text"] and list(extensions_of(x)) in (["pin_copy"], ["outdated"]):
+            copy = extensions_of(x).get("pin_copy")
+            kind, x = "silent", {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "copy": copy and [copy["of"][:16], digest(copy["text"])]}
+        elif is_message:
+            if (name := name_of(event["group"][:8], x)).startswith(("handover/", "forward/")):
+                self.aliases[x["id"]] = name
+            x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": name,
+                 "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "left_out": x["left_out"], "extras": extras(x["content"], x),
                  **({"marked": True} if x["after_removal"] else {})}
         elif kind == "dated":
             x = {"id": x["id"][:16], "clock": x["clock"], "steady": x["steady_unix_s"]}
@@ -543,7 +573,7 @@ class World:
             await asyncio.sleep(0.02)
         return True
 
-    async def send(self, node, group, size=None, eager=False, then=None):
+    async def send(self, node, group, size=None, eager=False, then=None, draft=None, **facts):
         """One message, after the earlier ones of this sender. An eager client also retries a group that is not there yet."""
         life = node.life
         node.waiting[group] += 1
@@ -560,7 +590,9 @@ class World:
                     body["position"] = {"lat_e7": -size * 7919, "lon_e7": size}
                 if size % 3 == 0 and (last := next(reversed(node.sent), None)) and node.sent[last][0][1] == group:
                     body["reply_to"] = self.full_ids[last]
-                ids = await self.insist(*arguments, body, also=(404, 409) if eager else (), key=key, tx=digest(text), extras=extras(body))
+                if draft:
+                    body = {"text": text, "retry_key": key, **draft}
+                ids = await self.insist(*arguments, body, also=(404, 409) if eager else (), key=key, tx=digest(text), extras=extras(body, body), **facts)
         finally:
             node.waiting[group] -= 1
         if ids and node.life == life:
@@ -762,6 +794,8 @@ class World:
                         self.spawn(self.say_yes(node, view["g"]))
                     if view["unheard"] and node.life and time.time() - began > PASS_OVER_S:
                         await self.pass_over(node, view)
+            for look in self.last_looks:
+                await self.each(self.everyone, look)
             self.note("end")
             self.record.flush()
             if self.failure or time.time() - began > drain_s:
@@ -775,6 +809,8 @@ class World:
                 await asyncio.sleep(7)
             await asyncio.sleep(5)
         await asyncio.gather(*(node.look(why="end") for node in self.nodes))
+        for look in self.last_looks:
+            await self.each(self.everyone, look)
         await asyncio.sleep(0.5)
         self.note("end")
         for node in self.nodes:
