@@ -155,8 +155,8 @@ class Duties:
         who, life = self.world.who, node.life
         facts = {"n": node.n, "l": life, "g": group, "why": why, "asked": time.time()}
         if chart := await self._ask(node, group, "map"):
-            self.world.note("map", **facts, markers=[marker["id"][:16] for marker in chart["markers"]],
-                            places=[[who(it["person"]), it["location"]["position"]["lat_e7"]] for it in chart["members"]])
+            places = [[who(it["person"]), it["location"]["position"]["lat_e7"]] for it in chart["members"]]
+            self.world.note("map", **facts, places=places, markers=[marker["id"][:16] for marker in chart["markers"]])
         if brief := await self._ask(node, group, "brief"):
             self.world.note("brief", **facts, pins=[[pin["id"][:16], digest(pin["text"])] for pin in brief["pins"]])
         handovers = {message["id"]: it["handover"]["to"] for message in node.messages[group]

@@ -86,22 +86,22 @@ def briefs(judge: "Judge") -> Findings:
                 yield "false_brief", entry["g"], f"{what}, and has a pin that replaces it"
     for life, entry in last_looks(judge, "brief"):
         judge.checked["last briefs"] += 1
-        pins = {name for name, message in judge.messages.items() if is_pin(judge, entry["g"], name, message["call"]["tx"])
-                and name not in apart and is_with_a_member(judge, name)}
+        pins = {name for name, message in judge.messages.items() if name not in apart
+                and is_pin(judge, entry["g"], name, message["call"]["tx"]) and is_with_a_member(judge, name)}
         current = {name for name in pins if not any(judge.messages[it]["sealed"] for it in replacing[name])}
         shown = set(dict(entry["pins"]))
         if lacking := current - shown:
-            yield "brief_missing", entry["g"], f"{life} ends without the pins {sorted(lacking)}, and has {sorted(shown)}"
+            yield "brief_missing", entry["g"], f"{life} lacks the pins {sorted(lacking)}, and has {sorted(shown)}"
         if stale := {name for name in shown if current.intersection(replacing[name])}:
             yield "brief_missing", entry["g"], f"{life} ends with the pins {sorted(stale)}, which have been replaced"
 
 
 def quotes(judge: "Judge") -> Findings:
-    revising, apart = naming(judge, "revise"), marked(judge)
+    revising, pinning, apart = naming(judge, "revise"), naming(judge, "pin"), marked(judge)
 
     def was_replaced(name: str, call: Json) -> bool:
-        sender = judge.lives[call["n"]][call["l"]]
-        return any(held_since(judge, sender, it) < call["first"] - SLACK_S for it in set(revising[name]) - apart)
+        sender, later = judge.lives[call["n"]][call["l"]], {*revising[name], *pinning[name]} - apart
+        return any(held_since(judge, sender, it) < call["first"] - SLACK_S for it in later)
 
     for name, message in judge.messages.items():
         if (call := message["call"]).get("is_forward") and was_replaced(call["quoted"][0], call):
@@ -142,7 +142,8 @@ def quotes(judge: "Judge") -> Findings:
 
 
 def locations(judge: "Judge") -> Findings:
-    given, sharing = {}, defaultdict(set[str])
+    given = {}
+    sharing: dict[int, set[str]] = defaultdict(set)
     for entry in judge.kinds["charting"]:  # One node's never overlap.
         if entry["op"] == "share" and entry["status"] in (200, None):
             sharing[entry["n"]].add(entry["g"])
@@ -166,10 +167,10 @@ def locations(judge: "Judge") -> Findings:
             if was_removed(judge, group, life.n, fix, entry["t"]):
                 yield "location_for_removed", group, f"{what}, after it had applied the reader's removal"
             seen, newer = latest.get((life, group, person), (0, fix))
-            is_same_run = not any(fix["asked"] < t < entry["t"] for n in (person, life.n) for t, *_ in judge.switches[n])
+            has_stopped = any(fix["asked"] < t < entry["t"] for n in (person, life.n) for t, *_ in judge.switches[n])
             if newer["asked"] <= fix["asked"]:
                 latest[life, group, person] = entry["t"], fix
-            elif is_same_run and seen < entry["asked"]:
+            elif not has_stopped and seen < entry["asked"]:
                 yield "wrong_location", group, f"{what}, and had had a later one"
 
 
@@ -180,8 +181,9 @@ def was_removed(judge: "Judge", group: str, reader: int, fix: Json, seen: float)
     if reader == fix["n"] or not seats or seats[-1][1]["st"] != "removed":
         return False
     life, seat = seats[-1]
-    asked = min((it["t"] for it in judge.asked.get((group, "remove", reader), ()) if it["gen"] == seat["gen"]), default=0)
-    is_back = any(asked < it["t"] < seen for op in ("join", "return") for it in judge.asked.get((group, op, reader), ()))
+    removals, joins, returns = (judge.asked.get((group, op, reader), []) for op in ("remove", "join", "return"))
+    asked = min((it["t"] for it in removals if it["gen"] == seat["gen"]), default=0)
+    is_back = any(asked < it["t"] < seen for it in joins + returns)
     has_fallen = any(x["undone"] and t < seen for t, x in life.seats[group, reader] if t > fix["asked"])
     is_held = life.l == fix["l"] or judge._witnesses(group, reader, seat["gen"], fix["n"], seen)
     return bool(is_held) and not is_back and not has_fallen
@@ -200,7 +202,7 @@ def markers(judge: "Judge") -> Findings:
             ends = own.keys() & {*revising[name], *unmarking[original]}
             stands = bool(extension(own.get(name, {}), "marker")) and not ends
             if stands != (name in entry["markers"]) and not apart & {name, *ends}:
-                yield "wrong_markers", entry["g"], f"{life} {'lacks' if stands else 'has'} {name}; {sorted(ends)} end it"
+                yield "wrong_markers", entry["g"], f"{life} {'lacks' if stands else 'has'} {name}, with {sorted(ends)}"
 
 
 def saved_by_mail(judge: "Judge") -> Findings:

@@ -373,12 +373,12 @@ def passes_on(r, epoch):
     r.event(61, 2, "delivery", id="s", st="sent", ep=epoch, holders=[])
 
 
-def hands_over(r, reader=2, withdrawn_at=70, quotes=(("a", 0, "a", False), ("b", 0, "b", True)), refused=0, **facts):
+def hands_over(r, reader=2, withdrawn_at=70, quotes=(("a", 0, "a", False), ("b", 0, "b", True)), refused=0, how="revise", **facts):
     """Node 1 shares two messages with node 2. The second is withdrawn."""
     for t, step in sorted([(60, "share"), (withdrawn_at, "withdraw")]):
         name = "d" if t == min(60, withdrawn_at) else "e"
         if step == "withdraw":
-            extended(r, t, 0, name, revise=["b"])
+            extended(r, t, 0, name, **{how: ["b"]})
             continue
         r.message(t, 1, name, E2, REST)
         next(e for e in r.entries if e.get("tx") == name).update({"to": [2], "quoted": ["b", "a"], **facts})
@@ -527,6 +527,7 @@ EDGES = {
     "word of an outdated quote with no handover": ("false_outdated", True, lambda r: pins(r, copy=None)),
     "another's handover that opens": ("unshared_message_read", True, lambda r: hands_over(r, reader=3)),
     "an honest quote that is refused": ("wrong_quote", True, lambda r: hands_over(r, refused=1)),
+    "an earlier brief that is shared": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, how="pin")),
     "a forward of withdrawn words": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, quotes=[], is_forward=True)),
     "a location that was given after hiding": ("location_not_shared", True, lambda r: walks(r, hides_at=52)),
     "a location for someone removed, after a wipe": ("location_for_removed", True, lambda r: (r.wipe(45, 0), walks(r, reader=4))),

@@ -34,7 +34,7 @@ async def pin(member: Actor, group: str, text: str) -> str:
 
 
 async def handover(s: Stage, sharer: Actor, author: Actor, third: Actor, joiner: Actor, other: Actor) -> None:
-    """One camp withdraws and pins. The other adds two people, and shares with one. The sharer leaves before the heal."""
+    """One camp withdraws and pins. The other adds two people, and shares with one. The sharer then leaves."""
     group, content = await s.found(sharer, author, third), MARK.encode() + random.randbytes(50_000)
     kept, withdrawn, unchosen = [await attach(author, group, content) for _ in range(3)]
     overtaken = await author.write(group, acknowledge="everyone")
@@ -92,7 +92,7 @@ async def forwards(s: Stage, author: Actor, forwarder: Actor, reader: Actor) -> 
     await forwarder.restart()
     await s.eventually("the reader has the file", partial(has_file, reader, target, answers[2]["id"], content))
     await s.read(answers[2]["id"], reader)
-    copies = [[it["sender"], it["content"]["text"], bool(it["content"].get("urgent") or it["content"].get("acknowledge"))]
+    copies = [[it["sender"], it["content"]["text"], any(map(it["content"].get, ("urgent", "acknowledge")))]
               for _, it in reader.told("shown")]
     s.expect("the copies' senders and texts, and whether they ring", copies, [[forwarder.person, MARK, False]] * 2)
 
