@@ -32,7 +32,7 @@ CLAUSES = {
     "crash": 24, "hang": 24, "server_error": 24, "false_accusation": 25, "clear_text": 26,
     "no_recovery_from_full_disk": 27, "expired_early": 28, "kept_too_long": 28,
     "revocation_late": 29, "revoked_key_served": 29, "puppet_stays": 29, "heir_lacks_history": 30,
-    "false_question": 42, "false_doubt": 45, "retry_key_after_lost_disk": 46,
+    "false_question": 42, "mark_not_cleared": 43, "false_doubt": 45, "retry_key_after_lost_disk": 46,
     "removed_and_back": 53, "sealed_for_overturned": 53, "wrong_waiting_list": 54, "wrong_logbook": 56, "false_warning": 57,
     # Those of accounts.py.
     "saved_without_holders": 1, "other_content": 3, "two_names": 7, "refreshed_too_early": 14, "stream_ended": 22, "too_many_members": 32,
@@ -56,7 +56,7 @@ TIMED = {"slow_story", "agreed_late", "slow_catch_up", "group_stalled", "hang", 
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
-         "two_names", "left_waiting", "brief_missing", "handover_missing", "outdated_unmarked"}
+         "two_names", "left_waiting", "mark_not_cleared", "brief_missing", "handover_missing", "outdated_unmarked"}
 # Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
 WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
 
@@ -342,8 +342,28 @@ class Judge:
                 roster = self.rosters_of.get((group, x["ep"]))
                 if kind in OFFERS and roster and life.n not in roster and self.heirs.get((group, life.n), {}).get("old") not in roster:
                     self.breaks("shown_to_outsider", group, f"{life} was shown {x['id']}, and {x['ep']} does not list it")
-                if x.get("marked") and not self.lost_seat(group, x["by"]):
+                if x.get("marked") and self._was_in_question(life, group, x["by"], moment):
+                    self._must_be_cleared(life, group, x)
+                elif x.get("marked") and not self.lost_seat(group, x["by"]):
                     self.breaks("false_accusation", group, f"{life} marks {x['id']} `after_removal` at {self.at(moment)}; node {x['by']} never lost its seat")
+
+    def _was_in_question(self, life, group, person, moment):
+        """Whether the node asked about them in its last view before that moment, or in its first after."""
+        views = self._views_of(life, group)
+        index = bisect.bisect(views, moment, key=lambda it: it[0])
+        return any(person in (*view.get("doubted", ()), *view.get("questions", ())) for _, view in views[max(index - 1, 0):index + 1])
+
+    @functools.cache
+    def _views_of(self, life, group):
+        return [(entry["t"], view) for entry in self.kinds["views"] if (entry["n"], entry["l"]) == (life.n, life.l) for view in entry["views"] if view["g"] == group]
+
+    def _must_be_cleared(self, life, group, x):
+        self.checked["marks on a sender in question"] += 1
+        view, sender = self.final[group].get(life.n), x["by"]
+        is_let_in = (view and life.end == math.inf and view["standing"] in SEATED and sender in dict(view["members"])
+                     and not self._was_in_question(life, group, sender, math.inf) and not self._removals(group, sender))
+        if is_let_in and not any(kind == "cleared" and it["id"][:16] == x["id"] for _, _, _, kind, it, _ in life.events):
+            self.breaks("mark_not_cleared", group, f"{life} has let node {sender} in, and has not cleared {x['id']}")
 
     def saved(self):
         for name, message in self.messages.items():

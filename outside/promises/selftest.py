@@ -412,11 +412,21 @@ def mails(r, states=("sent",), readers=REST, epoch=E2, fate="sound", **counts):
     r.event(71, 0, "delivery", id="d", st="saved", ep=E2, holders=[1, 2])
 
 
+def doubts_a_sender(r, whom=0, until=30, is_cleared=True):
+    """Node 2 doubts someone from 22 s on, and marks node 0's message at 25 s."""
+    r.view(22, 2, E2, REST, None).update(doubted=[whom])
+    r.view(until, 2, E2, REST, None)
+    r.find(2, "shown", id="c")["x"].update(marked=True)
+    if is_cleared:
+        r.event(30, 2, "cleared", id="c")
+
+
 # Each of these must break nothing at all.
-HONEST_DUTIES = [pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
+HONEST_DUTIES = [doubts_a_sender, pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
                  lambda r: mails(r, fate="damaged", damaged=1)]
 
 FORGERIES = {
+    "mark_not_cleared": lambda r: doubts_a_sender(r, is_cleared=False),
     "false_brief": lambda r: pins(r, last=("d", "e")),
     "brief_missing": lambda r: pins(r, last=()),
     "unshared_message_read": lambda r: hands_over(r, quotes=[("c", 0, "c", False)]),
@@ -520,6 +530,8 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a mark while someone else is doubted": ("false_accusation", True, lambda r: doubts_a_sender(r, whom=1)),
+    "a mark once the doubt is over": ("false_accusation", True, lambda r: doubts_a_sender(r, until=24)),
     "a copy of the brief with other words": ("false_brief", True, lambda r: pins(r, copy=("e", "d"))),
     "a copy of a message that is no pin": ("false_brief", True, lambda r: pins(r, copy=("a", "a"))),
     "a copy at someone removed": ("shown_to_outsider", True, lambda r: pins(r, reader=4)),

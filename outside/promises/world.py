@@ -405,7 +405,6 @@ class World:
         self.failure, self._answering, self.hushed_until, self.changed_at = None, set(), 0, 0
         self.expiring, self.is_quiet = set(), False
         self.share_for_cause, self._deciding, self.invitations = 0.3, set(), {}
-        self.share_for_cause, self._deciding = 0.3, set()
         self.last_looks = []  # What else each node is asked whenever the run may end.
         self.aliases = {}  # The names of the messages that have no text of their own.
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
@@ -439,6 +438,8 @@ class World:
             x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": name,
                  "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "left_out": x["left_out"], "extras": extras(x["content"], x),
                  **({"marked": True} if x["after_removal"] else {})}
+        elif kind == "cleared":
+            x = {"id": x["id"][:16]}
         elif kind == "dated":
             x = {"id": x["id"][:16], "clock": x["clock"], "steady": x["steady_unix_s"]}
         elif kind == "delivery":
