@@ -53,7 +53,7 @@ def held_since(judge: "Judge", life: "Life", name: str) -> float:
 
 
 def silent_messages(judge: "Judge") -> Findings:
-    revised = {call["g"] for call in judge.calls if extension(call, "revise")}
+    revised = {call["g"] for call in judge.calls if extension(call, "revise") or extension(call, "pin")}
     shared = {call["g"] for call in judge.calls if call.get("to")}
     for life in judge.all_lives:
         for _, _, group, kind, x, _ in life.events:
@@ -126,7 +126,7 @@ def quotes(judge: "Judge") -> Findings:
                 yield "wrong_quote", group, f"{what} {name} as {text} from node {author}, which nobody sent so"
             if was_replaced(name, call):
                 yield "withdrawn_words_shared", group, f"{what} {name}, which node {call['n']} knew to be replaced"
-            if is_outdated and not revising[name]:
+            if is_outdated and not revising[name] and not pinning[name]:
                 yield "false_outdated", group, f"{what} that {name} is outdated, and nothing replaces it"
     for life, entry in last_looks(judge, "quotes"):
         handover = judge.messages.get(entry["id"])
