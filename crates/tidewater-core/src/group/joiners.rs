@@ -60,8 +60,9 @@ impl Turn {
         } else if is_abreast
             && post::accept(cx, common, (Content::default(), vec![owed.part()]), None).is_ok()
             && let Extension::Outdated(word) = &owed
+            && let Some(head) = common.keys.head.epoch()
         {
-            outdated::on_sending(&mut cx.records, common.id, word);
+            outdated::on_sending(&mut cx.records, common.id, word, &head.roster);
         }
     }
 }
@@ -72,7 +73,8 @@ fn owed(cx: &Context, common: &Common) -> Option<Extension> {
         let has = |person| rosters.iter().any(|it| common.keys.keyring.is_reader(it, person));
         head.iter().any(|&it| !has(it) && common.clears(it))
     };
-    let word = outdated::owed(&cx.records, common.id).map(Extension::Outdated);
+    let word = outdated::owed(&cx.records, common.id, |it| head.lists(it) && common.clears(it))
+        .map(Extension::Outdated);
     word.or_else(|| pins::owed(&cx.records, common.id, leave_out).map(Extension::PinCopy))
 }
 

@@ -9,7 +9,7 @@ use super::{archive::name_under, twins::Place};
 use crate::{
     api::{Extension, Message, Outdated},
     codec,
-    epochs::{header::EpochTag, keyring},
+    epochs::{header::EpochTag, keyring, roster::Roster},
     ids::{GroupId, MessageId, PersonId},
     records::{Key, Records, Table},
     tuning,
@@ -78,10 +78,27 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     }
 }
 
-/// As many of the marks that someone is owed as one message takes.
-pub fn owed(records: &Records, group: GroupId) -> Option<Outdated> {
-    let rows: Vec<Owed> = records.scan(&key(group, "owed"), tuning::MARKS_AT_ONCE);
-    (!rows.is_empty()).then(|| Outdated { marks: rows.iter().map(|it| it.0).collect() })
+/// As many of the marks that some reader is owed as one message takes. One who waits outside stays owed.
+pub fn owed(
+    records: &Records,
+    group: GroupId,
+    is_reader: impl Fn(PersonId) -> bool,
+) -> Option<Outdated> {
+    let rows: Vec<Owed> = records.scan(&key(group, "owed"), usize::MAX);
+    let marks = rows.iter().filter(|it| it.1.iter().any(|&it| is_reader(it))).map(|it| it.0);
+    Some(Outdated { marks: marks.take(tuning::MARKS_AT_ONCE).collect() })
+        .filter(|it| !it.marks.is_empty())
+}
+
+/// This node is sending these marks to all whom its head lists.
+pub fn on_sending(records: &mut Records, group: GroupId, word: &Outdated, head: &Roster) {
+    for &mark in &word.marks {
+        let Some((_, mut to)) = records.get::<Owed>(&key(group, "owed").and(mark.0)) else {
+            continue;
+        };
+        to.retain(|&it| !head.lists(it));
+        put_owed(records, group, (mark, to));
+    }
 }
 
 /// Whether a member has said that this message no longer holds.
@@ -110,12 +127,12 @@ fn settle(
     to.sort();
     to.dedup();
     told.inspect(|&epoch| drop_readers(records, group, epoch, &mut to));
-    if to.is_empty() { records.erase_all(&row) } else { records.put(&row, &(mark, to)) }
+    put_owed(records, group, (mark, to));
 }
 
-/// This node is sending these marks to all who are members now. Nobody else is owed them.
-pub fn on_sending(records: &mut Records, group: GroupId, word: &Outdated) {
-    word.marks.iter().for_each(|it| records.erase_all(&key(group, "owed").and(it.0)));
+fn put_owed(records: &mut Records, group: GroupId, owed: Owed) {
+    let row = key(group, "owed").and(owed.0.0);
+    if owed.1.is_empty() { records.erase_all(&row) } else { records.put(&row, &owed) }
 }
 
 fn drop_readers(records: &Records, group: GroupId, epoch: EpochTag, people: &mut Vec<PersonId>) {

@@ -173,6 +173,22 @@ fn a_joiner_learns_of_the_other_camps_pin_and_cancellation_after_the_sharer_has_
 }
 
 #[test]
+fn a_joiner_who_had_to_wait_outside_after_a_heal_is_told_of_a_withdrawal_once_let_in() {
+    let (mut mesh, group) = accepted(5, 4);
+    let slip = say(&mut mesh, 0, group, "a slip", &[]);
+    mesh.partition([0..2, 2..5]);
+    say(&mut mesh, 0, group, "", &revise(slip, true));
+    mesh.remove(0, group, 2);
+    join(&mut mesh, 2, group, 4);
+    let id = share(&mut mesh, 2, group, 4);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    crate::let_in_waiting(&mut mesh, 0, group, &[4]);
+    mesh.run_for(secs(30));
+    assert_eq!(texts(&read(&mut mesh, 4, group, id)), [("a slip", true)]);
+}
+
+#[test]
 fn an_altered_foreign_or_older_quote_is_left_out_and_a_removed_members_is_marked() {
     let (mut mesh, group) = accepted(4, 3);
     let elsewhere = mesh.create_group(0..3);
