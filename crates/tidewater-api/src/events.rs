@@ -20,7 +20,10 @@ use futures_util::{
 };
 use serde::Deserialize;
 use tidewater_core::api::Event;
-use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::sync::{
+    broadcast::{self, error::RecvError},
+    watch,
+};
 use utoipa::IntoParams;
 
 use super::{Api, Json, Problem, Query, Reply, Routes};
@@ -133,13 +136,15 @@ struct Follower {
     cursor: u64,
     page: vec::IntoIter<Event>,
     is_behind: bool,
+    _listening: watch::Receiver<()>,
 }
 
 impl Follower {
     async fn start(node: NodeHandle, cursor: u64) -> Result<Follower, CallError> {
         let feed = node.subscribe();
         let page = vec::IntoIter::default();
-        let mut follower = Follower { node, feed, cursor, page, is_behind: true };
+        let mut follower =
+            Follower { _listening: node.listen(), node, feed, cursor, page, is_behind: true };
         follower.read_page().await?;
         Ok(follower)
     }

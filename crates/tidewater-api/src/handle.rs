@@ -54,10 +54,21 @@ pub enum Feed {
 /// Tells a command's caller whether the sync that covers it succeeded.
 pub type Answer = Box<dyn FnOnce(Result<(), CallError>) + Send>;
 
+/// What a call is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// To look at the node, and so perhaps at its events.
+    Look,
+    /// To bring it news that comes from no client.
+    News,
+    /// For a change that must be kept.
+    Command,
+}
+
 /// A call on its way to the driver.
 pub struct Call {
-    /// Whether it is for a change that must be kept.
-    pub is_command: bool,
+    /// What it is for.
+    pub purpose: Purpose,
     /// It gives back its [`Answer`], and whether that needs a sync.
     pub run: Run,
 }
@@ -74,6 +85,8 @@ pub struct NodeHandle {
     stamps: watch::Sender<Stamps>,
     space: watch::Sender<Space>,
     is_read_only: watch::Sender<bool>,
+    /// It has a receiver for each client that follows the events.
+    listeners: watch::Sender<()>,
 }
 
 /// The driver's end of the handles.
@@ -87,8 +100,11 @@ impl Default for Callers {
     fn default() -> Callers {
         let (calls, queue) = mpsc::channel(CALL_QUEUE);
         let feed = broadcast::Sender::new(FEED_QUEUE);
-        let (stamps, space, is_read_only) = Default::default();
-        Callers { calls: queue, handle: NodeHandle { calls, feed, stamps, space, is_read_only } }
+        let (stamps, space, is_read_only, listeners) = Default::default();
+        Callers {
+            calls: queue,
+            handle: NodeHandle { calls, feed, stamps, space, is_read_only, listeners },
+        }
     }
 }
 
@@ -96,6 +112,11 @@ impl Callers {
     /// For one more caller.
     pub fn handle(&self) -> NodeHandle {
         self.handle.clone()
+    }
+
+    /// Whether any client waits for events.
+    pub fn has_listeners(&self) -> bool {
+        self.handle.listeners.receiver_count() > 0
     }
 
     /// Tells those who listen.
@@ -120,7 +141,7 @@ impl Callers {
 }
 
 impl NodeHandle {
-    /// Looks at the node, and answers at once.
+    /// Looks at the node. Events that have come while nobody listened are synced first.
     pub async fn read<T: Send + 'static>(
         &self,
         look: impl FnOnce(&Node, Now) -> Result<T, api::Error> + Send + 'static,
@@ -133,7 +154,15 @@ impl NodeHandle {
         &self,
         look: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
     ) -> Result<T, CallError> {
-        self.call(look, false, |_| false).await
+        self.call(look, Purpose::Look, |_| false).await
+    }
+
+    /// Brings the node news from the device, which is no reason to sync.
+    pub async fn inform(
+        &self,
+        act: impl FnOnce(&mut Node, Now) -> Result<(), api::Error> + Send + 'static,
+    ) -> Result<(), CallError> {
+        self.call(act, Purpose::News, |_| false).await
     }
 
     /// Looks at who is in a group, and answers once every removal that this shows is on the disk.
@@ -141,7 +170,7 @@ impl NodeHandle {
         &self,
         look: impl FnOnce(&Node, Now) -> Result<T, api::Error> + Send + 'static,
     ) -> Result<T, CallError> {
-        self.call(move |node, now| look(node, now), false, Node::has_unsynced_removal).await
+        self.call(move |node, now| look(node, now), Purpose::Look, Node::has_unsynced_removal).await
     }
 
     /// Changes the node, and answers once the change is on the disk. A refusal comes at once.
@@ -149,12 +178,17 @@ impl NodeHandle {
         &self,
         change: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
     ) -> Result<T, CallError> {
-        self.call(change, true, |_| true).await
+        self.call(change, Purpose::Command, |_| true).await
     }
 
     /// Hears the events that become durable from now on.
     pub fn subscribe(&self) -> broadcast::Receiver<Feed> {
         self.feed.subscribe()
+    }
+
+    /// Has each event synced at once, for as long as this is kept.
+    pub(crate) fn listen(&self) -> watch::Receiver<()> {
+        self.listeners.subscribe()
     }
 
     /// A time by which the event with this cursor was on the disk.
@@ -175,7 +209,7 @@ impl NodeHandle {
     async fn call<T: Send + 'static>(
         &self,
         act: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
-        is_command: bool,
+        purpose: Purpose,
         needs_sync: fn(&Node) -> bool,
     ) -> Result<T, CallError> {
         let (reply, answer) = oneshot::channel();
@@ -185,7 +219,7 @@ impl NodeHandle {
             let result = result.map(|(answer, _)| answer);
             (Box::new(move |disk| drop(reply.send(disk.and(result)))), needs_sync)
         });
-        self.calls.send(Call { is_command, run }).await.map_err(|_| CallError::Stopping)?;
+        self.calls.send(Call { purpose, run }).await.map_err(|_| CallError::Stopping)?;
         answer.await.map_err(|_| CallError::Stopping)?
     }
 }

@@ -95,6 +95,10 @@ impl Shimmed {
     pub fn syncs_during(&self, act: impl FnOnce()) -> String {
         self.control("syncs", "");
         act();
+        self.syncs()
+    }
+
+    pub fn syncs(&self) -> String {
         fs::read_to_string(self.home.path().join("syncs")).unwrap()
     }
 }
