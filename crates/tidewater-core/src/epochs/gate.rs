@@ -33,3 +33,19 @@ pub fn is_open(
             .all(|(it, listed)| ledger.may_write_to(it) && is_current(listed, latest(it)))
         && awaited.all(|person| epoch.roster.lists(person) || !seats.stands(person))
 }
+
+/// The same for an epoch whose ledger is still on its way, and which members have vouched for.
+///
+/// Their word stands in for those whom this ledger has never named, and for no one else. Nor does it
+/// stand in for a refresh that is known here, or for the time to keep messages.
+pub fn is_open_in_advance(
+    ledger: &Ledger,
+    epoch: &Epoch,
+    keep_s: Option<u32>,
+    latest: impl Fn(PersonId) -> Serial,
+) -> bool {
+    epoch.header.keep_s == keep_s
+        && epoch.members().all(|(it, listed)| {
+            ledger.may_write_to_in_advance(it) && is_current(listed, latest(it))
+        })
+}

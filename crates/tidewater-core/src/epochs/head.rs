@@ -93,7 +93,7 @@ impl Head {
         key: &ReadKey,
         via: Via,
     ) {
-        debug_assert!(epoch.roster.lists(local.me()) && ledger.holds_all(&epoch.header.ledger));
+        debug_assert!(epoch.roster.lists(local.me()));
         // With no earlier epoch to go by, everyone may have been listed in one that is forgotten.
         let listed = self.epoch().map_or(ledger.seats().standing(), |left| &left.roster);
         let readers = listed.iter().chain(&self.awaited).copied();

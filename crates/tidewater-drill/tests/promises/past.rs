@@ -255,10 +255,8 @@ fn rename_often(mesh: &mut Script, group: GroupId, count: u32) {
     mesh.commit(0, group, 1);
 }
 
-/// It fetches every update that it has missed before it enters the epoch.
 #[test]
-#[should_panic(expected = "it is still fetching")]
-fn known_issue_a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radio() {
+fn a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radio() {
     let link = LinkKeys { node_kbit_s: Some(256.0), ..LinkKeys::default() };
     let (mut mesh, group) = settled_on(Script::start_with(1, 3, link), 3);
     mesh.inflict(2, NodeFault::Kill);

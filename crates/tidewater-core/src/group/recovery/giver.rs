@@ -62,7 +62,7 @@ pub fn question(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: &
     let is_left_behind = !common.seats(peer) && common.doubt.as_ref().is_some_and(is_awaited);
     if let Some(giver) = disowned_by(cx, common, theirs).filter(|&it| is_left_behind && it != cx.me)
     {
-        common.keys.book.ask_until_linked(&mut cx.records, giver, theirs);
+        common.keys.book.ask_until_linked(&mut cx.records, [giver].into(), theirs.heads());
     }
 }
 

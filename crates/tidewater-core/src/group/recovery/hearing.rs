@@ -35,6 +35,8 @@ pub struct Hearing {
     /// The ledgers that the listening has been answered with, and that are not here yet.
     unheld: BTreeMap<PersonId, Sighting>,
     has_yet_to_listen: bool,
+    /// Whether it would be over with the ledgers of those who assent to an [advance](super::advance).
+    would_be_over: bool,
     leavers: Leavers,
     /// The ledger by which it last worked out whom to hear.
     ledger: Option<LedgerDigest>,
@@ -47,6 +49,7 @@ impl Hearing {
             challenge,
             unheld: BTreeMap::new(),
             has_yet_to_listen: false,
+            would_be_over: false,
             leavers: Leavers::default(),
             ledger: None,
         }
@@ -54,6 +57,11 @@ impl Hearing {
 
     pub fn listening(&self) -> Option<&Listening> {
         self.listening.as_ref()
+    }
+
+    /// Whether it waits for nothing but the ledgers of those who assent to an advance, if for anything.
+    pub fn lacks_only_ledgers(&self) -> bool {
+        self.listening.is_none() || self.would_be_over
     }
 
     /// What an answer must echo.
@@ -231,7 +239,7 @@ impl Hearing {
         let sources = self.review_answers(cx, common, reports);
         let Some(listening) = &mut self.listening else { return false };
         listening.leavers = self.leavers.unheard(cx, common);
-        let Common { id, keys, mail, mesh, sync, doubt, .. } = common;
+        let Common { id, keys, mail, mesh, sync, doubt, advance, .. } = common;
         listening.is_newcomer &=
             keys.leaves.get(cx.me).is_none_or(|leaf| (leaf.serial, leaf.revision) == (0, 0));
         let net = cx.transport.view();
@@ -285,9 +293,12 @@ impl Hearing {
         let least = tuning::LISTEN_LIMITS.0 * u32::from(awaits_any);
         let is_due = listening.returning.is_empty()
             && !self.leavers.are_awaited(cx, mesh, listening, patience, is_gone);
-        let is_over =
-            |it: &mut Listening| it.poll(cx.now, &facts) && is_due && it.waited() >= least;
-        let has_ended = self.listening.take_if(is_over).is_some();
+        let is_over = listening.poll(cx.now, &facts);
+        let is_due = is_due && listening.waited() >= least;
+        self.would_be_over = is_due
+            && advance.is_ahead()
+            && listening.would_be_over(cx.now, &facts, |it| advance.has_assent_of(it));
+        let has_ended = self.listening.take_if(|_| is_over && is_due).is_some();
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }

@@ -75,6 +75,7 @@ enum Finding {
 
 const FINDINGS: [Finding; 4] = [Finding::Down, Finding::Alive, Finding::Heard, Finding::Sure];
 
+#[derive(Clone)]
 struct Answer {
     voice: Voice,
     is_ledger_held: bool,
@@ -83,6 +84,7 @@ struct Answer {
 }
 
 /// One group's listening.
+#[derive(Clone)]
 pub struct Listening {
     /// Whether the group was not on the disk, so that this node knew none of its members.
     is_blank: bool,
@@ -336,6 +338,19 @@ impl Listening {
         let wait = if left.is_zero() { tuning::LISTEN_STEP } else { left.min(tuning::LISTEN_STEP) };
         self.timer = Some((now, now + wait));
         is_over
+    }
+
+    /// Whether it would be over if the ledgers of those who `assent` were here.
+    pub fn would_be_over(
+        &self,
+        now: Instant,
+        facts: &Facts,
+        assent: impl Fn(PersonId) -> bool,
+    ) -> bool {
+        let mut supposed = self.clone();
+        self.answers.keys().filter(|&&it| assent(it)).for_each(|&it| supposed.on_ledger_held(it));
+        let sources = Vec::from_iter(facts.sources.iter().copied().filter(|&it| !assent(it)));
+        supposed.poll(now, &Facts { sources: &sources, ledger_wait: Duration::ZERO, ..*facts })
     }
 
     /// Whether any member has answered.

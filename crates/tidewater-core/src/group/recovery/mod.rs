@@ -9,8 +9,10 @@
 //! | [`leavers`] | Former members may be the only holders of its last messages. |
 //! | [`giver`] | An empty disk has its ledger on one peer's word. |
 //! | [`past`] | It then fetches what came before that. |
+//! | [`advance`] | The head does not wait for a long ledger. |
 //! | [`newest`] | Urgent messages, the last screen and its own last do not wait for a long backlog. |
 
+pub(crate) mod advance;
 pub(crate) mod doubt;
 pub(super) mod giver;
 pub(super) mod hearing;

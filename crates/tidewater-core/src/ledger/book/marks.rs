@@ -46,7 +46,7 @@ impl Book {
             }
             Some(seat) if self.lacks_removal(records, sender, seat.generation) => !is_in_time,
             Some(seat) => !is_vouched_for(seat.generation),
-            None => true,
+            None => !self.newcomers.contains_key(&sender),
         }
     }
 

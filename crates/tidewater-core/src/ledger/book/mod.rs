@@ -112,6 +112,8 @@ pub struct Book {
     unfolded_for: Option<(Instant, PersonId)>,
     /// The authors of the updates that have fallen, or have come after all, since this was last taken.
     pub overruled: BTreeSet<PersonId>,
+    /// Those whom it does not name yet, and who are in a head that was entered in advance of it.
+    pub newcomers: BTreeMap<PersonId, Signed<Profile>>,
     /// Whether this node has a seat, and has done listening.
     pub has_heard_all: bool,
     /// Whether it has dropped an update since this was last taken.
@@ -174,6 +176,7 @@ impl Book {
             work: Rations::new(tuning::WORK_RATION.per_s),
             unfolded_for: None,
             overruled: BTreeSet::new(),
+            newcomers: BTreeMap::new(),
             has_heard_all: false,
             has_shrunk: false,
             has_unfolded: false,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Aside, Book};
 use crate::{
     api::{FallenRemoval, Happening, SeatState},
-    ids::PersonId,
+    ids::{PersonId, UpdateId},
     ledger::{
         Ledger,
         graph::Entry,
@@ -97,12 +97,19 @@ impl Book {
         self.seats.clears(person) && self.may_invite(person)
     }
 
-    /// Makes a question of a member whom `theirs` gives no seat, until that turns out to be merely old.
-    pub fn ask_until_linked(&mut self, records: &mut Records, person: PersonId, theirs: &Ledger) {
-        let seat = self.seats.standing_seat(person).filter(|_| !self.is_in_question(person));
-        if let Some(seat) = seat {
-            self.ask(records, [(person, seat.generation)].into_iter());
-            self.unlinked.note(records, theirs.heads(), BTreeSet::from([person]));
+    /// Makes questions of members who have no seat in a ledger with these heads, until that has come.
+    pub fn ask_until_linked(
+        &mut self,
+        records: &mut Records,
+        mut people: BTreeSet<PersonId>,
+        heads: Vec<UpdateId>,
+    ) {
+        people.retain(|&it| self.seats.stands(it) && !self.is_in_question(it));
+        let seat = |&it: &PersonId| Some((it, self.seats.standing_seat(it)?.generation));
+        let seats = Vec::from_iter(people.iter().filter_map(seat));
+        if !seats.is_empty() {
+            self.ask(records, seats.into_iter());
+            self.unlinked.note(records, heads, people);
         }
     }
 

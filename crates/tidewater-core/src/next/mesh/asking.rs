@@ -175,7 +175,8 @@ fn turn_after_head(
 ) -> Option<Instant> {
     let is_own = common.keys.head.tag().is_none()
         || common.sync.returns.awaits(lead.peer)
-        || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past | Want::Named(_));
+        || matches!(lead.want, Want::Epoch(_) | Want::Updates(_) | Want::Past | Want::Named(_))
+        || matches!(lead.want, Want::Advance(_) | Want::Assent(_));
     (!is_own).then_some(())?;
     let (mesh, peer) = (&mut common.mesh, lead.peer);
     let is_paired = super::seconds::are_paired(cx, mesh, peer);
