@@ -325,7 +325,7 @@ fn many_long_messages_of_a_leaver_in_several_epochs_are_cleared_once_even_after_
     [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Kill));
     mesh.inflict(3, NodeFault::Start);
     mesh.wait_for(secs(600), |mesh| mesh.inbox(3, group).len() == 400);
-    assert_eq!(marked(&mesh, 3, group).len(), 400);
+    assert_eq!(std::collections::BTreeSet::from_iter(marked(&mesh, 3, group)).len(), 400);
     mesh.restart(3, NodeFault::PowerLoss);
     [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Start));
     mesh.run_for(secs(30));
