@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{DeliveryState, Happening},
+    api::{Content, DeliveryState, Error, Happening},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -50,7 +50,13 @@ fn a_returner_talks_with_the_members_of_today_before_its_ledger_has_come() {
     let (mut mesh, group) = after_a_change_of_members();
     let id = mesh.send(AWAY, group, "back");
     mesh.wait_for(secs(10), |mesh| mesh.inbox(4, group) == ["back"]);
-    mesh.send(4, group, "welcome");
+    // On such a radio, a member is busy while it sends a page of the ledger.
+    let content = Content { text: "welcome".to_owned(), ..Content::default() };
+    while mesh.call(4, |node, now| node.send(now, group, content.clone(), None))
+        == Some(Err(Error::Busy))
+    {
+        mesh.run_for(secs(1));
+    }
     mesh.wait_for(secs(3), |mesh| mesh.inbox(AWAY, group) == ["welcome"]);
     assert!(!has_ledger(&mesh, group) && mesh.agree(group, [0, 1, AWAY, 4]));
     assert_eq!(member(&mesh, AWAY, group, 4).name, member(&mesh, 0, group, 4).name);

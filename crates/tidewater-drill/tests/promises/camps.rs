@@ -206,18 +206,18 @@ fn a_member_who_loses_its_disk_in_a_schism_hears_the_other_side_and_sends() {
 /// Each of the other side is heard only once its long ledger has been fetched and judged.
 #[test]
 fn a_member_who_lost_its_disk_in_a_long_split_has_heard_everyone_ten_seconds_after_the_heal() {
-    hears_everyone_after_a_long_split(Script::remove);
+    hears_everyone_after_a_long_split(Script::remove, 3);
 }
 
 #[test]
 #[should_panic(expected = "is still listening")]
 fn known_issue_a_member_who_lost_its_disk_in_a_long_schism_has_heard_everyone_ten_seconds_after_the_heal()
  {
-    hears_everyone_after_a_long_split(Script::remove_for_cause);
+    hears_everyone_after_a_long_split(Script::remove_for_cause, 30);
 }
 
-fn hears_everyone_after_a_long_split(remove: Remove) {
-    for seed in 1..=3 {
+fn hears_everyone_after_a_long_split(remove: Remove, seeds: u64) {
+    for seed in 1..=seeds {
         let link = LinkKeys { loss: Some(0.05), ..crate::reference_link() };
         let (mut mesh, group) = settled_on(Script::start_with(seed, 14, link), 2);
         mesh.partition([0, 1].map(|side| NodeSet::from_iter((side..14).step_by(2))));
