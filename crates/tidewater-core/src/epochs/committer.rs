@@ -127,7 +127,8 @@ pub(crate) fn delay(trip: Duration, rank: usize) -> Duration {
     let steps = (1.0 + rank as f32).log2();
     // Where the last could not wait for so many steps, the first few are the ones to keep whole.
     let most = tuning::LAST_TURN.mul_f32((steps / (MAX_MEMBERS as f32).log2()).sqrt());
-    tuning::RANK_STEP.at(trip).mul_f32(steps).min(most)
+    // But no commit spreads in under two round trips, and behind a queue each rival lengthens those.
+    tuning::RANK_STEP.at(trip).mul_f32(steps).min(most).max(trip.mul_f32(2.0 * steps))
 }
 
 #[cfg(test)]

@@ -24,6 +24,8 @@ pub struct Turns(pub Place, pub [Waiting; CLASSES.len()]);
 struct Line {
     peers: BTreeSet<(u64, PersonId)>,
     bytes: usize,
+    /// About the most datagrams that it has held since it was last empty.
+    longest: usize,
 }
 
 /// A peer's turn, and about how many datagrams wait behind it.
@@ -59,6 +61,8 @@ impl Lines {
                 let line = self.lines.entry((new.0, class)).or_default();
                 line.peers.insert((ticket, person));
                 line.bytes += bytes;
+                let length = line.peers.len().max(line.bytes / tuning::SAFE_BYTES);
+                line.longest = line.longest.max(length);
             }
         }
     }
@@ -114,7 +118,7 @@ impl Lines {
     }
 
     fn turn(&self, person: PersonId, place: Place, class: Class) -> Turn {
-        let count = |line: &Line| line.peers.len().max(line.bytes / tuning::SAFE_BYTES) - 1;
+        let count = |line: &Line| line.longest - 1;
         Turn { person, class, waiting: self.lines.get(&(place, class)).map_or(0, count) }
     }
 }

@@ -87,6 +87,8 @@ pub enum Class {
     Fetch,
     /// Keys and removals.
     Keys,
+    /// Digests of keys. Each replaces the last, and sets off requests, so behind a queue fewer are better.
+    Rumour,
     /// Messages that their sender has marked so.
     Urgent,
     /// Other new messages, and receipts.
@@ -99,9 +101,10 @@ pub enum Class {
     Bulk,
 }
 
-const CLASSES: [Class; 7] = [
+const CLASSES: [Class; 8] = [
     Class::Fetch,
     Class::Keys,
+    Class::Rumour,
     Class::Urgent,
     Class::Live,
     Class::Request,
@@ -110,9 +113,9 @@ const CLASSES: [Class; 7] = [
 ];
 
 impl Class {
-    /// Only a push is repaired as soon as its way allows. The rest comes in crowds, after a heal.
+    /// Only pushes and rumours are repaired as soon as their way allows. The rest comes in crowds, after a heal.
     fn leisure(self) -> usize {
-        if matches!(self, Class::Keys | Class::Urgent | Class::Live) { 0 } else { 2 }
+        if (Class::Keys..=Class::Live).contains(&self) { 0 } else { 2 }
     }
 }
 
@@ -305,8 +308,11 @@ impl<T: Clone> Net<T> {
     }
 
     /// Queues a frame for a peer who has been located.
-    pub fn send(&mut self, now: Instant, to: PersonId, outgoing: Outgoing<T>) {
+    pub fn send(&mut self, now: Instant, to: PersonId, mut outgoing: Outgoing<T>) {
         self.set_time(now);
+        if outgoing.is_digest && outgoing.class == Class::Keys {
+            outgoing.class = Class::Rumour;
+        }
         // What can wait leaves room for what can't.
         let room = tuning::MOST_QUEUED_BYTES >> u8::from(outgoing.class > Class::Live);
         let Some(peer) = self.table.get(to).filter(|_| self.table.totals.held < room) else {
@@ -321,7 +327,7 @@ impl<T: Clone> Net<T> {
         let is_first = outgoing.is_vital && outgoing.class == Class::Keys;
         let ticket = if is_first { self.ticket } else { lines::LATER + self.ticket };
         self.ticket += outgoing.bytes.len() as u64 + 1;
-        self.table.change(to, |peer, _| peer.enqueue(now, ticket, outgoing));
+        self.table.change(to, |peer, shared| peer.enqueue(shared, ticket, outgoing));
     }
 
     /// Drops the frames that are stale, given their peers, tokens and ages, and tells nobody.

@@ -127,7 +127,9 @@ impl Relay {
         let bytes = forward.datagram.len() + tuning::FORWARDING_HEADER_BYTES;
         // What is forwarded takes no room in a window, so it must yield to a queue, or a hub's radio
         // would stay full of others' datagrams and its own frames would never get out.
-        let is_congested = table.shared.ways.is_congested(now, Place::Home);
+        let next = forward.ahead.first().and_then(|&it| table.find(it));
+        let place = next.map_or(Place::Home, |it| it.lane(&table.shared.ways));
+        let is_congested = table.shared.ways.is_congested(now, place);
         let weight = if is_congested { tuning::CONGESTED_FORWARDING_WEIGHT } else { 1 };
         let is_allowed = table.change(from, |peer, _| peer.forwarding.take(now, bytes))
             == Some(true)
@@ -137,7 +139,7 @@ impl Relay {
         };
         let (me, known) = (self.me, table.find(next));
         let fits = |ahead: &Vec<Hop>| is_sound(&[&forward.behind[..], &[me], ahead].concat());
-        if let Some(peer) = known.filter(|peer| is_open(peer)) {
+        if let Some(peer) = known.filter(|it| is_open(it) && !table.shared.ways.is_silent(place)) {
             let path = peer.route.hops().map_or(vec![next], <[Hop]>::to_vec);
             return Some([&path, rest].concat()).filter(fits).into_iter().collect();
         }

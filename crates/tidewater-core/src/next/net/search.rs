@@ -11,6 +11,7 @@ use super::{
     relay,
     route::{Hop, Way},
     tuning,
+    ways::Errand,
 };
 use crate::{ids::PersonId, time::Instant};
 
@@ -298,8 +299,9 @@ impl<T: Clone> Net<T> {
         let is_busy = !peer.is_idle() && !peer.route.is_relayed() && !peer.record.is_silent;
         let direct = peer.route.direct().filter(|_| !is_busy);
         let mut ways: Vec<_> = direct.into_iter().chain(peer.route.other_addresses()).collect();
+        // A relay is behind the same queue.
         let choose = || self.relay.choose(now, probe, &self.table, &mut self.search);
-        let relay = probe.is_relayed.then(choose).flatten();
+        let relay = (probe.is_relayed && !is_braked).then(choose).flatten();
         let suggested = self.relay.suggest(now, probe, &self.table, &mut self.search);
         let relays = relay.into_iter().chain(suggested.filter(|&it| Some(it) != relay));
         ways.extend(relays.map(|relay| Way::Relayed(vec![relay, Hop::of(probe.person)])));
@@ -308,6 +310,11 @@ impl<T: Clone> Net<T> {
             if probe.is_own {
                 let (past, next) = peer.route.guide_turns;
                 peer.route.guide_turns = (past + next, 0);
+            }
+            if ways.iter().any(|it| it.hops().is_none())
+                && !shared.ways.admits_try(now, place, Errand::Search, u8::MAX)
+            {
+                ways.retain(|it| it.hops().is_some());
             }
             is_braked.then(|| shared.ways.rest(now, place, Class::Request, 0, 0));
             ways.into_iter().map(|way| peer.try_way(shared, way)).sum()

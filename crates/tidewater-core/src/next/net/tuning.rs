@@ -40,6 +40,8 @@ pub const FIRST_WINDOW: usize = 6;
 pub const SUSPECT_STRIKES: u8 = 2;
 /// Nobody is down sooner, since a processor may stall for a second.
 pub const LEAST_SILENCE: Duration = ms(1200);
+/// Keys are asked after this soon, whatever queue has stood. Several such waits fit in the ten seconds.
+pub const LONGEST_KEY_WAIT: Duration = s(2);
 /// A peer who echoes and answers no opening is given this long, which is more than one who is silent.
 pub const LEAST_USURPATION: Duration = s(6);
 /// Where no queue has shown itself, probes of one peer are no further apart than this.

@@ -224,7 +224,7 @@ impl<T: Clone> Outbox<T> {
             frame.len()
         );
         self.release();
-        (acked.len() == frame.len() && frame.outgoing.class <= Class::Keys).then_some(taken)
+        (acked.len() == frame.len() && frame.outgoing.class <= Class::Rumour).then_some(taken)
     }
 
     /// Queues a piece again, unless it has been lost too often.

@@ -98,6 +98,8 @@ struct Flight {
     is_opening: bool,
     is_direct: bool,
     fate: Fate,
+    /// When it is overdue at the latest, if agreement waits for it.
+    latest: Option<Instant>,
     slot: Slot,
     bytes: usize,
     pieces: Vec<Piece>,
@@ -224,7 +226,8 @@ impl<T: Clone> Peer<T> {
         self.doubt.is_none() && self.due_at().is_none()
     }
 
-    pub fn enqueue(&mut self, now: Instant, ticket: u64, outgoing: Outgoing<T>) {
+    pub fn enqueue(&mut self, shared: &Shared, ticket: u64, outgoing: Outgoing<T>) {
+        let (now, class) = (shared.now, outgoing.class);
         self.is_wanted = true;
         if self.route.way().is_none() {
             return self.outbox.undelivered.extend(outgoing.token);
@@ -234,10 +237,10 @@ impl<T: Clone> Peer<T> {
             self.growth = 0;
         }
         self.outbox.push(now, ticket, outgoing);
-        if self.record.is_silent {
+        if self.record.is_silent || shared.ways.is_silent(self.place(&shared.ways)) {
             self.begin_doubt(now);
         }
-        self.hasten_doubt();
+        self.hasten_doubt(now, class);
     }
 
     /// The lines that it should be waiting in. A peer in doubt holds up nobody else.
@@ -251,7 +254,7 @@ impl<T: Clone> Peer<T> {
                 && self.flying() < self.window()
                 && ways.path(turns.0).is_clear()
             {
-                let keys = ..=Class::Keys as usize;
+                let keys = ..=Class::Rumour as usize;
                 turns.1[keys].copy_from_slice(&self.outbox.waiting()[keys]);
             }
             return turns;
@@ -262,7 +265,10 @@ impl<T: Clone> Peer<T> {
             let room = [CLASSES.len(), Class::Request as usize]
                 .get(self.flying() / self.window())
                 .copied();
-            turns.1[room.unwrap_or(0)..].fill(None);
+            // What keeps being lost may be so for following another into a short queue, so it goes first.
+            let is_unlucky =
+                self.outbox.next().is_some_and(|it| it.losses >= tuning::MOST_LOSSES / 2);
+            turns.1[room.filter(|_| !is_unlucky || self.flying() == 0).unwrap_or(0)..].fill(None);
             if !self.twin.is_empty() {
                 turns.1[Class::Live as usize].get_or_insert((u64::MAX, 0));
             }

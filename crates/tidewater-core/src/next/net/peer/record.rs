@@ -27,7 +27,7 @@ pub struct Record {
     /// When it was last sounded, unless it has been heard since.
     pub sounded_at: Option<Instant>,
     /// When it missed its first try and its last.
-    first_struck_at: Instant,
+    pub first_struck_at: Instant,
     pub struck_at: Instant,
     pub answered_at: Option<Instant>,
 }
@@ -84,12 +84,11 @@ impl Record {
         self.first_struck_at = if self.strikes == 0 { now } else { self.first_struck_at };
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(count), now);
         self.calm_strikes = self.calm_strikes.saturating_add(count * u8::from(!is_congested));
-        self.is_silent |= self.strikes >= patience;
         if self.calm_strikes >> self.pardons.min(2) >= patience + tuning::SUSPECT_STRIKES
             && now - self.first_struck_at
                 >= tuning::LEAST_SILENCE.max(trip * (patience + tuning::SUSPECT_STRIKES).into())
         {
-            self.verdict = Reach::Down;
+            (self.verdict, self.is_silent) = (Reach::Down, true);
         }
     }
 

@@ -13,7 +13,7 @@ use crate::{
         frames::outbox::Piece,
         table::Shared,
         tuning,
-        ways::{Price, Ways},
+        ways::{Errand, Price, Ways},
     },
     time::Instant,
 };
@@ -55,8 +55,11 @@ impl<T: Clone> Peer<T> {
         self.doubt.get_or_insert(fresh);
     }
 
-    pub(super) fn hasten_doubt(&mut self) {
+    pub(super) fn hasten_doubt(&mut self, now: Instant, class: Class) {
         if let Some(doubt) = self.doubt.as_mut().filter(|_| self.record.verdict == Reach::Up) {
+            if class <= Class::Keys {
+                doubt.due_at = doubt.due_at.min(now + tuning::LONGEST_KEY_WAIT / 2);
+            }
             (doubt.probe_at, doubt.is_paid) = (doubt.probe_at.min(doubt.due_at), true);
         }
     }
@@ -76,6 +79,12 @@ impl<T: Clone> Peer<T> {
 
     pub(super) fn may_be_unlucky(&self, ways: &Ways) -> bool {
         self.record.verdict == Reach::Up && self.record.strikes < ways.luck.patience() - 1
+    }
+
+    /// Whether others on its way have answered on time since it has begun to miss its tries.
+    fn is_passed(&self, ways: &Ways) -> bool {
+        let path = ways.path(self.place(ways));
+        path.clear_at() > self.record.first_struck_at && path.is_clear()
     }
 
     fn was_just_heard(&self, now: Instant) -> bool {
@@ -99,6 +108,7 @@ impl<T: Clone> Peer<T> {
         let (is_present, flight) = (self.is_present(now), &mut self.flights[at]);
         // A queue may have shown itself since it left.
         let due_at = shared.ways.due_at(now, flight.slot, self.distance, 0);
+        let due_at = flight.latest.map_or(due_at, |it| it.min(due_at));
         if due_at > now + (now - flight.slot.sent_at) / 8 {
             flight.fate = Fate::Flying(due_at);
             return;
@@ -116,21 +126,30 @@ impl<T: Clone> Peer<T> {
             others.any(|it| it.slot.takes_room() && it.pieces.contains(piece))
         };
         let is_missed = |it: &Piece| self.outbox.lacking(it).is_some() && !is_flying(it);
-        if !slot.takes_room() || !is_opening && !self.flights[at].pieces.iter().any(is_missed) {
+        let pieces = &self.flights[at].pieces;
+        let is_needed = is_opening || pieces.iter().any(is_missed);
+        // What is said anew before each timeout must not keep its peer from ever being missed.
+        let is_replaced =
+            !self.outbox.is_empty() && pieces.iter().all(|it| self.outbox.lacking(it).is_none());
+        if !slot.takes_room() || !is_needed && !is_replaced {
             return;
         }
-        self.flights[at].fate = Fate::Overdue;
-        self.twin.clear();
         // All that were in flight together count as one try.
         if slot.sent_at >= self.record.struck_at && self.record.answered_at <= Some(slot.sent_at) {
             self.strike(shared, 1);
         }
+        if !is_needed {
+            self.record.is_silent.then(|| self.begin_doubt(now));
+            return;
+        }
+        self.flights[at].fate = Fate::Overdue;
+        self.twin.clear();
         let is_lost = !is_opening && number < self.acked;
         let is_cheap = bytes <= MAX_DATAGRAM_BYTES * 2 / 3
             && self.doubt.is_none()
             && self.record.strikes <= 1
             && now - slot.sent_at > self.trip.unwrap_or_default()
-            && shared.ways.is_calm(now, place);
+            && shared.ways.is_worth_a_guess(now, place);
         if is_lost {
             shared.ways.on_lost(slot);
             shared.mtu.on_missed(now, bytes, shared.mtu.latest());
@@ -143,15 +162,31 @@ impl<T: Clone> Peer<T> {
         }
     }
 
+    fn patience(&self, ways: &Ways) -> u8 {
+        // A second hop squares the chance of an answer.
+        let more = if self.route.is_relayed() { 1.0 + ways.luck.calm_losses } else { 1.0 };
+        (f32::from(ways.luck.patience()) * more) as u8
+    }
+
+    /// Calls it silent if it has used up its tries, unless all of those may still stand in one queue. A false
+    /// silence sets off searches, which fill that queue and make more.
+    fn judge(&mut self, Shared { now, ways, .. }: &Shared) {
+        let place = self.place(ways);
+        let queue = (4 * ways.pause(*now, place)).min(tuning::MEMORY / 2)
+            * ways.is_congested(*now, place).into();
+        self.record.is_silent |= self.record.strikes >= self.patience(ways)
+            && (self.is_passed(ways)
+                || *now - self.record.first_struck_at >= ways.sudden_queue() + queue);
+    }
+
     fn strike(&mut self, shared: &Shared, count: u8) {
         let (now, ways, place) = (shared.now, &shared.ways, self.place(&shared.ways));
         let is_alone_in_it = ways.path(place).acked_at() > self.record.struck_at
             && self.record.strikes > tuning::SUSPECT_STRIKES;
-        // A second hop squares the chance of an answer.
-        let more = if self.route.is_relayed() { 1.0 + ways.luck.calm_losses } else { 1.0 };
-        let patience = (f32::from(ways.luck.patience()) * more) as u8;
+        let patience = self.patience(ways);
         let (trip, is_congested) = (shared.usual.round_trip(), ways.may_be_congested(now, place));
         self.record.strike(now, count, (patience, trip), is_congested);
+        self.judge(shared);
         tracing::trace!(
             "strike {:?} {} of {} {:?}",
             self.id,
@@ -173,9 +208,12 @@ impl<T: Clone> Peer<T> {
         if doubt.unanswered > 0 {
             self.strike(shared, std::mem::take(&mut doubt.unanswered));
         }
+        self.judge(shared);
         let unheard = now - self.heard_at.map_or(doubt.since, |at| at.max(doubt.since));
         let is_hopeless = unheard > tuning::MEMORY / 2 + 4 * timeout && self.record.is_silent;
-        if is_hopeless || self.record.is_down() && doubt.rounds > 0 {
+        // Whoever was found down before a queue had shown itself may have been behind that.
+        let tries = if shared.ways.is_congested(now, place) { FREE_PROBES } else { 1 };
+        if is_hopeless && !doubt.is_paid || self.record.is_down() && doubt.rounds >= tries {
             self.outbox.clear();
             doubt.since = now;
             if self.record.is_down() {
@@ -190,29 +228,49 @@ impl<T: Clone> Peer<T> {
             && !self.record.is_silent
             && self.outbox.iter().any(|it| it.is_vital);
         let is_free = (is_relay || self.was_just_heard(now)) && ways.is_calm(now, place);
-        let is_idle = self.record.is_down();
-        let price = match is_idle {
-            true => Price::Knock,
-            false if self.may_be_unlucky(ways) => Price::Probe,
-            false if self.echoed_at.is_some_and(|at| now - at < tuning::MEMORY) => Price::Probe,
-            false => Price::Doubt,
-        };
         doubt.probe_at = ways.rested_at(now, place, class);
         if doubt.probe_at > now {
-        } else if std::mem::take(&mut doubt.is_paid)
-            || ways.pay(now, place, if is_free { Price::Probe } else { price })
-            || is_free && doubt.rounds < FREE_PROBES
-        {
+        } else if self.pay_for_probe(now, ways, &mut doubt, (class, is_free)) {
             doubt.unanswered = self.probe(shared, class, doubt.rounds);
             (doubt.rounds, doubt.refusals) = (doubt.rounds.saturating_add(1), 0);
             let backoff =
                 if is_relay { Duration::ZERO } else { self.backoff(shared, &doubt, timeout) };
-            (doubt.due_at, doubt.probe_at) = (now + timeout, now + timeout + backoff);
+            let is_pressing = class <= Class::Keys && !self.record.is_silent;
+            let most = if is_pressing { tuning::LONGEST_KEY_WAIT } else { Duration::MAX };
+            (doubt.due_at, doubt.probe_at) = (now + timeout, now + (timeout + backoff).min(most));
         } else {
             doubt.refusals += 1;
             doubt.probe_at = now + (timeout * doubt.refusals).min(timeout + tuning::CALM_PROBE_GAP);
         }
         Some(doubt)
+    }
+
+    /// Says whether the next round may go. The first few may be free, and the first for keys is.
+    fn pay_for_probe(
+        &self,
+        now: Instant,
+        ways: &mut Ways,
+        doubt: &mut Doubt,
+        (class, is_free): (Class, bool),
+    ) -> bool {
+        let place = self.place(ways);
+        let price = match self.record.is_down() {
+            _ if is_free => Price::Probe,
+            true => Price::Knock,
+            false if self.may_be_unlucky(ways) => Price::Probe,
+            false if self.echoed_at.is_some_and(|at| now - at < tuning::MEMORY) => Price::Probe,
+            false => Price::Doubt,
+        };
+        let errand = if class <= Class::Rumour { Errand::Keys } else { Errand::Other };
+        let is_there = self.was_just_heard(now) && self.heard_at > Some(doubt.since);
+        let free_rounds = if is_free {
+            FREE_PROBES
+        } else {
+            (class <= Class::Keys && !self.record.is_silent).into()
+        };
+        std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
+            || (is_there || ways.admits_try(now, place, errand, self.record.strikes))
+                && (ways.pay(now, place, price) || doubt.rounds < free_rounds)
     }
 
     /// While nobody there answers it may be a queue, so the tries come ever more seldom. The more is
@@ -225,7 +283,8 @@ impl<T: Clone> Peer<T> {
         if ways.is_congested(now, place) {
             backoff
         } else {
-            backoff.min(tuning::CALM_PROBE_GAP) * u32::from(!self.may_be_unlucky(ways))
+            backoff.min(tuning::CALM_PROBE_GAP * (1 + u32::from(place.is_elsewhere())))
+                * u32::from(!self.may_be_unlucky(ways))
         }
     }
 
@@ -240,7 +299,7 @@ impl<T: Clone> Peer<T> {
             1
         };
         let may_carry =
-            ways.is_calm(now, place) && self.may_be_unlucky(ways) && round < FREE_PROBES;
+            ways.is_worth_a_guess(now, place) && self.may_be_unlucky(ways) && round < FREE_PROBES;
         let count = 1 + (1..count).filter(|_| shared.ways.afford(place)).count() as u8;
         let may_carry = may_carry && shared.ways.afford(place);
         for turn in 1..=count {

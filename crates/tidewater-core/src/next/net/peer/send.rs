@@ -66,7 +66,7 @@ impl<T: Clone> Peer<T> {
         shared.last_frame = frames().next().map(|it| std::sync::Arc::downgrade(&it.bytes));
         // Where much is lost, a loss is likely in some exchange that agreement waits for.
         let has_keys =
-            shared.ways.luck.chance() > 0.25 && frames().any(|it| it.class <= Class::Keys);
+            shared.ways.luck.chance() > 0.25 && frames().any(|it| it.class <= Class::Rumour);
         let is_vital = kind == Kind::First && (has_keys || frames().any(|it| it.is_vital));
         let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
         let parcel = Parcel { way, bytes, kind };
@@ -77,7 +77,11 @@ impl<T: Clone> Peer<T> {
             self.twin = pieces.clone();
         }
         let leisure = usize::from(losses > 0) + if self.growth > 0 { 0 } else { class.leisure() };
-        self.launch(shared, number, &parcel, (true, Some(leisure))).pieces = pieces;
+        let flight = self.launch(shared, number, &parcel, (true, Some(leisure)));
+        flight.pieces = pieces;
+        if let (Fate::Flying(due_at), true) = (&mut flight.fate, class <= Class::Keys) {
+            *due_at = (*due_at).min(*flight.latest.insert(shared.now + tuning::LONGEST_KEY_WAIT));
+        }
         Some(parcel)
     }
 
@@ -147,6 +151,7 @@ impl<T: Clone> Peer<T> {
             is_opening: parcel.kind == Kind::Handshake,
             is_direct,
             fate: due_at.map_or(Fate::WrittenOff, Fate::Flying),
+            latest: None,
             slot,
             bytes,
             pieces: Vec::new(),

@@ -5,17 +5,17 @@ use std::{cell::Cell, rc::Rc};
 use super::*;
 
 /// The first few are behind the pipe.
-const FAR: usize = 8;
-const NODES: usize = 48;
+pub const FAR: usize = 8;
+pub const NODES: usize = 48;
 /// Too thin for their talk by half.
 const THIN_KBIT_S: u64 = 48;
 
-fn crosses(from: usize, to: usize) -> bool {
+pub fn crosses(from: usize, to: usize) -> bool {
     (from < FAR) != (to < FAR)
 }
 
 /// Those behind the pipe have a subnet of their own, if the mesh `is_routed`.
-fn mesh(is_routed: bool) -> Mesh {
+pub fn mesh(is_routed: bool) -> Mesh {
     let mut mesh = Mesh { delay: ms(2), ..Mesh::new(NODES) };
     (0..FAR).for_each(|node| mesh.addresses[node].set_ip([10, 0, is_routed.into(), 1].into()));
     for node in 0..NODES {
@@ -27,12 +27,12 @@ fn mesh(is_routed: bool) -> Mesh {
     mesh
 }
 
-fn lay_pipe(mesh: &mut Mesh, kbit_s: u64, queue: Duration) {
+pub fn lay_pipe(mesh: &mut Mesh, kbit_s: u64, queue: Duration) {
     mesh.shared = Some((Channel::new(kbit_s, queue), Box::new(|from, to, _| crosses(from, to))));
 }
 
 /// Counts the bytes that are offered to the pipe from now on.
-fn meter(mesh: &mut Mesh, is_cut: bool) -> Rc<Cell<usize>> {
+pub fn meter(mesh: &mut Mesh, is_cut: bool) -> Rc<Cell<usize>> {
     let offered = Rc::new(Cell::new(0));
     let count = offered.clone();
     mesh.drops = Box::new(move |from, to, bytes| {
@@ -43,7 +43,7 @@ fn meter(mesh: &mut Mesh, is_cut: bool) -> Rc<Cell<usize>> {
 }
 
 /// Each second, every near node greets a far one and looks for it, and talks with five near ones.
-fn talk(mesh: &mut Mesh, seconds: usize) {
+pub fn talk(mesh: &mut Mesh, seconds: usize) {
     for round in 0..seconds {
         for node in FAR..NODES {
             let far = (node + round) % FAR;
@@ -64,9 +64,7 @@ fn jammed(mesh: &Mesh) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "it is offered too much")]
-fn known_issue_what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however_well_others_answer()
- {
+fn what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however_well_others_answer() {
     for (is_routed, queue) in
         [false, true].into_iter().flat_map(|it| [100, 2000, 8000].map(|queue| (it, ms(queue))))
     {
@@ -81,8 +79,7 @@ fn known_issue_what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however
 }
 
 #[test]
-#[should_panic(expected = "it still stands")]
-fn known_issue_a_queue_of_seconds_on_the_way_to_another_subnet_drains_however_few_each_knows_of() {
+fn a_queue_of_seconds_on_the_way_to_another_subnet_drains_however_few_each_knows_of() {
     for crowd in [300, 10] {
         let mut mesh = mesh(true);
         mesh.nets.iter_mut().for_each(|net| net.set_crowd(crowd));
@@ -109,8 +106,7 @@ fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back() {
 }
 
 #[test]
-#[should_panic(expected = "they see a jam")]
-fn known_issue_the_end_of_a_cut_on_a_link_with_much_jitter_is_no_jam() {
+fn the_end_of_a_cut_on_a_link_with_much_jitter_is_no_jam() {
     let mut mesh = mesh(false);
     (mesh.delay, mesh.jitter) = (ms(20), ms(20));
     talk(&mut mesh, 90);
@@ -132,8 +128,7 @@ fn a_link_that_only_loses_much_is_no_jam() {
 }
 
 #[test]
-#[should_panic(expected = "they see a jam")]
-fn known_issue_one_peer_who_answers_late_is_no_jam() {
+fn one_peer_who_answers_late_is_no_jam() {
     let mut mesh = mesh(false);
     mesh.radios[0] = Channel::new(4, s(8));
     for _ in 0..20 {
@@ -158,8 +153,7 @@ fn a_fetch_of_keys_that_was_lost_does_not_wait_for_the_brake() {
 }
 
 #[test]
-#[should_panic(expected = "it is offered too much")]
-fn known_issue_what_all_offer_a_silent_subnet_falls_from_the_start_however_well_others_answer() {
+fn what_all_offer_a_silent_subnet_falls_from_the_start_however_well_others_answer() {
     let mut mesh = mesh(true);
     lay_pipe(&mut mesh, 200, s(8));
     let offered = meter(&mut mesh, false);

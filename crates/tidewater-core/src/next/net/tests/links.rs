@@ -189,6 +189,18 @@ fn acks_that_were_held_up_neither_stretch_the_usual_round_trip_nor_put_off_later
 }
 
 #[test]
+fn a_peer_is_missed_though_each_frame_for_it_is_replaced_before_its_timeout() {
+    let mut mesh = familiar();
+    mesh.cut(|_, _| true);
+    for _ in 0..30 {
+        let hello = Outgoing { class: Class::Request, subject: Some(1), ..outgoing(vec![1]) };
+        mesh.send_with(0, 1, hello);
+        mesh.run(ms(100));
+    }
+    assert!(mesh.nets[0].is_silent(mesh.ids[1]));
+}
+
+#[test]
 fn a_long_transfer_on_a_fast_link_does_not_put_off_the_next_retry() {
     let mut mesh = Mesh::new(2);
     mesh.delay = ms(1);

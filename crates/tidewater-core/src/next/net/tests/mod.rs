@@ -8,6 +8,7 @@ mod links;
 mod paths;
 mod stalls;
 mod streams;
+mod subnets;
 
 use std::collections::BTreeMap;
 
@@ -63,6 +64,8 @@ struct Mesh {
     delay: Duration,
     jitter: Duration,
     loss: f64,
+    /// What datagrams arrive with, if the system says.
+    ttl: Option<u8>,
     drops: Rule,
     /// For each node, the period at which it wakes for its datagrams, and whether they wait in its socket.
     naps: Vec<(Duration, bool)>,
@@ -94,6 +97,7 @@ impl Mesh {
             delay: ms(10),
             jitter: ms(0),
             loss: 0.0,
+            ttl: None,
             drops: Box::new(|_, _, _| false),
             naps: vec![Default::default(); count],
             radios: vec![Channel::new(100_000, ms(500)); count],
@@ -207,7 +211,8 @@ impl Mesh {
                 Step::Wake(_) => {}
                 Step::Cross(from, to, bytes) => self.cross(from, to, bytes),
                 Step::Arrive(from, to, bytes, waited) => {
-                    let arrival = crate::Arrival { waited, ..self.addresses[from].into() };
+                    let arrival =
+                        crate::Arrival { waited, ttl: self.ttl, ..self.addresses[from].into() };
                     self.nets[to].receive_as(at, arrival, &bytes);
                     self.wake(to, at);
                 }

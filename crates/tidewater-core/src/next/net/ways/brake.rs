@@ -10,7 +10,7 @@ use crate::time::Instant;
 const WAKING: Seconds = 0.15;
 /// A shorter one is none.
 const LEAST: Seconds = 0.002;
-/// The least of a pause that one ack leaves.
+/// What one ack leaves of a pause, if it follows the last at once.
 const EASING: f32 = 0.6;
 
 #[derive(Clone, Copy, Default)]
@@ -40,7 +40,8 @@ impl Brake {
 
     /// An ack has met this queue, or a neighbour says that its own have.
     pub fn on_queue(&mut self, now: Instant, queue: Seconds) {
-        (self.pause, self.set_at) = (queue.max(self.proven_pause(now) * EASING), now);
+        let kept = EASING * (-age(now, self.set_at)).exp2();
+        (self.pause, self.set_at) = (queue.max(self.proven_pause(now) * kept), now);
         self.is_precaution &= queue == 0.0;
     }
 

@@ -15,6 +15,8 @@ const SPAN: f32 = 40.0;
 /// What each person who is known adds to the longest guess. A few can't fill a link by their repeats, and
 /// their bad links look much like full ones.
 const FOR_EACH_PERSON: Seconds = 0.008;
+/// So many can bring the toll to 1 by such losses, and so many by those that it can't.
+const CROWDS: (f32, f32) = (45.0, 12.0);
 
 /// A mean of the latest samples, and how many those are.
 #[derive(Clone, Copy)]
@@ -62,14 +64,20 @@ impl Luck {
         (self.failures[1].0, self.runs[0].0)
     }
 
-    /// How many times the first tries it takes for an answer that the worst of luck would.
-    pub(super) fn overload(&self) -> f32 {
-        (0.97 - WORST_LUCK) / (1.0 - self.failures[0].0)
+    /// Whether more first tries fail than the worst of luck explains.
+    pub(super) fn is_past_chance(&self) -> bool {
+        let Mean(share, count) = self.failures[0];
+        share > WORST_LUCK + 0.8 / count.sqrt()
     }
 
     /// The longest queue that is made of losses which chance might explain.
     pub(super) fn longest_guess(&self) -> Seconds {
         self.crowd as f32 * FOR_EACH_PERSON
+    }
+
+    /// The same for the toll.
+    pub(super) fn highest_toll(&self) -> Seconds {
+        (self.crowd as f32 / if self.is_past_chance() { CROWDS.1 } else { CROWDS.0 }).powi(2)
     }
 
     /// How many tries in a row must fail for a peer to be silent.

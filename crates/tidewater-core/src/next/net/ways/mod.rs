@@ -7,10 +7,10 @@
 //! | `path` | One way, which is made of those below. |
 //! | `trips`, `spell` | Its round trip, and whether a delay is a queue or a longer route. |
 //! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
-//! | `queues` | Its queue, by delay and by loss. |
+//! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
 //! | `luck` | What is lost by chance. |
 //! | `hints` | What neighbours have met. |
-//! | `brake`, `pace` | How little is sent behind a queue, and into silence. |
+//! | `brake`, `pace`, `silence` | How little is sent behind a queue, and into silence. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
@@ -23,7 +23,9 @@ mod path;
 mod places;
 mod queues;
 mod rate;
+mod silence;
 mod spell;
+mod toll;
 mod trips;
 mod window;
 
@@ -40,6 +42,8 @@ use path::{Path, Sample};
 use places::Places;
 pub use places::{Label, Place};
 use queues::{Exit, HALF_LIFE};
+pub use silence::Errand;
+use silence::Silence;
 use spell::Spell;
 
 use super::tuning;
@@ -51,6 +55,8 @@ type Seconds = f32;
 const CALM: Seconds = 0.015;
 /// From this pause on, a queue may explain a silence.
 const CONGESTED: Seconds = 0.06;
+/// One burst can make a queue this long before any ack tells of it.
+const SUDDEN_QUEUE: Seconds = 0.7;
 /// No run of losses by chance lasts longer than this, and so many round trips.
 const OUTAGE: (Seconds, f32) = (2.0, 12.0);
 /// The least timeouts, by how much leisure there is, whatever is estimated.
@@ -108,10 +114,14 @@ pub struct Ways {
     pace: Pace,
     pub started_at: Option<Instant>,
     woke_at: Instant,
+    /// When any silent way was last tried.
+    tried_at: Instant,
+    /// Of all ways abroad together.
+    silence: Silence,
     /// When anyone at home last answered promptly.
     prompt_at: Instant,
-    /// When the latest that was so answered had left.
-    passed_at: Instant,
+    /// When the latest that was so answered had left, and where in its burst.
+    passed: (Instant, u64),
     /// The least round trip that a neighbour has last told of.
     heard_least: Seconds,
 }
@@ -189,6 +199,12 @@ impl Ways {
     ) {
         let path = self.paths.entry(slot.place).or_default();
         path.window.land(*slot);
+        if slot.sent_at >= path.acked_at() {
+            path.silence.on_miss(slot.sent_at, distance.lost == 0);
+        }
+        if slot.place.is_elsewhere() && slot.sent_at >= self.exit.acked_at {
+            self.silence.on_miss(slot.sent_at, distance.lost == 0);
+        }
         if is_present {
             path.on_miss(now, (distance.lost == 0).then_some(slot.sent_at), &self.luck);
         }
@@ -205,6 +221,7 @@ impl Ways {
         was_away: bool,
     ) {
         let misses = f32::from(std::mem::take(&mut distance.lost)) - f32::from(slot.is_counted);
+        self.on_heard(now, home);
         if slot.sent_at < self.woke_at {
             return;
         }
@@ -213,14 +230,14 @@ impl Ways {
         let is_prompt = self.path(home).trips.is_prompt(bare);
         let is_outage = misses > 0.0 && age(now, distance.lost_since) > OUTAGE.0 + OUTAGE.1 * trip;
         // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
-        let is_telling =
-            !(matches!(home, Place::Relayed(_)) || (was_away || is_outage) && is_prompt);
+        let is_telling = !(matches!(home, Place::Relayed(_))
+            || (was_away || is_outage) && self.path(home).lateness(bare) < 1.0);
         let misses = slot.misses.filter(|_| is_telling).map(|it| misses.clamp(0.0, it.into()));
         let sample = Sample { slot, trip, misses, is_prompt };
         let is_mixed = home == Place::Home && !self.places.is_routed;
         let place = if is_mixed { self.sort(now, distance, sample) } else { home };
         if is_prompt && home == Place::Home {
-            (self.prompt_at, self.passed_at) = (now, self.passed_at.max(slot.sent_at));
+            (self.prompt_at, self.passed) = (now, self.passed.max((slot.sent_at, slot.end)));
         }
 
         let nearest = self.path(Place::Home).trips.shortest();
@@ -233,9 +250,10 @@ impl Ways {
         let delay = path.delay(sample);
         path.on_ack(now, sample, &self.luck);
         let (queue, pause, least) = (path.met, path.brake.pause(now), path.trips.least);
+        let toll = path.toll.at(now);
         let (luck, rate) = (self.luck.calm_losses, 8e-3 / path.rate.byte_time);
         tracing::trace!(
-            "{place:?} trip {trip:.3} pause {pause:.3} luck {luck:.2} least {least:.3} kbit/s {rate:.0}"
+            "{place:?} trip {trip:.3} pause {pause:.3} toll {toll:.3} luck {luck:.2} least {least:.3} kbit/s {rate:.0}"
         );
 
         // Only at home is it sure that the least round trip has met no queue. A slow pace may hide one.
@@ -264,7 +282,13 @@ impl Ways {
         if surplus < STRAY / 2.0 + home.gauge.queue.at(now) {
             distance.strays /= 2;
         } else if surplus > STRAY && is_alone {
-            distance.stray(self.passed_at > sample.slot.sent_at);
+            distance.stray(
+                self.passed
+                    > (
+                        sample.slot.sent_at,
+                        if sample.slot.end == 0 { u64::MAX } else { sample.slot.end },
+                    ),
+            );
         }
         let place = if was_astray || distance.is_astray() { Place::Astray } else { Place::Home };
         self.on_relabelled(Place::Home, place);
@@ -324,6 +348,11 @@ impl Ways {
             + self.pause(now, place)
     }
 
+    /// The queue that may stand with no sign of it yet. A few can't make a long one.
+    pub fn sudden_queue(&self) -> Duration {
+        span(SUDDEN_QUEUE.min(self.luck.longest_guess()))
+    }
+
     pub fn pause(&self, now: Instant, place: Place) -> Duration {
         span(self.braking(now, place, Brake::pause))
     }
@@ -337,6 +366,13 @@ impl Ways {
             && path.rate.busy_for(now) < 10.0 * CALM + path.trips.length()
     }
 
+    /// Whether what is overdue had better be repeated than asked after. The way abroad may be thin, and
+    /// have been filled just now, so there that takes a long way or much loss.
+    pub fn is_worth_a_guess(&self, now: Instant, place: Place) -> bool {
+        let is_dear_to_ask = self.path(place).trips.least > FLOORS[0] / 2.0 || self.luck.is_bad();
+        self.is_calm(now, place) && (!place.is_abroad() || is_dear_to_ask && !self.is_silent(place))
+    }
+
     /// Whether a queue may explain a silence there.
     pub fn is_congested(&self, now: Instant, place: Place) -> bool {
         self.braking(now, place, Brake::proven_pause) > CONGESTED
@@ -344,7 +380,9 @@ impl Ways {
 
     /// The same, and neither chance, a cut nor a longer route can explain that.
     pub fn is_jammed(&self, now: Instant, place: Place) -> bool {
-        [place, Place::Home].into_iter().any(|it| self.path(it).sure.pause(now) > CONGESTED)
+        [place, Place::Home]
+            .into_iter()
+            .any(|it| self.path(it).sure.pause(now) + self.path(it).toll.at(now) > CONGESTED)
     }
 
     /// The same, or one has just stood, or may have been taken for a longer route. A wrong guess must cost only time.

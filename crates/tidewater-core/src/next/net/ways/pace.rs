@@ -13,8 +13,14 @@ const ALLOWANCE: (f32, f32) = (150.0, 3.0);
 /// Between knocks at a place abroad that has given no prompt answer since.
 const KNOCK_GAP: Seconds = 0.25;
 const LONGEST_REST: Seconds = 4.0;
-/// The share of their rests that messages and long answers keep on a way abroad.
+/// The share of its rests that backlog keeps on a way abroad, where one carries it for many.
 const ABROAD: f32 = 0.25;
+/// A line of messages takes this times the cube of the pressure, and at most so long.
+const STEEP: (f32, Seconds) = (12.0, 24.0);
+/// What can wait rests for so many times a queue.
+const YIELDING: f32 = 3.0;
+/// Keys rest for this share of the pressure, and more once that is high.
+const KEYS: f32 = 0.13;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Price {
@@ -43,8 +49,7 @@ impl Path {
 impl Ways {
     /// When a first send of this class may go there. None while the window is full.
     pub fn opens_at(&self, now: Instant, place: Place, class: Class) -> Option<Instant> {
-        let has_more_room = class <= Class::Keys;
-        Some(self.path(place).opens_at(has_more_room)?.max(self.rested_at(now, place, class)))
+        Some(self.path(place).opens_at(class)?.max(self.rested_at(now, place, class)))
     }
 
     /// When anything of this class may. Messages rest for each place apart, since few send them abroad
@@ -58,36 +63,39 @@ impl Ways {
             _ if place == Place::Strangers => self.path(place).rest,
             _ => self.pace.rests[class as usize],
         };
-        if until <= now { now } else { until.min(since + 8 * self.pause(now, place)).max(now) }
+        let pause = || self.pause(now, place) + span(self.path(place).toll.at(now));
+        // A rest is for the sake of a queue, so it ends once the datagram before it has met none.
+        let is_free = self.path(place).free_at >= Some(since);
+        if until <= now || is_free { now } else { until.min(since + 8 * pause()).max(now) }
     }
 
     /// Behind a queue each class pauses after each datagram: keys least, and the others the less the
     /// more datagrams are `waiting`, since whoever serves many needs a larger share.
     pub fn rest(&mut self, now: Instant, place: Place, class: Class, bytes: usize, waiting: usize) {
-        let pause = match class >= Class::Request {
-            true => self.braking(now, place, Brake::pause),
-            false => self.path(place).sure.pause(now).max(self.path(Place::Home).sure.pause(now)),
-        };
+        let sure = self.path(place).pressure(now).max(self.path(Place::Home).pressure(now));
+        let pause = self.braking(now, place, Brake::pause).max(sure);
         // What has left during a rest, as a survey's knocks do, must not put off the rest of its class for ever.
         if pause == 0.0 || self.rested_at(now, place, class) > now {
             return;
         }
         let (size, waiting) = ((bytes.max(300) + 300) as f32 / 600.0, waiting.min(48) as f32);
-        // A short pause may be a false alarm, which must not starve the backlog. A long queue
-        // must not stand at all, since agreement takes several round trips.
-        let gravity = pause / (pause + 14.0 * CALM) * (1.0 + pause);
-        let factor = match class {
-            Class::Keys => 0.3 / (2.0 + waiting),
-            Class::Fetch => 0.2,
-            Class::Urgent | Class::Live => 2.5 * gravity / (2.0 + waiting),
-            Class::Request => 3.0 * gravity / (1.0 + waiting / 8.0),
-            Class::Backlog | Class::Bulk => 7.0 * gravity / (1.0 + waiting / 8.0),
+        // Messages go on through a burst, and yield to keys once an overload lasts.
+        let steep = (STEEP.0 * sure.powi(3)
+            + 0.0 * (self.path(place).sure.pause(now) - 0.2).max(0.0))
+        .min(STEEP.1);
+        let gentle = KEYS * sure * (1.0 + sure);
+        // A short pause may be a false alarm, which must not starve anything.
+        let yielding = |pause: Seconds| YIELDING * pause * pause / (pause + 10.0 * CALM);
+        let proven = self.braking(now, place, Brake::proven_pause).max(sure);
+        let gap = match class {
+            Class::Keys => gentle / (1.0 + waiting),
+            Class::Fetch => gentle / (1.0 + waiting / 2.0),
+            Class::Rumour => yielding(proven) / (1.0 + waiting / 8.0),
+            Class::Urgent | Class::Live => steep / (1.0 + waiting),
+            _ => (yielding(pause) + steep) / (1.0 + waiting / 8.0),
         };
-        let is_carried =
-            matches!(class, Class::Urgent | Class::Live | Class::Backlog | Class::Bulk)
-                || class == Class::Request && bytes > crate::net::tuning::SAFE_BYTES;
-        let factor = factor * if is_carried && place != Place::Home { ABROAD } else { 1.0 };
-        let rest = (now, now + span((pause * size * factor).min(LONGEST_REST)));
+        let gap = if class >= Class::Backlog && place != Place::Home { gap * ABROAD } else { gap };
+        let rest = (now, now + span((gap * size).min(LONGEST_REST)));
         match class {
             Class::Urgent | Class::Live => self.path_mut(place).rest = rest,
             _ if place == Place::Strangers => self.path_mut(place).rest = rest,
@@ -98,7 +106,7 @@ impl Ways {
     /// Whether a knock may go there, however it is paced. Hundreds may miss the same few people at once,
     /// so a place abroad that answers nothing gets few.
     pub fn admits_knock(&mut self, now: Instant, place: Place) -> bool {
-        if !matches!(place, Place::Label(_) | Place::Subnet(_)) {
+        if !place.is_elsewhere() {
             return true;
         }
         let (at_once, path) = (f32::from(self.luck.patience()), self.path_mut(place));

@@ -6,17 +6,24 @@ use super::{
     CALM, CONGESTED, Seconds, Slot, age,
     brake::Brake,
     luck::Luck,
-    queues::{Gauge, HALF_LIFE, LONGEST_QUEUE, Overflow},
+    queues::{Gauge, HALF_LIFE, LONGEST_QUEUE},
     rate::{LEADS, Rate},
+    silence::Silence,
     span,
     spell::{Delay, suspicion},
+    toll::{Sign, Toll},
     trips::{DOUBT, Trips},
     window::Window,
 };
-use crate::{net::tuning, time::Instant};
+use crate::{
+    net::{Class, tuning},
+    time::Instant,
+};
 
 /// The longest queue that a hush is taken for.
 const LONGEST_HUSH: Seconds = 0.5;
+/// A queue brakes what presses at once, as this share of it would if it were toll.
+const QUEUE_SHARE: f32 = 0.15;
 
 /// What one answer has shown.
 #[derive(Clone, Copy)]
@@ -34,8 +41,11 @@ pub struct Path {
     pub(super) rate: Rate,
     pub(super) window: Window,
     pub(super) gauge: Gauge,
-    overflow: Overflow,
-    /// The queue that the last ack has met, with what the losses stand for.
+    pub(super) toll: Toll,
+    /// When the latest datagram left that has met no queue.
+    pub(super) free_at: Option<Instant>,
+    pub(super) silence: Silence,
+    /// The queue that the last ack has met, with the toll.
     pub(super) met: Seconds,
     /// Whether it was surely none. One that is late after that may be jitter.
     was_clear: bool,
@@ -45,7 +55,7 @@ pub struct Path {
     hush: (u8, Instant),
     /// For what can wait, which heeds every sign of a queue.
     pub(super) brake: Brake,
-    /// For what presses, which heeds only what neither a longer route nor chance can explain.
+    /// For what presses, which heeds only the toll, and the queue that no longer route can explain.
     pub(super) sure: Brake,
     /// When a message last left while it was braked, and when the next may.
     pub(super) rest: (Instant, Instant),
@@ -77,6 +87,10 @@ impl Path {
         self.met == 0.0
     }
 
+    pub fn clear_at(&self) -> Instant {
+        self.gauge.clear_at
+    }
+
     pub fn acked_at(&self) -> Instant {
         self.gauge.queue.1
     }
@@ -90,6 +104,18 @@ impl Path {
     /// A round trip without that.
     pub(super) fn bare(&self, slot: Slot, trip: Seconds) -> Seconds {
         trip - self.own_time(slot.ahead, slot.bytes)
+    }
+
+    /// From 0 for a bare round trip that is prompt, to 1 for one that no jitter explains.
+    pub(super) fn lateness(&self, bare: Seconds) -> f32 {
+        let (least, spread) = (self.trips.least, self.trips.spread().min(self.trips.least));
+        let (prompt, range) = (least + spread * 0.35 + CALM * 0.8, spread * 0.5 + CALM * 0.8);
+        ((bare - prompt) / range).clamp(0.0, 1.0)
+    }
+
+    /// How much what presses is braked.
+    pub(super) fn pressure(&self, now: Instant) -> Seconds {
+        self.toll.at(now) + self.sure.pause(now) * QUEUE_SHARE
     }
 
     /// Whether its least round trip has been borne out or revised since then.
@@ -115,9 +141,9 @@ impl Path {
     }
 
     /// When the next datagram may leave. None while the window is full.
-    pub(super) fn opens_at(&self, has_more_room: bool) -> Option<Instant> {
+    pub(super) fn opens_at(&self, class: Class) -> Option<Instant> {
         let most_bytes = 2.0 * self.trips.longest() / self.rate.byte_time;
-        let is_open = self.window.is_open(most_bytes, has_more_room);
+        let is_open = self.window.is_open(most_bytes, class);
         is_open.then(|| self.rate.opens_at(self.trips.length()))
     }
 }
@@ -139,7 +165,7 @@ impl Path {
     pub(super) fn raise(&mut self, rise: Seconds) {
         self.trips.raise(rise);
         self.gauge.clear();
-        (self.met, self.brake, self.sure) = Default::default();
+        (self.met, self.toll, self.brake, self.sure) = Default::default();
     }
 
     pub(super) fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
@@ -164,6 +190,7 @@ impl Path {
     /// Someone has answered who was slow for a reason of its own, or of this node's.
     pub(super) fn on_untimed(&mut self) {
         self.hush.0 = 0;
+        self.silence = Default::default();
         self.earn(true);
     }
 
@@ -180,15 +207,27 @@ impl Path {
         let bare = self.bare(slot, trip);
         self.trips.add(now, (trip, bare), !slot.is_in_train());
         let rise = self.trips.spell.add(now, self.delay(sample), luck);
-        self.overflow.add(age(now, self.acked_at()), misses, is_prompt, luck);
-        let overflow = self.overflow.queue(luck, self.suspicion());
         let queue = self.gauge.add(now, (self.trips.surplus(bare) - CALM).max(0.0));
-        let sure = queue.min(bare - self.trips.longest() - CALM).max(0.0) + overflow;
-        (self.met, self.hush.0) = ((queue + overflow).min(LONGEST_QUEUE), 0);
+        // What all of the latest acks have met may be the route's own.
+        let sure = queue.min(bare - self.trips.longest() - CALM).max(0.0);
+        // The time for a byte is learned in the same queues, so one datagram's own is not taken off.
+        let lateness = self.lateness(bare + self.own_time(0.0, slot.bytes));
+        let is_dropped = luck.is_past_chance() && misses > Some(0.0);
+        let (lateness, weight) = if is_dropped { (1.0, 1.0) } else { (lateness, self.suspicion()) };
+        let loss = misses.map_or(0.0, |it| it.min(1.0) - luck.chance()) * weight;
+        self.toll.add(now, Sign { lateness, queue: sure, loss }, luck);
+        let toll = self.toll.at(now);
+        (self.met, self.hush.0) = ((queue + toll).min(LONGEST_QUEUE), 0);
 
         self.brake.on_queue(now, self.met);
-        self.sure.on_queue(now, sure.min(self.met));
-        self.window.on_ack(sure, u8::from(is_clear) + u8::from(is_prompt && !slot.is_in_train()));
+        self.sure.on_queue(now, sure);
+        if lateness < 0.5 {
+            self.free_at = self.free_at.max(Some(slot.sent_at));
+        }
+        self.window.on_ack(
+            sure + toll * lateness,
+            u8::from(is_clear) + u8::from(is_prompt && !slot.is_in_train()),
+        );
         self.earn(self.met == 0.0);
         if self.met > CONGESTED {
             self.doubted_until = self.doubted_until.max(now + span(HALF_LIFE));

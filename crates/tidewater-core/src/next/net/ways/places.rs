@@ -26,6 +26,11 @@ impl Place {
     /// One of which nothing is known but what holds for all.
     pub const ANYWHERE: Place = Place::Subnet(u64::MAX);
 
+    /// Whether it is known to lie behind other links.
+    pub fn is_elsewhere(self) -> bool {
+        matches!(self, Place::Label(_) | Place::Subnet(_))
+    }
+
     /// Whether its answers tell of the way out of this node's own.
     pub(super) fn is_abroad(self) -> bool {
         !matches!(self, Place::Home | Place::Relayed(_) | Place::Strangers)

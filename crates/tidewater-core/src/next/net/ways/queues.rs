@@ -1,6 +1,6 @@
-//! Gauges of a queue: by its delay, by its losses, and where it stands.
+//! Gauges of a queue: how long it is, and where it stands.
 
-use super::{Place, Seconds, age, brake::Brake, luck::Luck};
+use super::{Place, Seconds, age, brake::Brake};
 use crate::time::Instant;
 
 /// Without news a queue is taken to halve in this time. No older ack is compared with a new one.
@@ -8,10 +8,6 @@ pub const HALF_LIFE: Seconds = 2.0;
 pub const LONGEST_QUEUE: Seconds = 5.0;
 /// How far one ack can move the estimate of a queue. Acks from peers who slept come all at once.
 const LEAP: Seconds = 0.3;
-/// A way is full once it takes this many times the tries that chance does.
-const FULL: f32 = 1.1;
-/// That stands for a queue of this, times such a power of the overload: 1.3 s if half are dropped.
-const OVERFLOW: (Seconds, i32) = (0.02, 6);
 
 /// A queue, and when it was met.
 #[derive(Clone, Copy, Default)]
@@ -84,36 +80,5 @@ impl Gauge {
 
     pub fn clear(&mut self) {
         (self.excesses, self.queue.0, self.peak) = Default::default();
-    }
-}
-
-/// A queue may be too short to show, but for its losses.
-#[derive(Clone, Default)]
-pub struct Overflow {
-    /// The misses before each of the last ten acks, and how many in a row were not prompt.
-    strain: f32,
-    tardy: u8,
-}
-
-impl Overflow {
-    /// Takes in an ack that has come after this `gap`.
-    pub fn add(&mut self, gap: Seconds, misses: Option<f32>, is_prompt: bool, luck: &Luck) {
-        let (kept, calm) = ((-gap / (2.0 * HALF_LIFE)).exp2(), luck.calm_losses);
-        self.strain = self.strain.min(calm + (self.strain - calm) * kept);
-        if let Some(misses) = misses {
-            self.strain += (misses.min(4.0 * (luck.run() + 1.0)) - self.strain) / 10.0;
-        }
-        self.tardy = if is_prompt { 0 } else { self.tardy.saturating_add(1) };
-    }
-
-    /// What the losses stand for: those beyond any chance, and while no ack is prompt, those beyond the
-    /// usual and its noise, as far as that delay deserves `suspicion`.
-    pub fn queue(&self, luck: &Luck, suspicion: f32) -> Seconds {
-        let queue = |it: f32| if it > FULL { OVERFLOW.0 * it.powi(OVERFLOW.1) } else { 0.0 };
-        let (chance, tries) = (luck.chance(), 1.0 + self.strain);
-        let usual = 1.0 + luck.run().max(1.0 / (1.0 - chance)) * (chance + 0.4 * chance.sqrt());
-        let likely = queue(tries / usual) * suspicion * f32::from(self.tardy >= 3);
-        let certain = queue(luck.overload().min(tries / 2.0));
-        likely.min(luck.longest_guess()).max(certain.min(HALF_LIFE))
     }
 }

@@ -95,7 +95,9 @@ impl Rate {
         let Some((gap, bytes)) = self.measure(slot, trip, trips) else { return };
         let measured = self.spacing.0 / self.spacing.1 / (self.arrived / ARRIVAL.0).min(1.0);
         // A few probes, or a fan-out that is no longer than the jitter, can't show that a link is slow.
-        let doubt = (jitter * 0.5 * f32::from(slot.misses.is_some()) / self.spacing.0).min(1.0);
+        let noise =
+            jitter * f32::from(slot.misses.is_some()) + 4.0 * trips.unrest().min(3.0 * jitter);
+        let doubt = (noise * 0.5 / self.spacing.0).min(1.0);
         let sure = measured * (1.0 - doubt) * (self.spacing.1 / (8.0 * SMALL_BYTES)).min(1.0);
         let measured = measured.min(sure.max(self.byte_time));
         let share = self.share(bytes, memory);

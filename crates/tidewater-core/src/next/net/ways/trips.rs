@@ -59,6 +59,11 @@ impl Trips {
         (4.0 * self.jitter).min(self.length())
     }
 
+    /// How much more than that they differ, which is jitter after all or a queue.
+    pub fn unrest(&self) -> Seconds {
+        4.0 * self.jitter - self.spread()
+    }
+
     /// A longer bare trip has surely met a queue.
     pub fn longest(&self) -> Seconds {
         self.length() + self.spread() + LEADS.0
@@ -93,7 +98,9 @@ impl Trips {
     pub fn may_grow(&mut self, now: Instant, rise: Seconds) -> bool {
         let former = self.former.map_or(self.least, |it| it.0);
         let may_grow = self.former.is_none() || self.least + rise - former < LONGEST;
-        self.former = if may_grow { Some((former, now)) } else { self.former };
+        // Jitter alone makes small rises, and must not keep an old one in doubt for ever.
+        let is_doubted = may_grow && (rise > CALM || self.former.is_none());
+        self.former = if is_doubted { Some((former, now)) } else { self.former };
         may_grow
     }
 

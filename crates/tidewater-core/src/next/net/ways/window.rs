@@ -1,9 +1,12 @@
 //! How much may be on one way.
 
 use super::{Seconds, Slot};
+use crate::net::Class;
 
-/// In datagrams: however thin the way is, at first, behind a queue, and at most.
+/// In datagrams: however thin the way is, at first, behind a short queue, and at most.
 const SIZES: [f32; 4] = [3.0, 4.0, 6.0, 1024.0];
+/// Behind a long queue it shrinks to this over that time, down to one. Dozens may each keep a window full.
+const SHRINKING: Seconds = 1.5;
 
 #[derive(Clone, Default)]
 pub struct Window {
@@ -15,10 +18,15 @@ pub struct Window {
 }
 
 impl Window {
-    /// It holds no more than `most_bytes`, which are those of two round trips.
-    pub fn is_open(&self, most_bytes: f32, has_more_room: bool) -> bool {
-        let count = ((self.sent.0 - self.landed.0) >> u8::from(has_more_room)) as f32;
-        count < SIZES[0] || count < SIZES[1] + self.growth && self.bytes() < most_bytes
+    /// It holds no more than `most_bytes`, which are those of two round trips. Keys have more room.
+    pub fn is_open(&self, most_bytes: f32, class: Class) -> bool {
+        let count = ((self.sent.0 - self.landed.0) >> u8::from(class <= Class::Rumour)) as f32;
+        let size = (SIZES[1] + self.growth).max(match class {
+            Class::Keys => SIZES[2],
+            Class::Fetch => SIZES[0],
+            _ => 0.0,
+        });
+        count < size && (count < SIZES[0] || self.bytes() < most_bytes)
     }
 
     pub fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
@@ -42,7 +50,8 @@ impl Window {
         let in_use = (self.sent.0 - self.landed.0) as f32 + 2.0 * SIZES[1];
         self.growth = match queue {
             0.0 => (self.growth + f32::from(more)).min(SIZES[3]),
-            _ => (self.growth.min(in_use) - 0.5).max(SIZES[2] - SIZES[1]),
+            _ => (self.growth.min(in_use) - queue.max(0.5))
+                .max((SHRINKING / queue).floor().clamp(1.0, SIZES[2]) - SIZES[1]),
         };
     }
 
