@@ -423,6 +423,9 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
         UpdateState::Applied | UpdateState::Refused(Refusal::AlreadyDone) if is_guest_out => {
             "they are not in the group, because they have left or been removed"
         }
+        UpdateState::Pending if matches!(update.kind, UpdateKind::Join(it) if group.waiting_singly.contains(&it)) => {
+            "they are not in the group, because they have left or been removed; `group let-in` with their name adds them"
+        }
         UpdateState::Pending => "being applied",
         UpdateState::Applied if update.settled => "applied",
         UpdateState::Applied => "applied here, but it has reached no other member yet",
