@@ -24,7 +24,11 @@ Goods are sealed to a *mail key*, since neither other key will do. A leaf's secr
 
 Ledger pages, proofs, rosters, file pieces and their checks are those of the live path.
 
-## A wrong guess
+## Wrong guesses
+
+Files first went with their messages, oldest first. But some member has never written back, so every stick began at the same place, and enough old photos would have kept all later messages out for good. Files now go last.
+
+A stick first gave each bundle's length, so one bad byte there lost all the rest. It is now cut at a line that follows each.
 
 An acknowledgement first became a message when its order's sender was down and unheard for 20 s, and this node was not congested. In a jam of 80 members that made 21 needless messages:
 the jam was at the sender, whom all were answering. The silence now grows by a second for each member, and there are none at 80 or 500.

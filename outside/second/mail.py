@@ -17,7 +17,7 @@ COVER = record(label=array(16), salt=array(16), prints=listof(array(4)))
 BUNDLE = record(cover=COVER, slots=listof(SEALED_KEY), sealed=BYTES)
 LETTERHEAD = record(group=GROUP, writer=PERSON, seat=optional(UPDATE_ID), card=array(8), mark=array(13), serial=U64)
 SIGNED_HEAD = sequence(LETTERHEAD, BYTES)
-HEADER, END = b"Tidewater mail 1\n", b"\xff" * 24
+HEADER, END = b"Tidewater mail 1\n", b"\xff" * 20
 
 Addressee = tuple[str, bytes]
 Record = dict[str, Any]
@@ -69,12 +69,12 @@ def stick_check(bundle: bytes, age_s: int) -> bytes:
 
 
 def bundles_in(file: bytes) -> Iterator[bytes]:
-    stream = io.BytesIO(file)
-    require(stream.read(len(HEADER)) == HEADER, "it is a file of mail")
-    while (lead := array(24).read(stream)) != END:
-        length, age_s = int.from_bytes(lead[:4], "little"), int.from_bytes(lead[4:8], "little")
-        bundle = stream.read(length)
-        require(stick_check(bundle, age_s) == lead[8:], "a bundle passes its check")
+    require(file.startswith(HEADER) and file.endswith(HEADER + END), "it is a whole file of mail")
+    for part in file.split(HEADER)[1:]:
+        if part == END:
+            continue
+        age_s, bundle = int.from_bytes(part[:4], "little"), part[20:]
+        require(stick_check(bundle, age_s) == part[4:20], "a bundle passes its check")
         yield bundle
 
 

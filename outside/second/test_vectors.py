@@ -96,8 +96,8 @@ def letter(epoch):
 def stick(epoch):
     keys = [MAIL_LEAF["mail_key"], mail.identity_key(CAROL)]
     bundle = mail.seal(SEEDS[0], letter(epoch), ("Group", GROUP), keys, EPHEMERAL)
-    lead = len(bundle).to_bytes(4, "little") + (300).to_bytes(4, "little") + mail.stick_check(bundle, 300)
-    return mail.HEADER + lead + bundle + mail.END
+    lead = (300).to_bytes(4, "little") + mail.stick_check(bundle, 300)
+    return mail.HEADER + lead + bundle + mail.HEADER + mail.END
 
 
 def damaged(data):

@@ -1,27 +1,34 @@
 //! Bundles as a file, which is written and read a piece at a time.
 //!
-//! Each has a check of its own, so a bad sector costs only the bundle that it is in, and damage is
-//! told apart from mail for someone else.
+//! Each has a check of its own, and the file's first line after it. So a bad sector costs only the
+//! bundles that it touches, files can be joined, and damage is told apart from mail for someone else.
 
 use super::bundle::{MAX_BUNDLE_BYTES, id_of};
 use crate::{api::Error, codec};
 
 const NAME: &[u8] = b"Tidewater mail ";
-/// What a file begins with.
+/// What a file begins with, and what follows each bundle.
 pub const HEADER: &[u8] = b"Tidewater mail 1\n";
-/// A length, an age and a check come before each bundle.
-const LEAD_BYTES: usize = 4 + 4 + 16;
+/// An age and a check come before each bundle.
+const LEAD_BYTES: usize = 4 + 16;
 /// What it ends with.
 pub const END: &[u8] = &[0xff; LEAD_BYTES];
 
-/// A bundle that has been carried for so long, as it is in a file.
+/// A bundle that has been carried for so long, as it is in a file. One that has been made to spoil a
+/// courier's file, with the header in it, is left out.
 pub fn record(bundle: &[u8], age_s: u32) -> Vec<u8> {
-    let length = (bundle.len() as u32).to_le_bytes();
-    [&length, &age_s.to_le_bytes(), &check(bundle, age_s)[..], bundle].concat()
+    match header_in(bundle) {
+        None => [&age_s.to_le_bytes(), &check(bundle, age_s)[..], bundle, HEADER].concat(),
+        Some(_) => Vec::new(),
+    }
 }
 
 fn check(bundle: &[u8], age_s: u32) -> [u8; 16] {
     codec::hash("stick", &(id_of(bundle), age_s))
+}
+
+fn header_in(bytes: &[u8]) -> Option<usize> {
+    bytes.windows(HEADER.len()).position(|it| it[0] == HEADER[0] && it == HEADER)
 }
 
 /// What a file has next.
@@ -38,46 +45,59 @@ pub enum Found {
 #[derive(Default)]
 pub struct Unpacker {
     bytes: Vec<u8>,
-    /// How many of them are done with. That is more than there are while something is passed over.
-    used: u64,
+    /// How many of them are done with, and before which no header has yet to be found.
+    used: usize,
+    searched: usize,
     has_begun: bool,
-    has_ended: bool,
+    /// Whether the start of what comes next has been dropped for its length.
+    is_too_large: bool,
 }
 
 impl Unpacker {
     /// Takes the next bytes of the file.
     pub fn push(&mut self, more: &[u8]) -> Result<(), Error> {
-        let done = self.used.min(self.bytes.len() as u64);
-        self.bytes.drain(..done as usize);
-        self.used -= done;
-        self.bytes.extend_from_slice(if self.has_ended { &[] } else { more });
+        if self.searched - self.used > LEAD_BYTES + MAX_BUNDLE_BYTES {
+            (self.used, self.is_too_large) = (self.searched, true);
+        }
+        self.bytes.drain(..self.used);
+        self.searched -= std::mem::take(&mut self.used);
+        self.bytes.extend_from_slice(more);
         if !self.has_begun && self.bytes.len() >= HEADER.len() {
             self.bytes.starts_with(NAME).then_some(()).ok_or(Error::NotMail)?;
             self.bytes.starts_with(HEADER).then_some(()).ok_or(Error::OtherMailVersion)?;
-            (self.has_begun, self.used) = (true, HEADER.len() as u64);
+            (self.has_begun, self.used, self.searched) = (true, HEADER.len(), HEADER.len());
         }
         Ok(())
     }
 
     /// The next thing that has come in full.
     pub fn pop(&mut self) -> Option<Found> {
-        (self.has_begun && !self.has_ended).then_some(())?;
-        let rest = self.bytes.get(self.used.try_into().ok()?..)?;
-        let (lead, rest) = rest.split_first_chunk::<LEAD_BYTES>()?;
-        self.has_ended = lead == END;
-        (!self.has_ended).then_some(())?;
-        let [length, age_s] = [0, 4].map(|at| u32::from_le_bytes(codec::prefix(&lead[at..])));
-        let found = match length as usize {
-            length if length > MAX_BUNDLE_BYTES => Found::TooLarge,
-            length if check(rest.get(..length)?, age_s) != lead[8..] => Found::Damaged,
-            length => Found::Bundle(rest[..length].to_vec(), age_s),
-        };
-        self.used += LEAD_BYTES as u64 + u64::from(length);
-        Some(found)
+        loop {
+            let Some(offset) = header_in(&self.bytes[self.searched..]) else {
+                self.searched = self.searched.max(self.bytes.len().saturating_sub(HEADER.len()));
+                return None;
+            };
+            let record = &self.bytes[self.used..self.searched + offset];
+            self.searched += offset + HEADER.len();
+            self.used = self.searched;
+            if std::mem::take(&mut self.is_too_large)
+                || record.len() > LEAD_BYTES + MAX_BUNDLE_BYTES
+            {
+                return Some(Found::TooLarge);
+            } else if record != END {
+                return Some(bundle_in(record).unwrap_or(Found::Damaged));
+            }
+        }
     }
 
     /// There are no more bytes. Says whether the file has come to its proper end.
     pub fn finish(self) -> Result<bool, Error> {
-        self.has_begun.then_some(self.has_ended).ok_or(Error::NotMail)
+        self.has_begun.then(|| self.bytes[self.used..] == *END).ok_or(Error::NotMail)
     }
+}
+
+fn bundle_in(record: &[u8]) -> Option<Found> {
+    let (lead, bundle) = record.split_first_chunk::<LEAD_BYTES>()?;
+    let age_s = u32::from_le_bytes(codec::prefix(lead));
+    (check(bundle, age_s) == lead[4..]).then(|| Found::Bundle(bundle.to_vec(), age_s))
 }

@@ -85,7 +85,12 @@ fn exchange(client: &Client, out: Output) -> Result<()> {
         "this node knows no box or courier; `tidewater mail use CARD` names one"
     );
     let any_is = |mail: &Mail, state| mail.carriers.iter().any(|it| it.state == state);
+    let mut waited = Duration::ZERO;
     while any_is(&mail, CarrierState::Visiting) {
+        waited += LOOK;
+        if waited == Duration::from_secs(2) {
+            out.note("Still at it. A box or a courier that does not answer is given up within half a minute.");
+        }
         std::thread::sleep(LOOK);
         mail = client.get("/v1/mail")?;
     }

@@ -8,6 +8,7 @@ use tempfile::TempDir;
 use tidewater_core::{
     GroupId,
     api::{DeliveryState, Mail},
+    mail::stick,
 };
 
 use crate::harness::{Node, PRIVATE, eventually, fails_saying, tidewater};
@@ -118,13 +119,12 @@ fn an_order_and_its_acknowledgement_cross_by_a_file_and_a_bad_file_is_called_wha
 
     let (mut boat, _) = parted.restart(1, &["all quiet"]);
     let sound = fs::read(&out).unwrap();
-    let mut scratched = sound[..200].to_vec();
-    scratched[20] ^= 0x40;
+    let swollen = [&sound[..100], &vec![0; 20 << 20], stick::HEADER, stick::END].concat();
     for (bytes, advice) in [
         (&[][..], "not a file of mail"),
         (&vec![b'x'; 20 << 20], "not a file of mail"),
         (&sound[..100], "The end of the file is missing"),
-        (&scratched, "too large to be mail"),
+        (&swollen, "too large to be mail"),
     ] {
         fs::write(&bad, bytes).unwrap();
         fails_saying(tidewater(&boat.data).args(["mail", "load", &bad]), advice);

@@ -30,7 +30,7 @@ use crate::{
         letter::Letter,
     },
     seam::{GroupView, Reach, View},
-    tuning,
+    tuning::{self, Postage},
 };
 
 /// How much of a group's mail falls to this node.
@@ -97,18 +97,23 @@ impl Group {
         plan::consign(cx, &mut self.common, away, left, tuning::BAG_POSTAGE)
     }
 
-    /// Its user is about to write a stick, and so has found that the link won't do.
-    pub fn prepare_stick(&mut self, cx: &mut Context) {
+    /// Its user has asked for mail to be written, and so has found that the link won't do.
+    pub fn prepare_for_all(&mut self, cx: &mut Context) {
         for sender in Vec::from_iter(self.common.mail.roll_calls.creditors()) {
             post::acknowledge_by_message(cx, &mut self.common, sender);
         }
     }
 
-    /// What to put on that. It is for all members, since a node may not have noticed who is cut off.
-    pub fn consign_to_stick(&mut self, cx: &mut Context) -> Option<Consignment> {
+    /// What to write then. It is for all members, since a node may not have noticed who is cut off.
+    pub fn consign_for_all(
+        &mut self,
+        cx: &mut Context,
+        left: &mut Left,
+        postage: Postage,
+    ) -> Option<Consignment> {
         self.may_write(cx).then_some(())?;
         let all = self.others(cx).collect();
-        plan::consign(cx, &mut self.common, all, &mut Left::default(), tuning::STICK_POSTAGE)
+        plan::consign(cx, &mut self.common, all, left, postage)
     }
 
     /// A node that has lost its memory may have forgotten a removal.

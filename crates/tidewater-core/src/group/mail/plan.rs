@@ -234,7 +234,7 @@ fn goods(
         }
     }
     let to = needy.into_iter().flat_map(|at| classes[at].people.clone()).collect();
-    Goods { to, classes, parcels, lying }
+    Goods { to, classes, parcels, lying, files: BTreeMap::new() }
 }
 
 /// The small files that are here in full, each with the place of its message.

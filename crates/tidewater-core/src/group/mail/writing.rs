@@ -3,7 +3,7 @@
 //! Who may read each is decided only as it is sealed, so a removal that comes meanwhile counts.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -159,6 +159,8 @@ pub struct Goods {
     pub classes: Vec<Class>,
     pub parcels: VecDeque<Parcel>,
     pub lying: BTreeSet<Place>,
+    /// Files go after all messages, since they may not fit: those that most classes lack first, then the newest.
+    pub files: BTreeMap<(usize, EpochTag), Vec<(Place, FileId)>>,
 }
 
 /// Those of one epoch.
@@ -180,8 +182,15 @@ impl Goods {
         letter: &mut Letter,
     ) -> Option<Vec<PersonId>> {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
-        while let Some(parcel) = self.parcels.front_mut().filter(|_| !is_full(letter)) {
-            parcel.sort(cx, common, &self.classes, &self.lying);
+        while !is_full(letter) {
+            if self.parcels.is_empty() {
+                self.parcels
+                    .extend(self.files.pop_last().map(|(it, files)| Parcel::files(it.1, files)));
+            }
+            let Some(parcel) = self.parcels.front_mut() else { break };
+            for (lacking, file) in parcel.sort(cx, common, &self.classes, &self.lying) {
+                self.files.entry((lacking, parcel.epoch)).or_default().push(file);
+            }
             let known = common.keys.keyring.get(&cx.records, cx.now, parcel.epoch);
             if let Some(known) = known.filter(|_| !parcel.is_empty())
                 && let Some(key) = known.own_key()
@@ -245,13 +254,24 @@ impl Parcel {
         }
     }
 
+    fn files(epoch: EpochTag, mut files: Vec<(Place, FileId)>) -> Parcel {
+        files.sort_by_key(|((.., number), _)| number.count);
+        Parcel { is_head: false, files, ..Parcel::head(epoch) }
+    }
+
     fn is_empty(&self) -> bool {
         !self.is_head && self.messages.is_empty() && self.files.is_empty()
     }
 
-    /// Finds the messages and the files that are to go.
-    fn sort(&mut self, cx: &Context, common: &Common, classes: &[Class], lying: &BTreeSet<Place>) {
-        let Some((shelf, lacking)) = self.unsorted.take() else { return };
+    /// Finds the messages that are to go. It gives up its files, each with how many classes lack it.
+    fn sort(
+        &mut self,
+        cx: &Context,
+        common: &Common,
+        classes: &[Class],
+        lying: &BTreeSet<Place>,
+    ) -> Vec<(usize, (Place, FileId))> {
+        let Some((shelf, lacking)) = self.unsorted.take() else { return Vec::new() };
         let (classes, none) = (lacking.iter().map(|&at| &classes[at]), Ranges::default());
         for held in common.mail.archive.held(&cx.records, self.epoch) {
             let place = |count| (self.epoch, held.sender, Number { run: held.run, count });
@@ -265,11 +285,12 @@ impl Parcel {
             }
             self.messages.extend(counts.into_iter().map(place).filter(|it| !lying.contains(it)));
         }
-        if !self.files.is_empty() {
-            let going = BTreeSet::from_iter(&self.messages);
-            let is_asked_for = |file| classes.clone().any(|it| it.have[0].files.contains(&file));
-            self.files.retain(|(place, file)| going.contains(place) || is_asked_for(*file));
-        }
+        let lacks = |class: &Class, (place, file): (Place, FileId)| {
+            let has_message = class.covers(&shelf) || class.have.iter().any(|it| it.names(place));
+            class.have[0].files.contains(&file) || !has_message && !lying.contains(&place)
+        };
+        let counted = |file| (classes.clone().filter(|it| lacks(it, file)).count(), file);
+        self.files.drain(..).map(counted).filter(|it| it.0 > 0).collect()
     }
 
     fn fill(&mut self, cx: &mut Context, common: &Common, known: &Known, letter: &mut Letter) {

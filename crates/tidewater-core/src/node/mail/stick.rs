@@ -8,7 +8,7 @@ use crate::{
     api::{Error, Loaded},
     group::{
         Group,
-        mail::{Consignment, Reading},
+        mail::{Consignment, Left, Reading},
     },
     ids::GroupId,
     mail::{
@@ -83,8 +83,10 @@ impl Node {
                     None => stick.consignment = None,
                 }
             } else if let Some(id) = stick.groups.pop() {
-                self.groups.with(&mut self.cx, id, Group::prepare_stick);
-                let consignment = self.groups.with(&mut self.cx, id, Group::consign_to_stick);
+                self.groups.with(&mut self.cx, id, Group::prepare_for_all);
+                let consignment = self.groups.with(&mut self.cx, id, |it, cx| {
+                    it.consign_for_all(cx, &mut Left::default(), tuning::STICK_POSTAGE)
+                });
                 stick.consignment = consignment.flatten().map(|it| (id, it));
             } else {
                 stick.has_ended = true;

@@ -54,7 +54,9 @@ pub struct Visit {
     carrier: PersonId,
     /// It is for the groups in which this node has at least this charge.
     least: Charge,
-    /// Whether the user has asked for it, or the carrier has answered.
+    /// Whether the user has asked for it.
+    is_for_all: bool,
+    /// Whether that is so, or the carrier has answered.
     pub is_shown: bool,
     stage: Stage,
     /// The groups that have yet to be read for, once those are known; and to be written for.
@@ -81,10 +83,21 @@ enum Step {
 }
 
 impl Visit {
-    pub fn new(now: Instant, carrier: PersonId, least: Charge, is_shown: bool) -> Visit {
+    pub fn new(now: Instant, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
         let (unread, unwritten, asked, reply) = Default::default();
         let stage = Stage::Arriving;
-        Visit { carrier, least, is_shown, stage, unread, unwritten, asked, reply, go_on_at: now }
+        Visit {
+            carrier,
+            least,
+            is_for_all,
+            is_shown: is_for_all,
+            stage,
+            unread,
+            unwritten,
+            asked,
+            reply,
+            go_on_at: now,
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -163,9 +176,13 @@ impl Visit {
                 continue;
             }
             let (left, _) = dealings.left.entry(group).or_default();
-            if let Some(Some(consignment)) =
+            let consignment = if self.is_for_all {
+                groups.with(cx, group, |it, cx| it.prepare_for_all(cx));
+                groups.with(cx, group, |it, cx| it.consign_for_all(cx, left, tuning::BAG_POSTAGE))
+            } else {
                 groups.with(cx, group, |it, cx| it.consign_to_bag(cx, left))
-            {
+            };
+            if let Some(consignment) = consignment.flatten() {
                 return Some(Stage::Leaving(Box::new(Leaving {
                     group,
                     consignment,

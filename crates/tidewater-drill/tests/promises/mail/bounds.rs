@@ -154,3 +154,20 @@ fn no_nonsense_that_a_member_signs_and_mails_breaks_a_reader() {
     cross(&mut mesh, 1, 3);
     assert_eq!(mesh.inbox(4, group).last().unwrap(), "still here");
 }
+
+#[test]
+fn files_that_do_not_all_fit_keep_no_later_message_out_of_the_mail() {
+    let (mut mesh, group) = team(start(3), 2);
+    mesh.partition([0..1, 1..2, 2..3]);
+    (0..20).for_each(|_| _ = pour(&mut mesh, 0, group));
+    mesh.run_for(secs(60));
+    mesh.commit(0, group, 1);
+    mesh.send(0, group, "the latest");
+    mesh.partition([[0, 2].into(), super::NodeSet::from([1])]);
+    appoint(&mut mesh, 2, [0]);
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Kill);
+
+    assert!((16 << 20..18 << 20).contains(&mail(&mesh, 2).bag.unwrap().bytes));
+    assert_eq!(cross(&mut mesh, 2, 1).messages, 81);
+}

@@ -190,3 +190,16 @@ fn a_couriers_offer_that_was_lost_on_its_way_into_camp_is_soon_made_again() {
         assert!(seconds <= 40);
     }
 }
+
+#[test]
+fn an_exchange_that_the_user_asks_for_leaves_mail_for_someone_who_is_not_yet_found_down() {
+    let (mut mesh, group) = team(start(4), 3);
+    appoint(&mut mesh, 3, [1]);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    mesh.send(1, group, "just cut off");
+    mesh.call(1, |node, now| node.visit_carriers(now));
+    mesh.run_for(secs(1));
+    mesh.partition([0..1, 1..3, 3..4]);
+    assert_eq!(super::cross(&mut mesh, 3, 0).messages, 1);
+}

@@ -157,7 +157,7 @@ fn a_file_that_is_replayed_foreign_damaged_cut_short_or_oversized_is_called_so()
     assert_eq!(load(&mut mesh, 3, &file[..60]), Loaded { is_cut_short: true, ..none });
 
     let mut scratched = file_of([&vec![0; MAX_BUNDLE_BYTES + 1]].into_iter().chain(&bundles));
-    let in_last = scratched.len() - stick::END.len() - 1;
+    let in_last = scratched.len() - stick::END.len() - stick::HEADER.len() - 1;
     scratched[in_last] ^= 1;
     let loaded = load(&mut mesh, 3, &scratched);
     assert_eq!(
@@ -167,6 +167,20 @@ fn a_file_that_is_replayed_foreign_damaged_cut_short_or_oversized_is_called_so()
     assert_eq!(load(&mut mesh, 3, &file), Loaded { taken: 1, nothing_new: all - 1, ..none });
     assert_eq!(load(&mut mesh, 3, &file), Loaded { nothing_new: all, ..none });
     assert_eq!(mesh.inbox(3, group), ["hello"]);
+}
+
+#[test]
+fn files_that_have_been_joined_are_both_loaded_wherever_the_first_is_damaged_or_cut() {
+    let bundles = [vec![1; 40], vec![2; 40], vec![3; 40]];
+    let file = file_of(bundles.iter().chain([&[&[4; 40], stick::HEADER].concat()]));
+    assert_eq!(file, file_of(&bundles));
+    assert_eq!(forensics::bundles_in(&file.repeat(2)).len(), 6);
+    for at in stick::HEADER.len()..file.len() {
+        let mut scratched = file.repeat(2);
+        scratched[at] ^= 0x40;
+        assert!(forensics::bundles_in(&scratched).len() >= 4);
+        assert!(forensics::bundles_in(&[&file[..at], &file].concat()).ends_with(&bundles));
+    }
 }
 
 /// The card of someone whose node never runs, with a name that is as long as can be.
