@@ -18,7 +18,7 @@ Goods are sealed to a *mail key*, since neither other key will do. A leaf's secr
 | Slots for some of those who are away | For all of them | 85 bytes each, and any member at the far camp can load the stick |
 | A newcomer's own copy of the ledger | An empty letter that names the group | They then read the news that is there for everyone |
 | A bag lists its users' bundles by turns | In the order of arrival, from a cursor | Shares are capped, so a flood only delays |
-| Hearsay about who is in whose company | None | An inventory speaks for its writer alone |
+| Hearsay about who is in whose company | None | An inventory speaks for its writer alone. The price: a stick shrinks only once every member has written one |
 | | A node keeps no bundles of its own | They are made when a stick is written, for the readers of that moment |
 | | A reader has its last inventory, and what was left in this bag since | Each new inventory has all the rest written again, so there are no receipts, and no loss lasts |
 

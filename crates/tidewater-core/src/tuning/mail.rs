@@ -28,6 +28,8 @@ pub const MAIL_PIECE_BYTES: usize = 64 << 10;
 pub const LEAST_ENCLOSURE_PRICE: usize = 1 << 10;
 /// More than a full bundle of the shortest has.
 pub const MOST_ENCLOSURES: usize = 8192;
+/// The end of the ledger that each bundle of goods repeats: about eight removals, within the least price of a bundle.
+pub const LEDGER_TAIL_BYTES: usize = 3 << 10;
 /// The messages in one enclosure.
 pub const MESSAGES_ENCLOSED: usize = 256;
 

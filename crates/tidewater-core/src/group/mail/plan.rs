@@ -19,6 +19,7 @@ use crate::{
     epochs::{header::EpochTag, winner},
     group::{common::Common, files::ranks},
     ids::{FileId, PersonId},
+    ledger::{Offer, pages::Bookmark},
     mail::{
         inventory::{Inventory, Print, Stock},
         letter::Letterhead,
@@ -118,12 +119,16 @@ pub fn consign(
             && !known.contains_key(it)
             && !left.readers.contains_key(it)
     };
+    let head = letterhead(cx, common);
     Some(Consignment {
-        head: letterhead(cx, common),
+        head,
         room: postage.bytes,
         newcomers: members.iter().copied().filter(may_not_know).collect(),
         news: classes.iter().chain(&formers).filter_map(|it| News::of(cx, common, it)).collect(),
-        goods: goods(cx, common, classes, (&shelves, postage), lying),
+        goods: Goods {
+            tail: tail(cx, common, &head, &own),
+            ..goods(cx, common, classes, (&shelves, postage), lying)
+        },
         inventory: (!members.is_empty() && occasion != left.occasion).then_some((members, own)),
         left: Left { readers, occasion, lying: BTreeSet::new() },
     })
@@ -234,7 +239,18 @@ fn goods(
         }
     }
     let to = needy.into_iter().flat_map(|at| classes[at].people.clone()).collect();
-    Goods { to, classes, parcels, lying, files: BTreeMap::new() }
+    Goods { to, classes, parcels, lying, files: BTreeMap::new(), tail: None }
+}
+
+/// The ledger's last few updates, as a page that ends it.
+fn tail(cx: &Context, common: &Common, head: &Letterhead, own: &Inventory) -> Option<Offer> {
+    let (book, landmarks) = (&common.keys.book, &own.bookmark.landmarks);
+    let pages = (book.heads().len()..landmarks.len()).map(|from| {
+        let bookmark = Bookmark { landmarks: landmarks[from..].to_vec(), ..own.bookmark.clone() };
+        book.serve(&cx.records, (cx.me, &bookmark), head.seat, tuning::LEDGER_TAIL_BYTES)
+    });
+    let is_short = |it: &Offer| codec::encode(it).len() <= tuning::LEDGER_TAIL_BYTES;
+    pages.take_while(|it| !it.heads.is_empty() && is_short(it)).last()
 }
 
 /// The small files that are here in full, each with the place of its message.

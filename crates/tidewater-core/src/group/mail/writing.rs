@@ -23,7 +23,7 @@ use crate::{
     files::catalogue::Entry,
     group::{Group, common::Common},
     ids::{FileId, Number, PersonId},
-    ledger::pages::Bookmark,
+    ledger::{Offer, pages::Bookmark},
     mail::{
         bundle::{Addressee, Bundle},
         inventory::{Inventory, Stock},
@@ -155,6 +155,8 @@ impl News {
 
 /// The keys, messages and files that anyone lacks. All who lack anything get all that they may read.
 pub struct Goods {
+    /// Each bundle begins with it, so that a carrier can't hand in messages without the removal before them.
+    pub tail: Option<Offer>,
     pub to: Vec<PersonId>,
     pub classes: Vec<Class>,
     pub parcels: VecDeque<Parcel>,
@@ -199,6 +201,9 @@ impl Goods {
             {
                 if *readers.get_or_insert_with(|| admitted.clone()) != admitted {
                     break;
+                }
+                if let Some(tail) = self.tail.as_ref().filter(|_| base.is_none()) {
+                    letter.enclose(&Enclosure::Ledger(tail.clone()));
                 }
                 admitted.iter().for_each(|&person| handovers::note(person, key));
                 let roster = RosterCode::explicit(

@@ -50,13 +50,24 @@ fn a_member_who_streams_bundles_and_files_is_removed_in_ten_seconds_and_in_bound
         ids
     };
     stream(&mut mesh, 40);
+    // Its own node takes no more until that has arrived.
+    mesh.run_for(secs(130));
+    let mut later = stream(&mut mesh, 5);
     assert!(mesh.inbox(0, group).len() > 50);
+    // Its node stops once it hears that it is out, so it writes more beforehand.
+    mesh.partition([[0, 1, 2, 4].into(), super::NodeSet::from([3])]);
+    later.extend(pour(&mut mesh, 3, group));
+    let stick = write(&mut mesh, 3);
     mesh.remove_for_cause(1, group, 3);
-    let later = stream(&mut mesh, 10);
+    mesh.run_for(secs(1));
+    later.retain(|&id| mesh.node(0).unwrap().0.file(group, id).is_err());
+    mesh.partition([0..3, 3..4]);
+    stream(&mut mesh, 9);
     let epoch = mesh.epoch(0, group).unwrap();
     assert!(mesh.agree(group, 0..3) && epoch.roster.len() == 3);
 
     stream(&mut mesh, 30);
+    super::load(&mut mesh, 0, &stick);
     assert_eq!(mesh.epoch(0, group).unwrap(), epoch);
     let files =
         Vec::from_iter(later.iter().filter_map(|&id| mesh.node(0).unwrap().0.file(group, id).ok()));

@@ -124,3 +124,21 @@ fn a_nodes_own_stick_does_not_make_it_an_image_after_a_power_cut() {
     assert_eq!(load(&mut mesh, 0, &file).taken, 0);
     assert_eq!(mesh.node(0).unwrap().0.images_found(), 0);
 }
+
+#[test]
+fn a_courier_who_hands_in_only_the_goods_hands_in_the_removal_that_came_just_before_them() {
+    let (mut mesh, group) = super::two_camps();
+    for count in 0..40 {
+        mesh.command(0, |node, now| node.rename(now, group, &count.to_string()));
+        mesh.run_for(secs(1));
+    }
+    cross(&mut mesh, 0, 3);
+    mesh.remove_for_cause(0, group, 5);
+    mesh.run_for(secs(10));
+    mesh.send(0, group, "5 is out");
+    mesh.run_for(secs(1));
+    let bundles = forensics::bundles_in(&write(&mut mesh, 0));
+    let goods = super::file_of([&bundles[bundles.len() - 2]]);
+    let loaded = load(&mut mesh, 3, &goods);
+    assert_eq!((loaded.messages, loaded.updates), (1, 1));
+}
