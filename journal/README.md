@@ -14,6 +14,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |
 | | [organisation](organisation.md) | How is a thief undone, when no clock can be trusted and the officer has never seen the group? |
 | | [dated losses](dated-losses.md) | How does a member who was not there learn what a lost device did after its loss? |
+| | [readers](readers.md) | Can a removed member, a revoked device or a puppet be made to read? |
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
 | | [flat commits](flat-commits.md) | What should a commit be? |
 | messages | [gossip](gossip.md) | How does news reach 500, and how does a member find what it has missed? |

@@ -113,7 +113,7 @@ The price is that a guest of members whom only their own taps clear is asked onc
 A giver could also name honest members, so a node holds nobody while it goes by such a list.
 
 The last two walks had another cause, and no summary. A member whom the thief had put out and invited back was asked about the removal that it had dropped, and repeated it. The new removal had seen the puppet's join,
-so it cleared the puppet for everyone else. Now a hold of those strangers comes first. Where a summary hides the line from the thief to a stranger, that one is not held.
+so it cleared the puppet for everyone else. Now a hold of those strangers comes first. Where a summary hides the line from the thief to a stranger, that one [is held too](readers.md).
 
 ## Removals for cause, against the review's rules
 
@@ -132,7 +132,7 @@ If the remover is out for cause, whoever held the removal is asked, and the rest
 - A tampered giver can leave out the names of the unfounded, and withhold the past. That is as strong as making up a summary, which it could do before.
 - Summaries that an earlier release has stored have no such names.
 - Of 300 splits from seed 6101000, none ended as two, 19 needed the tap that takes the other side, and a split had 3.6 taps. So the new question costs nothing that shows there, but nobody joins after those heals.
-  **One failed:** a node was shown a message from the other side, and sealed for someone removed there 90 ms before that ledger came. To wait for the ledger of each shown message would mend it, at a cost in time that has not been measured.
+  **One failed:** a node was shown a message from the other side, and sealed for someone removed there 90 ms before that ledger came. [It now waits](readers.md#the-wait).
 - The outside check on seeds 6101 to 6103, untimed, with up to three runs on two cores: `leave`, `revocation` and `turnover` held on all three.
   `split` broke once, since an applied join went back to wait for a tap, which is mended. `schism` held once, was unusable once, and **broke once:** 16 readings were marked `after_removal` whose sender was doubted, and had never lost a seat. The rules ask for that mark, and promise 25 forbids it.
 - After `schism` on 6101, all 25 members had questions to answer one by one. Before the new questions 16 of 25 had.

@@ -25,6 +25,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
@@ -51,7 +52,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | wrong answer | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |

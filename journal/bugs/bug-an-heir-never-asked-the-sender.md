@@ -18,6 +18,9 @@ A first try only put the sender among those to be greeted. That mended the group
 
 If that sender has gone, nobody gives the key. Meanwhile the heir asks again and again: a removed puppet four times a second, and two members every three seconds.
 
+The door can't be widened for that. A holder sees an epoch whose ledger it never had, which lists a revoked key and not the confirmer. So does a member who has been led onto a removed officer's branch,
+and is still sent the real group's messages. There the confirmer is the removed member, and the heir its puppet.
+
 ## Tests
 
-`replacements::a_replacement_gets_a_message_of_a_thiefs_branch_that_only_its_sender_has_followed`
+`replacements::a_replacement_gets_a_message_of_a_thiefs_branch_that_only_its_sender_has_followed`, `replacements::known_issue_a_replacement_gets_a_message_of_a_thiefs_branch_whose_sender_has_gone`

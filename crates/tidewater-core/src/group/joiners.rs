@@ -54,6 +54,8 @@ impl Turn {
         let is_abreast = post::wait_reason(common, is_listening).is_none()
             && common.keys.book.seats().standing().iter().all(lists)
             && !common.mail.outbox.is_waiting()
+            && (!matches!(owed, Extension::PinCopy(_))
+                || pins::are_borne_out(&cx.records, &common.keys.book))
             && common.mesh.wants().next().is_none();
         if common.quota.footing() != Footing::Touched {
             self.due_at = None;

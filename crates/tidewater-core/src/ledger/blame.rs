@@ -3,12 +3,13 @@
 //! Nothing here changes what an update means. Those whom the thief let in are put out by removals,
 //! and those whom it put out come back by joins, at a user's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     deeds::{ADMINS, Deed, Kind, Story},
     reckoning::Case,
     update::{Action, Certainty, Loss, Witness},
+    waiting::reach,
 };
 use crate::{ids::PersonId, organisation::notice::Notice};
 
@@ -38,6 +39,8 @@ pub(super) struct Person {
     is_followed: bool,
     /// Whether a thief let them in too long ago for that to count.
     has_lapsed: bool,
+    /// Whether they have come only by way of someone who had been removed. No member's word is behind them.
+    is_smuggled: bool,
 }
 
 impl Person {
@@ -67,11 +70,58 @@ pub(super) struct Blame {
     pub due: [Option<Undoing>; 3],
     /// The lost key behind the last choice of admins, if one is.
     pub usurper: Option<PersonId>,
+    /// Those whom a thief has invited, and who seem to have a right to a seat without that.
+    seconded: BTreeSet<PersonId>,
 }
 
 impl Blame {
     /// Goes through a story, in which the deeds of lost keys at some places are their thieves'.
     pub fn of(story: &Story, case: &Case, is_thiefs: &[bool]) -> Blame {
+        let blame = Blame::read(story, case, is_thiefs, &BTreeSet::new());
+        let unsound = blame.unsound_joins(story, case, is_thiefs);
+        if unsound.is_empty() { blame } else { Blame::read(story, case, is_thiefs, &unsound) }
+    }
+
+    /// The places of the joins that lead to the seconded, and lie beside a member's removal of their author.
+    /// A thief who has a former member's key too can make any number of those.
+    fn unsound_joins(&self, story: &Story, case: &Case, is_thiefs: &[bool]) -> BTreeSet<usize> {
+        let deeds = || story.deeds.iter().enumerate().filter(|it| !it.1.is_dropped);
+        let invitations = || {
+            deeds().flat_map(|(at, deed)| {
+                let guests = if let Kind::Invited(guests) = &deed.kind { &guests[..] } else { &[] };
+                guests.iter().map(move |guest| (at, guest.0, deed.by))
+            })
+        };
+        let mut unsound = BTreeSet::new();
+        if self.seconded.is_empty() {
+            return unsound;
+        }
+        let line = reach(self.seconded.iter().copied(), invitations().map(|it| (it.1, it.2)));
+        let mut joins = BTreeMap::<_, BTreeSet<_>>::new();
+        for (at, _, host) in invitations().filter(|it| line.contains(&it.1)) {
+            joins.entry(host).or_default().insert(at);
+        }
+        for (at, deed) in deeds() {
+            if let Kind::Removed(host, _) = deed.kind
+                && let Some(joins) = joins.get(&host).filter(|_| !case.lost.contains_key(&host))
+                && self.thief_behind(case, deed.by, is_thiefs[at]).is_none()
+            {
+                let beside = story.beside(deed.id);
+                unsound.extend(joins.iter().filter(|&&it| beside[it]));
+            }
+        }
+        unsound
+    }
+
+    /// The lost key behind a deed by this person, which `is_thiefs` if it is by such a key.
+    fn thief_behind(&self, case: &Case, by: PersonId, is_thiefs: bool) -> Option<PersonId> {
+        match self.get(by).status {
+            Status::Puppet(key) => Some(key),
+            _ => (case.lost.contains_key(&by) && is_thiefs).then_some(by),
+        }
+    }
+
+    fn read(story: &Story, case: &Case, is_thiefs: &[bool], unsound: &BTreeSet<usize>) -> Blame {
         let mut grounds = BTreeMap::new();
         for deed in &story.deeds {
             if let Kind::Removed(_, Some(loss)) = &deed.kind {
@@ -81,14 +131,13 @@ impl Blame {
         }
         let (mut blame, mut choices) = (Blame::default(), story.choices.each_ref());
         for (at, deed @ &Deed { id, by, .. }) in story.deeds.iter().enumerate() {
-            let thief = match blame.get(by).status {
-                Status::Puppet(key) => Some(key),
-                _ => (case.lost.contains_key(&by) && is_thiefs[at]).then_some(by),
-            };
+            let thief = blame.thief_behind(case, by, is_thiefs[at]);
             let grounds = grounds.get(&(id, by)).copied();
             match &deed.kind {
                 Kind::Invited(guests) => {
-                    guests.iter().for_each(|&it| blame.invite(case, deed, thief, it));
+                    let is_smuggled = unsound.contains(&at) || blame.get(by).is_smuggled;
+                    let host = (thief, is_smuggled && by != case.me);
+                    guests.iter().for_each(|&it| blame.invite(case, deed, host, it));
                 }
                 &Kind::Removed(whom, ref loss) => {
                     let is_rightful = blame.get(whom).status == Status::Rightful;
@@ -155,20 +204,29 @@ impl Blame {
         &mut self,
         case: &Case,
         deed: &Deed,
-        thief: Option<PersonId>,
+        (thief, is_smuggled): (Option<PersonId>, bool),
         (guest, has_fallen): (PersonId, bool),
     ) {
         let it = self.meet(case, deed, guest);
+        let has_claim =
+            matches!(it.status, Status::Rightful | Status::Wronged(_)) && !it.is_smuggled;
         match thief.filter(|_| guest != deed.by && !case.diary.lets_stay(guest, deed.id)) {
             Some(key) if case.is_recent(deed) => {
-                if matches!(it.status, Status::Gone | Status::Mistaken(_)) {
+                if has_claim {
+                    self.seconded.insert(guest);
+                } else if !matches!(it.status, Status::Puppet(_)) {
                     it.status = Status::Puppet(key);
                 }
             }
+            // Nor does a smuggler's word make good a thief's.
+            None if is_smuggled && matches!(it.status, Status::Puppet(_)) => {}
             thief => {
+                let was_puppet = matches!(it.status, Status::Puppet(_));
+                it.is_smuggled = is_smuggled && !has_claim;
                 let has_another = it.status == Status::Rightful && it.fallen_host.is_none();
                 it.fallen_host = (has_fallen && !has_another).then_some(deed.by);
                 (it.status, it.has_lapsed) = (Status::Rightful, thief.is_some());
+                self.seconded.extend(was_puppet.then_some(guest));
             }
         }
     }

@@ -148,6 +148,15 @@ impl Story {
         past
     }
 
+    /// For each deed, whether it lies beside this one: neither leads up to the other.
+    pub(super) fn beside(&self, id: UpdateId) -> Vec<bool> {
+        let mut follows = Vec::<bool>::new();
+        for deed in &self.deeds {
+            follows.push(deed.id == id || deed.parents.iter().any(|&it| follows[it]));
+        }
+        self.past(&[id]).into_iter().zip(follows).map(|(before, after)| !before && !after).collect()
+    }
+
     /// The heads of what is left without the deeds at some places, and all that follow those.
     pub(super) fn heads_without(&self, is_left_out: impl Fn(usize) -> bool) -> Vec<UpdateId> {
         let (mut is_kept, mut heads) = (Vec::<bool>::new(), BTreeMap::new());

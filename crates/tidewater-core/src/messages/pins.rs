@@ -11,6 +11,7 @@ use crate::{
     codec,
     epochs::{header::EpochTag, keyring, roster::Roster},
     ids::{GroupId, MessageId},
+    ledger::book::Book,
     records::{Key, Records, Table},
     tuning,
 };
@@ -119,6 +120,14 @@ pub fn life_s(records: &Records, group: GroupId, pins: &[MessageId]) -> Option<u
         )
     };
     load(records, group).iter().filter(|it| pins.contains(&it.of)).filter_map(life_s).max()
+}
+
+/// Whether the ledger has all that the senders of the current pins had. Until then, those whom they left out may be
+/// people whom they had removed, and no joiners.
+pub fn are_borne_out(records: &Records, book: &Book) -> bool {
+    let epoch = |it: Current| keyring::load(records, book.group(), it.place.0);
+    let mut epochs = load(records, book.group()).into_iter().filter_map(epoch);
+    epochs.all(|(it, _)| book.has_all(records, &it.header.ledger))
 }
 
 fn read(records: &Records, group: GroupId, current: &Current) -> Option<(Message, PinCopy)> {

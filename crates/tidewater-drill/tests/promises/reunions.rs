@@ -292,3 +292,32 @@ fn a_heal_comes_to_rest_whether_the_sides_unite_or_wait_for_a_user_or_stay_apart
     let each_per_s = [united, unanswered, apart].map(|it| it / 20 / 60);
     assert!(each_per_s.iter().all(|&it| it < 100), "{each_per_s:?}");
 }
+
+/// Node 2 is removed by node 0, and puts that out through node 1, who has not heard. Its guest invites node 4, and leaves.
+#[test]
+fn a_repeated_removal_holds_a_puppet_whose_line_to_the_thief_a_summary_hides() {
+    let (mut mesh, group) = crate::settled_on(Script::start_summarising(5, 2), 3);
+    mesh.partition([0..1, 1..5]);
+    mesh.remove_for_cause(0, group, 2);
+    mesh.remove_for_cause(2, group, 0);
+    for host in [2, 3] {
+        mesh.add(host, group, host + 1);
+        mesh.run_for(secs(10));
+    }
+    mesh.remove(3, group, 3);
+    for step in 0..700 {
+        mesh.command(2, |node, now| node.rename(now, group, &step.to_string()));
+        mesh.run_for(secs(1) / 10);
+    }
+    mesh.add(2, group, 0);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.send(0, group, "secret");
+    assert_eq!(mesh.group(0, group).unwrap().questions, [mesh.person(2)]);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(30));
+    mesh.send(1, group, "secret");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(4, group), [""; 0], "the puppet reads");
+    assert_eq!([0, 1].map(|it| mesh.inbox(it, group).len()), [1, 1]);
+}

@@ -279,6 +279,7 @@ impl Book {
 
     /// Whether this node knows at first hand that someone was a member. Its ledger must have had the
     /// `heads` of the epoch that is asked for, and what it has been told since it was out is hearsay.
+    /// While it is [wary], the member may be the very one whose removal that epoch carried out.
     ///
     /// One that was wiped, or has gone over, knows as much once it has heard every member, if hashes
     /// tie its present history to those heads. No summary can then be false, since the epoch's author
@@ -295,7 +296,8 @@ impl Book {
             }
             false => heads.iter().all(had),
         };
-        is_checked && (lost.is_none() || acquainted.contains(&member))
+        let is_wary = self.roots.viewer.is_some_and(|me| self.is_wary(me));
+        is_checked && !is_wary && (lost.is_none() || acquainted.contains(&member))
     }
 
     /// The removals that ended a seat, in memory or not.

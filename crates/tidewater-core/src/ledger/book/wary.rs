@@ -57,15 +57,25 @@ impl Book {
         let Some(known) = self.roots.known.as_ref().filter(|_| self.is_in_question(person)) else {
             return Vec::new();
         };
-        let steps =
-            self.seats.invitations().filter(|(_, guest)| *guest != me && !known.contains(guest));
-        let guests = reach([person].into_iter(), steps).into_iter().filter(|&it| it != person);
+        let is_stranger = |it: &PersonId| *it != me && !known.contains(it);
+        let steps = || self.seats.invitations().filter(|(_, guest)| is_stranger(guest));
+        // A summary does not say who had brought those who have left, so it may have been this person.
+        let summarised = self.base.iter().flat_map(|base| &base.seats).map(|it| it.0.inviter);
+        let hosts = summarised.filter(is_stranger).chain([person]);
+        let hosts = reach(hosts, steps());
+        let guests = BTreeSet::from_iter(steps().filter(|it| hosts.contains(&it.0)).map(|it| it.1));
+        let guests = guests.into_iter().filter(|&it| it != person);
         guests.filter_map(|it| Some((it, self.seats.standing_seat(it)?.generation))).collect()
     }
 
-    /// It is wary no more once it is a member, and has nobody left to ask about.
+    /// It is wary until it is a member, and has nobody left to ask about.
+    pub(super) fn is_wary(&self, me: PersonId) -> bool {
+        self.roots.known.is_some() && (!self.seats.stands(me) || self.awaits_user())
+    }
+
+    /// Then it forgets whom it knew.
     pub(super) fn end_wariness(&mut self, records: &mut Records, me: PersonId) {
-        if self.roots.known.is_some() && self.seats.stands(me) && !self.awaits_user() {
+        if !self.is_wary(me) {
             self.set_known(records, None);
         }
     }

@@ -362,6 +362,15 @@ fn the_past_gives_away_a_puppet_that_has_called_itself_founded() {
 }
 
 #[test]
+#[should_panic(expected = "the puppet is cleared")]
+fn known_issue_a_puppet_that_calls_itself_founded_and_withholds_the_past_is_doubted() {
+    let cast = Cast::new(4);
+    let (mut puppet, _) = puppet_with_a_newcomer(&cast);
+    let newcomer = Holder::with(&cast, 3, &misreported(&mut puppet, []));
+    assert!(newcomer.book.seats().doubts(puppet.id()), "the puppet is cleared");
+}
+
+#[test]
 fn a_giver_who_calls_a_member_unfounded_has_the_user_asked_and_nobody_held() {
     let cast = Cast::new(4);
     let [mut member] = Holder::all(&cast, 1);

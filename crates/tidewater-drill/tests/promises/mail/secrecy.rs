@@ -100,3 +100,18 @@ fn nobody_gets_a_key_or_a_message_from_a_writer_who_has_applied_their_removal_me
     assert!(goods_in(&opened_by(&mesh, 4, group, &after)).1 > 0);
     assert!(opened_by(&mesh, 5, group, &after).is_empty());
 }
+
+/// Node 5 has been removed in the west, and carries a stick east. It leaves out the bundle that has the ledger.
+#[test]
+fn a_courier_who_drops_its_own_removal_from_a_stick_is_copied_no_brief() {
+    let (mut mesh, group) = two_camps();
+    mesh.remove(0, group, 5);
+    crate::forerunners::pin(&mut mesh, 0, group);
+    mesh.run_for(secs(120));
+    let bundles = forensics::bundles_in(&write(&mut mesh, 0));
+    super::load(&mut mesh, 3, &super::file_of(&bundles[1..]));
+    mesh.run_for(secs(120));
+    assert!(mesh.roster(3, group).contains(5));
+    let pins = |at| mesh.node(at).unwrap().0.brief(group).unwrap().pins.len();
+    assert_eq!([3, 4, 5].map(pins), [1, 1, 0]);
+}

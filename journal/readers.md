@@ -1,0 +1,45 @@
+# Readers: can a removed member, a revoked device or a puppet be made to read?
+
+## The problem
+
+[The rules of membership](membership.md) had been attacked only by those who made them, and briefs, mail and [dated losses](dated-losses.md) had since been built on them.
+This was a search by reading the code afresh, with a story in the simulator for each suspicion. Each leak below was seen to happen before it was mended.
+
+## What leaked
+
+| the story | the cause | the cure |
+|---|---|---|
+| After a heal a node is shown a message, and its user answers before the ledger has come. | The gate looked only at the node's own ledger. | [A wait](#the-wait). |
+| A pin overtakes a removal, and the link breaks. Or the removed member carries a stick, and drops its first bundle. The reader **copies the brief to the removed member by itself.** | Whoever a pin's epoch left out was taken for a joiner. | No copy until the node holds that epoch's ledger. |
+| A removed member steals a device. Its old key invites a puppet, and the stolen one invites that again. **The puppet outlasted the revocation,** with or without cause. | The reckoning took any join by a key that is not lost for rightful, though the ledger did not. | A join beside a member's removal of its author gives no claim against a thief's. |
+| A removed member with an officer's notice puts its remover out, through a member who has not heard, and confirms an heir. **The remover gave that heir the key of the epoch after the removal.** | Questions and wariness shut the gate, and not the door. A node that is out doubts nobody. | A wary node's door follows only a confirmer whom the epoch lists. |
+| That remover is invited back, and repeats the removal. A summary hides that the puppet's host was the thief's guest, so the puppet is cleared for all. | The hold followed only the invitations in memory. | It also takes strangers whom a summary says that a stranger invited. |
+
+The first two are one kind: an epoch says whom it leaves out, and not why. The next two are another: a second judge of trust, beside the gate, that had not learned a rule of the first.
+
+## The wait
+
+| option | |
+|---|---|
+| Withhold the message until its ledger has come | Not built. A liar would delay only itself. But a returner's urgent messages would wait for weeks of updates. |
+| Wait whenever a message's ledger is lacking | Not built. Most such epochs leave nobody out, so nothing is at stake. |
+| **Wait only for someone whom that epoch leaves out, and out of one ration** | Chosen. The answer leaked in the story before, and in none of its 12 seeds after. Steady chat costs one comparison for each message. A liar gets 3 s, and then a hundredth of the time. |
+| Then ask the user about those people | Not built. It would close what is left. But any member could then stop any other's messages until a tap, with nothing signed that names it, and an epoch also leaves out joiners of whom its side has not heard. |
+
+A ration for each sender would stop a liar from using up the others'. But a liar can add any number of senders.
+
+## What held
+
+| tried | how |
+|---|---|
+| Asking for the names of urgent messages, and for later ones by name | A test. Only shelves that list the asker are gone through. |
+| Taking a seat back, and what is written while listening | By reading. The first goes through the one change of the ledger that raises questions and wariness, and the second through the gate. |
+| Ending a doubt by a hello's heads, or a false time of loss | By reading. Each speaks only for its own sender, and time asleep errs towards asking again. |
+| Mail for the doubted, the revoked and heirs; handovers; fixes | By reading. All use the door or the gate. |
+| Skipping a reckoning with updates that seem not to touch the loss | By reading. Puppets stay among the concerned when they are out. |
+
+## What is left
+
+- If the ledger is over 3 s behind the message, or never comes, the answer still goes to the removed member.
+- A giver who leaves out the unfounded, and withholds the past, is believed. So is an honest one whose summary was stored in disk format 11. Release 0.1.0 had no taps, so its summaries hide nobody.
+- A brief whose ledger a node refuses for good is not copied by that node, so its joiners lack it until someone pins again.
