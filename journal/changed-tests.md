@@ -942,10 +942,13 @@ Nobody else has read these changes yet. [The reasons](membership.md#whom-a-summa
 |---|---|
 | `maps::a_false_survey_is_undone_by_a_check`, and its known issue | They see that the lie was heeded 0.3 s after it. After their old wait the map had already been mended. What they demand at the end is the same |
 
-## A mark on a doubted sender
+## The outside check: a doubted sender, and two false alarms
 
 `false_accusation` in the outside check forbade every mark on a sender who never lost a seat. The rules of trust mark those whom a reader doubts. **It is looser by that case,** if the reader's view just before or after lists the sender so.
-The new `mark_not_cleared` demands that the mark goes once they are let in. A refused handover, forward or correction is not `turned_away`, which concerns only new calls. Nobody else has read these.
+The new `mark_not_cleared` demands that the mark goes once they are let in. A refused handover, forward or correction is not `turned_away`, which concerns only new calls.
+
+Two changes came after runs had failed, and those records were judged again. Each has a control and a forgery. For `untrue_word`, a tap is about the seat that stood when its node logged it, and not one that the node heard of just after.
+For `never_saved`, only members count as holders of a handover, as the protocol has it for files. Nobody else has read any of these.
 
 ## The changes since 90f86c92, and those that had no second reader
 

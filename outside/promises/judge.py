@@ -6,6 +6,7 @@
 import bisect
 import functools
 import gzip
+import itertools
 import json
 import math
 import sys
@@ -454,7 +455,10 @@ class Judge:
             elif state not in ("sent", "saved"):
                 self.breaks("never_sent", group, f"{what} is still {state}; the sender is `{self.final[group].get(life.n, {}).get('standing')}`")
             elif state == "sent" and call["l"] == life.l and (group, epoch) not in life.expired:
-                if len({holder.n for holder, _ in message["has"] if holder.end == math.inf and holder.n not in self.revoked} - {life.n}) >= 2:
+                holders = {holder.n for holder, _ in message["has"] if holder.end == math.inf and holder.n not in self.revoked} - {life.n}
+                if call.get("to"):  # A handover has a file, and only a member's copy of that counts.
+                    holders &= set(self.winners.get(group, {}).get("roster", ()))
+                if len(holders) >= 2:
                     self.breaks("never_saved", group, f"{what} is not called saved, though two others have it")
 
     def order(self):
@@ -702,6 +706,9 @@ class Judge:
             ours = [x["gen"] for t, x in life.seats.get((group, person), ()) if x["st"] == "standing" and x["by"] == life.n and t >= call["t"] - SLACK_S]
             if call.get("tap"):  # One for someone who is listed is about the seat that they have.
                 ours = [x["gen"] for x in [x for t, x in life.seats.get((group, person), ()) if t <= call["answered"] + SLACK_S][-1:]]
+                before = itertools.takewhile(lambda event: event[3] != "update" or event[4]["id"] not in call["ids"], life.events)
+                known = [x for _, _, g, kind, x, _ in before if (g, kind) == (group, "seat") and x["p"] == person]
+                ours = [x["gen"] for x in known[-1:] if x["st"] == "standing"] or ours
             if any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
                 return
             is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))

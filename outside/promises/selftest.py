@@ -385,6 +385,16 @@ def hands_over(r, reader=2, withdrawn_at=70, quotes=(("a", 0, "a", False), ("b",
         looks(r, reader, "quotes", id=name, quotes=quotes, refused=refused)
 
 
+def leaves_a_handover_unsaved(r, holders):
+    r.message(10, 1, "d", E1, holders, states=["sent"])
+    next(e for e in r.entries if e.get("tx") == "d").update(to=[2])
+
+
+def hears_at_once(r):
+    r.word(50.02, 2, "t", "join", 5, "pending")
+    r.event(50.05, 2, "seat", p=5, gen=2, st="overturned", by=3, undone=False)
+
+
 def walks(r, reader=2, shown=(1, 2), group=G, hides_at=200, at=50):
     """Node 0 shares with a group, and is at two places."""
     for t, op, place in ((at, "share", None), (at + 1, "here", 1), (at + 3, "here", 2), (hides_at, "hide", None)):
@@ -530,6 +540,10 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a tap that word of a later seat follows at once": ("untrue_word", False, lambda r: (taps_a_listed_guest(r, 1), hears_at_once(r))),
+    "the same, and the guest lost only an earlier seat": ("untrue_word", True, lambda r: (taps_a_listed_guest(r, 0), hears_at_once(r))),
+    "a handover that two members hold, and is not saved": ("never_saved", True, lambda r: leaves_a_handover_unsaved(r, [2, 3])),
+    "one that a member and someone removed hold": ("never_saved", False, lambda r: leaves_a_handover_unsaved(r, [2, 4])),
     "a mark while someone else is doubted": ("false_accusation", True, lambda r: doubts_a_sender(r, whom=1)),
     "a mark once the doubt is over": ("false_accusation", True, lambda r: doubts_a_sender(r, until=24)),
     "a copy of the brief with other words": ("false_brief", True, lambda r: pins(r, copy=("e", "d"))),
