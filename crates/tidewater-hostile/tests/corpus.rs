@@ -90,7 +90,6 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
 }
 
 /// The corpus ages when the wire changes, so drawn inputs follow it. Those that add a word are printed, to be kept.
-#[cfg(not(feature = "old-mesh"))]
 #[test]
 fn a_fuzzed_member_says_every_kind_of_word_about_the_network() {
     for (name, is_crowd) in [("member", false), ("crowd", true)] {

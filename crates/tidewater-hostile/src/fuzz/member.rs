@@ -112,7 +112,6 @@ fn play(world: &'static World, input: &[u8]) -> (BTreeSet<u8>, BTreeSet<(bool, u
 
 fn mesh_word(frame: Frame) -> Option<(bool, u8)> {
     match frame {
-        #[cfg(not(feature = "old-mesh"))]
         Frame::Talk(_, Talk::Mesh(talk)) => Some((true, codec::encode(&talk)[0])),
         Frame::Push(_, item) | Frame::Relay(_, item, _) => {
             matches!(item, Item::Place(..) | Item::Shirkers(..))
