@@ -269,6 +269,10 @@ impl Keepsakes {
             codec::hash::<8, _>("trustee", &(cx.me, it, self.wait.as_secs()))
         });
         others.truncate(tuning::TRUSTEES.saturating_sub(self.trustees.len()));
+        // A whole site begins together, and its first copies would fill its link for seconds.
+        let is_early =
+            |it: &mut PersonId| self.wait == tuning::KEEPSAKE_WAITS.0 && cx.view().is_abroad(*it);
+        let is_put_off = others.extract_if(.., is_early).count() > 0;
         let behind = self.trustees.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
         self.asked = behind
             .map(|(&it, _)| it)
@@ -278,8 +282,9 @@ impl Keepsakes {
         let bytes = codec::encode(&own).len() * tuning::TRUSTEES;
         self.rest = Duration::from_secs((bytes / tuning::KEEPSAKE_BYTES_PER_S) as u64);
         let is_done = self.asked.is_empty() && self.trustees.len() >= tuning::TRUSTEES;
-        self.due_at =
-            (!is_done && own != Keepsake::default()).then_some(cx.now + self.wait.max(self.rest));
+        let wait = self.wait.max(self.rest)
+            + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
+        self.due_at = (!is_done && own != Keepsake::default()).then_some(cx.now + wait);
         self.wait = (2 * self.wait).min(tuning::KEEPSAKE_LEISURE);
         for trustee in self.asked.clone() {
             say(cx, trustee, Deposit::Keep(copy_for(cx, trustee)));

@@ -180,9 +180,13 @@ fn turn_after_head(
     (!is_own).then_some(())?;
     let (mesh, peer) = (&mut common.mesh, lead.peer);
     let is_paired = super::seconds::are_paired(cx, mesh, peer);
+    // Hundreds hear from abroad after a restart, and few of them know how full the way is.
+    let is_one_of_many = mesh.is_widespread() && !is_paired && !mesh.is_mine(cx.me, peer);
     let Want::Messages(_) = lead.want else {
         let start =
             tuning::HEAD_STARTS.0.max(3 * link::timeout(cx, peer)).min(tuning::HEAD_STARTS.1);
+        let is_long = is_one_of_many && lead.want.topic() == Topic::Leaves;
+        let start = if is_long { tuning::HEAD_STARTS.1 } else { start };
         let wait = || match is_paired {
             true => tuning::SETTLING,
             false => start.mul_f32(1.0 + cx.rng.random::<f32>()),
@@ -205,7 +209,7 @@ fn turn_after_head(
     let is_mine = mesh.is_mine(cx.me, peer) || is_paired;
     let is_first = lead.put_off == 0 && !is_mine;
     if lead.turn_at.is_some_and(|at| at <= cx.now)
-        && (is_first || is_coming || !is_calm)
+        && (is_first || is_coming || !is_calm || is_one_of_many)
         && lead.put_off < tuning::MOST_PUT_OFF
     {
         (lead.turn_at, lead.put_off) = (None, lead.put_off + 1);

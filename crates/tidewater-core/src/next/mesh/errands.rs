@@ -288,7 +288,7 @@ pub fn settle_accounts(
 }
 
 /// The accounts that are for this node to settle in a large group. A member has the former members
-/// who come just after it by ID, among those in its place. Someone who is out has the nearest of
+/// who come just after it by ID, among those in its place, unless that is a junior one of many. Someone who is out has the nearest of
 /// the members who share most of its messages.
 pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<PersonId> {
     let (net, mut members) = (cx.view(), common.keys.book.seats().standing().to_vec());
@@ -307,5 +307,8 @@ pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<Per
     let is_next = |it: &&PersonId| {
         (place(it) + members.len() - place(&cx.me)) % members.len() < tuning::SUCCESSORS
     };
-    open.iter().filter(is_next).copied().collect()
+    let mesh = &common.mesh;
+    let is_senior = !mesh.is_widespread() || mesh.places.of(cx.me) < Some(tuning::COMPANY);
+    let is_near = |it: &&PersonId| is_senior || link::is_routed(cx) && !net.is_abroad(**it);
+    open.iter().filter(is_near).filter(is_next).copied().collect()
 }

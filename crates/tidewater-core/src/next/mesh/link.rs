@@ -215,7 +215,7 @@ impl Peers for Transport {
     }
 
     fn is_abroad(&self, peer: PersonId) -> bool {
-        matches!(self.net.lane(peer), crate::net::Place::Label(_) | crate::net::Place::Subnet(_))
+        crate::seam::View::is_abroad(&self.view(), peer)
     }
 
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {

@@ -177,6 +177,11 @@ impl Mesh {
         self.ring.others().len() > tuning::MOST_LOOKED_AFTER
     }
 
+    /// Whether it is in too many places, besides, for each of those to do what one can.
+    fn is_widespread(&self) -> bool {
+        self.is_large() && self.places.count() > tuning::COMPANY
+    }
+
     /// Whether it is for this node to deal with a peer. If everyone did so with those in another place,
     /// a heal would fill the link to it.
     fn is_mine(&self, me: PersonId, peer: PersonId) -> bool {

@@ -182,7 +182,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
 
 fn widen(&Context { now, me, .. }: &Context, mesh: &mut Mesh) {
     // In a smaller group the head tries each of its fellows as a relay. Among many places, another hears it.
-    let is_soon = mesh.is_large() && mesh.places.count() <= tuning::COMPANY;
+    let is_soon = mesh.is_large() && !mesh.is_widespread();
     let Mesh { muster, ring, places, .. } = mesh;
     let unheard = muster.split.as_ref().map_or(&ring.missing, |it| &it.unheard);
     let unheard = unheard.iter().filter(|&&it| places.are_together(me, it)).count();

@@ -361,8 +361,12 @@ fn welcome(cx: &Context, common: &mut Common) {
     let next = after.iter().chain(before).copied();
     let next = next.take_while(|&it| !(has_joined(it) && places.are_together(cx.me, it)));
     // Unless its subnet says where it is, each place does so, and it fetches from the nearest.
-    let may_be_near =
-        |it| places.are_together(cx.me, it) || !places.around(it).iter().any(|&it| has_joined(it));
+    let is_told_of = |it| places.is_divisible(it) || places.of(cx.me) < Some(tuning::COMPANY);
+    let may_be_near = |it| {
+        places.are_together(cx.me, it)
+            || !places.around(it).iter().any(|&it| has_joined(it))
+                && (is_told_of(it) || head.header.author == cx.me)
+    };
     let guests = next.filter(|&it| !has_joined(it) && !ring.is_absent(cx, it) && may_be_near(it));
     // One who has just joined with a crowd does not yet know who else has.
     let is_informed = || 2 * members.iter().filter(|&&it| has_joined(it)).count() >= members.len();

@@ -61,9 +61,14 @@ pub fn on_pushed(cx: &Context, mesh: &mut Mesh, message: Place, served: &[Person
     let is_served = |it| served.iter().any(|&other| mesh.places.are_together(it, other));
     let is_open = |&it: &PersonId| !is_served(it) && link::is_calm(cx, it);
     for bridge in Vec::from_iter(mesh.ring.bridges.iter().copied().filter(is_open)) {
-        // Those of one second share a tip.
+        // Those of a second or a few share a tip. The ring of heads takes each trunk twice.
+        let span = if mesh.places.count() > tuning::FEW {
+            tuning::BUSY_ROUND
+        } else {
+            tuning::RESTLESS_ROUND
+        };
         let ripe_at = cx.now + super::settling_time(cx) + mesh.pulse.lateness(cx.now);
-        let at = Instant(ripe_at.0.next_multiple_of(tuning::RESTLESS_ROUND.as_micros() as u64));
+        let at = Instant(ripe_at.0.next_multiple_of(span.as_micros() as u64));
         plan(cx, mesh, bridge, &[message], at);
     }
 }

@@ -78,6 +78,10 @@ impl View for Window<'_> {
         self.0.net.may_be_congested(self.0.now)
     }
 
+    fn is_abroad(&self, peer: PersonId) -> bool {
+        matches!(self.0.net.lane(peer), crate::net::Place::Label(_) | crate::net::Place::Subnet(_))
+    }
+
     fn is_strained(&self) -> bool {
         self.0.net.is_strained(self.0.now)
     }
