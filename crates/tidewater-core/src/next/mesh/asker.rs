@@ -155,6 +155,19 @@ impl<W: Topical> Asker<W> {
         self.note(peer, true, want, now);
     }
 
+    /// What was on its way to a peer has been given up, so no answer will come, whatever else does.
+    pub fn on_undelivered(&mut self, peers: &impl Peers, peer: PersonId) {
+        let lost = self.leads.extract_if(.., |lead| lead.peer == peer && lead.is_asked());
+        Vec::from_iter(lost).into_iter().for_each(|lead| self.on_silence(peers, lead));
+    }
+
+    fn on_silence(&mut self, peers: &impl Peers, lead: Lead<W>) {
+        // One who comes back is greeted, and so becomes a lead again.
+        if !peers.is_down(lead.peer) || lead.failures < tuning::ASKS_OF_THE_SILENT {
+            self.retry(peers, lead);
+        }
+    }
+
     /// Drops the leads that are not being asked, and that `is_needed` has no use for.
     pub fn retain(&mut self, mut is_needed: impl FnMut(&Lead<W>) -> bool) {
         self.leads.retain(|lead| lead.is_asked() || is_needed(lead));
@@ -176,10 +189,7 @@ impl<W: Topical> Asker<W> {
         let now = peers.now();
         let is_overdue = |lead: &mut Lead<W>| matches!(lead.state, State::AskedAt(at) if peers.answer_due(lead.peer, at) <= now);
         for lead in self.leads.extract_if(.., is_overdue).collect::<Vec<_>>() {
-            // One who comes back is greeted, and so becomes a lead again.
-            if !peers.is_down(lead.peer) || lead.failures < tuning::ASKS_OF_THE_SILENT {
-                self.retry(peers, lead);
-            }
+            self.on_silence(peers, lead);
         }
         let is_due = |lead: &Lead<W>| {
             matches!(lead.state, State::DueAt(at) if at <= now)
@@ -364,6 +374,15 @@ mod tests {
         assert_eq!(ask_all(&mut asker, &At(100)), [(2, 2)]);
         assert!(asker.answered(peer(1), 1).is_some(), "a late answer is still good");
         assert!(asker.answered(peer(1), 1).is_none() && asker.answered(peer(3), 2).is_none());
+    }
+
+    #[test]
+    fn a_request_that_the_link_has_given_up_is_not_waited_for() {
+        let mut asker = Asker::new(0);
+        [3, 4].into_iter().for_each(|number| asker.note(peer(number), true, 'a', Instant(0)));
+        assert_eq!(ask_all(&mut asker, &At(0)), [(3, 1)]);
+        asker.on_undelivered(&At(1), peer(3));
+        assert_eq!(ask_all(&mut asker, &At(1)), [(4, 2)]);
     }
 
     #[test]

@@ -16,11 +16,11 @@ use crate::{
         presence::Presence,
     },
     ids::PersonId,
-    seam::{Class, Need},
+    seam::{Class, Need, Token},
     sync::{Topic, Want, pull::Difference},
     time::{Instant, earliest},
     tuning,
-    wire::{Answer, Claim, Request, Talk},
+    wire::{Answer, Claim, Frame, Request, Talk},
 };
 
 /// Makes the requests that are due. Returns the peers who may lack messages themselves, and
@@ -73,7 +73,13 @@ pub fn poll(cx: &mut Context, common: &mut Common, fetch: &mut Fetch) -> Vec<Per
                 let id = common.mesh.asker.ask(cx.now, lead);
                 let is_out = !common.seats(cx.me) && !common.is_prospect();
                 let class = request.class().max(if is_out { Class::Keys } else { Class::Fetch });
-                cx.transport.talk(peer, class, common.id, Talk::Ask(id, request));
+                let token = Token { group: common.id, job: None, is_hello: false, commit: None };
+                cx.transport.send(
+                    peer,
+                    class,
+                    &Frame::Talk(common.id, Talk::Ask(id, request)),
+                    Some(token),
+                );
             }
             None => common.mesh.asker.retry(&cx.transport, lead),
         }

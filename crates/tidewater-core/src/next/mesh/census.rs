@@ -96,7 +96,11 @@ impl Census {
     /// If it is at home, it may have been behind a full link.
     pub fn on_return(&mut self, cx: &Context, places: &Places, is_head: bool, person: PersonId) {
         self.has_erred |= places.count() > 1 && places.are_together(cx.me, person);
-        let is_parted = !places.are_together(cx.me, person) && !places.are_joined(cx.me, person);
+        let is_parted = places
+            .of(cx.me)
+            .zip(places.of(person))
+            .is_some_and(|(home, it)| home != it && places.trip(home, it).is_none())
+            && !places.are_joined(cx.me, person);
         if is_head && is_parted && is_open(cx, places) {
             self.note(Occasion::Return(person));
         }
@@ -316,6 +320,10 @@ fn chart(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> (
         {
             // Those whom their own surveyor has found equally near may not be so from here.
             survey.chart(members.clone(), tuning::FEWEST_ECHOES);
+        }
+        if places.count() == 2 && is_open(cx, places) {
+            // The two may be one, which a split has parted.
+            survey.add(members.clone().sample(&mut cx.rng, tuning::FEW));
         }
         let count = if places.count() > tuning::MOST_TRIPS { 1 } else { 2 };
         let echoes = match is_quiet {

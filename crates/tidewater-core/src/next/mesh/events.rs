@@ -85,7 +85,7 @@ impl Group {
         }
     }
 
-    /// A push is late, or has been given up. So has a hello, if there is no job.
+    /// A push is late, or has been given up. So has a hello or a request, if there is no job.
     pub fn on_unanswered(
         &mut self,
         cx: &mut Context,
@@ -95,6 +95,9 @@ impl Group {
     ) {
         if token.job.is_some() {
             self.common.mesh.duties.doubt(cx.now, peer, token.job, is_given_up);
+        }
+        if is_given_up {
+            self.common.mesh.asker.on_undelivered(&cx.transport, peer);
         }
         let is_owed = token.is_hello || self.common.mesh.gossip.owed().count() < tuning::MOST_OWED;
         if is_given_up && is_owed && self.knows(peer) {

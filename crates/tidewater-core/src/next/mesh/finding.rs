@@ -133,8 +133,11 @@ impl Finding {
         let may_join = |&person: &PersonId| {
             let place = places.of(person).unwrap_or(home);
             let mut theirs = all.iter().flatten().filter(|it| places.of(it.1) == Some(place));
-            let was_far = places.trip(home, place).is_some();
-            (near.len() <= tuning::FEWEST_FAR || !was_far)
+            // A join that is missed costs a hop, and a wrong one a jam. So in traffic it takes a fair sample.
+            let is_fair =
+                is_quiet || theirs.clone().count() >= places.members(place).len().min(tuning::FEW);
+            let is_plain = places.trip(home, place).is_none() && is_fair;
+            (near.len() <= tuning::FEWEST_FAR || is_plain)
                 && survey.silent().all(|it| places.of(it) != Some(place))
                 && (near.len() <= places.members(place).len() || places.founding(me).is_none())
                 && theirs.all(|it| nearest.contains(it))
