@@ -200,6 +200,17 @@ fn turn_after_head(
         let turn_at = (!mesh.is_mine(cx.me, peer)).then(wait)?;
         return Some(*lead.turn_at.get_or_insert(cx.now + turn_at)).filter(|&at| cx.now < at);
     };
+    if is_one_of_many && !lead.is_begun() {
+        // The trunks bring the same, unless those between may not read it.
+        let since = *lead.turn_at.get_or_insert(cx.now);
+        let is_busy = cx.now - mesh.pulse.pulled_at < tuning::IDLE_ROUND
+            || mesh.pulse.was_troubled(cx.now)
+            || mesh.ring.is_crowded(cx, &mesh.places, peer);
+        let (least, most) = tuning::OFF_TRUNK_WAITS;
+        let wait = if is_busy || mesh.ring.head.is_some() { most } else { least };
+        return (cx.now < since + wait)
+            .then(|| cx.now + least.mul_f32(1.0 + cx.rng.random::<f32>()));
+    }
     let is_calm = link::is_calm(cx, peer);
     let is_near = mesh.places.are_together(cx.me, peer) || mesh.places.of(peer).is_none();
     let Some(head) = mesh.ring.head.filter(|_| !is_near && !mesh.ring.is_lonely) else {
@@ -215,7 +226,7 @@ fn turn_after_head(
     let is_mine = mesh.is_mine(cx.me, peer) || is_paired;
     let is_first = lead.put_off == 0 && !is_mine;
     if lead.turn_at.is_some_and(|at| at <= cx.now)
-        && (is_first || is_coming || !is_calm || is_one_of_many)
+        && (is_first || is_coming || !is_calm)
         && lead.put_off < tuning::MOST_PUT_OFF
     {
         (lead.turn_at, lead.put_off) = (None, lead.put_off + 1);

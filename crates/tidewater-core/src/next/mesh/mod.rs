@@ -183,11 +183,12 @@ impl Mesh {
     }
 
     /// Whether it is for this node to deal with a peer. If everyone did so with those in another place,
-    /// a heal would fill the link to it.
+    /// a heal would fill the link to it. So it would if the heads of many places left the trunks.
     fn is_mine(&self, me: PersonId, peer: PersonId) -> bool {
         self.places.are_together(me, peer)
             || self.places.of(peer).is_none()
-            || self.ring.head.is_none()
+            || self.ring.head.is_none() && (!self.is_widespread() || self.places.of(me).is_none())
+            || self.ring.bridges.contains(&peer)
             || self.ring.is_lonely
             || self.gossip.followers().any(|it| it == peer)
     }
@@ -448,6 +449,9 @@ pub fn on_restarted(cx: &Context, common: &mut Common, peer: PersonId) {
     // Across a link that is left for longer, if someone beside it can tell it of the group.
     let mesh = &common.mesh;
     let is_dear = !mesh.is_mine(cx.me, peer) && mesh.places.around(peer).len() > 1;
+    if is_dear && mesh.is_widespread() && mesh.places.around(peer).len() > tuning::COMPANY {
+        return;
+    }
     let wait = if is_dear { tuning::HEAD_STARTS.1 } else { wait };
     common.mesh.gossip.tell(peer, cx.now + wait);
 }
