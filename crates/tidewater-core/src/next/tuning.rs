@@ -155,7 +155,7 @@ pub const SWEEP_GAPS: [Duration; 3] = [Duration::from_micros(2500), ms(10), ms(4
 pub const SWEEP_LAPS: (Duration, Duration) = (s(3), ms(6500));
 /// How long what is abroad is left to the head: keys, and messages.
 pub const HEAD_STARTS: (Duration, Duration) = (ms(1500), s(5));
-/// How long messages are left to the trunks among many places: by a head while all is calm, and otherwise.
+/// How long messages are left to the trunks among many places: by a head while all is calm, and while it is not.
 pub const OFF_TRUNK_WAITS: (Duration, Duration) = (s(3), s(240));
 /// What each member of a place adds to the span in which they then take turns at messages, and its longest.
 pub const ABROAD_TURNS: (Duration, Duration) = (s(1), s(30));

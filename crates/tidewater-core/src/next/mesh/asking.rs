@@ -207,7 +207,11 @@ fn turn_after_head(
             || mesh.pulse.was_troubled(cx.now)
             || mesh.ring.is_crowded(cx, &mesh.places, peer);
         let (least, most) = tuning::OFF_TRUNK_WAITS;
-        let wait = if is_busy || mesh.ring.head.is_some() { most } else { least };
+        let wait = match mesh.ring.head {
+            _ if is_busy => most,
+            Some(_) => tuning::ABROAD_TURNS.1,
+            None => least,
+        };
         return (cx.now < since + wait)
             .then(|| cx.now + least.mul_f32(1.0 + cx.rng.random::<f32>()));
     }

@@ -107,11 +107,11 @@ impl Census {
     }
 
     /// An item has been pushed here. Of a burst, only the first counts.
-    pub fn draw_lot(&mut self, cx: &mut Context, is_head: bool) {
+    pub fn draw_lot(&mut self, cx: &mut Context, is_senior: bool) {
         if cx.now >= self.lot_at {
-            // A head writes to everyone, so it is the first to see that some are behind a queue.
+            // A head writes to everyone, so it is the first to see that some are behind a queue. Its deputy sees if it is.
             let is_troubled =
-                is_head && (std::mem::take(&mut self.has_erred) || link::has_strays(cx));
+                is_senior && (std::mem::take(&mut self.has_erred) || link::has_strays(cx));
             let odds = if is_troubled { 1 } else { tuning::CHECK_ODDS };
             self.lot_at =
                 cx.now + if is_troubled { tuning::BUSY_ROUND } else { tuning::RESTLESS_ROUND };
@@ -227,17 +227,19 @@ fn go_on(
 ) -> Option<(Survey, Stage)> {
     let mut survey = Survey::new(cx.now, pace(cx, false));
     survey.is_silence_far = last.is_silence_far;
+    // One senior on the wrong side has the whole place talk across the link.
+    let fewest = if last.is_silence_far { 1 } else { tuning::FEWEST_FAR };
     match stage {
         // A passing queue makes many a sample uneven, and a whole survey would add to that queue.
         Stage::Sample => {
-            let sides = Some(last.sides()).filter(|it| it[1].len() >= tuning::FEWEST_FAR)?;
+            let sides = Some(last.sides()).filter(|it| it[1].len() >= fewest)?;
             survey.add(sides.concat());
             Some((survey, Stage::Again(sides)))
         }
         Stage::Again(first) => {
             let mut sides = last.sides();
             (0..2).for_each(|at| sides[at].retain(|it| first[at].contains(it)));
-            (sides[1].len() >= tuning::FEWEST_FAR).then_some(())?;
+            (sides[1].len() >= fewest).then_some(())?;
             survey.add(neighbours(cx.me, places));
             Some((survey, Stage::Whole(sides)))
         }

@@ -138,7 +138,8 @@ fn relay(
         }
         mesh.pulse.on_new(cx.now, parcel.bytes + tuning::COPY_OVERHEAD_BYTES);
         mesh.census.on_bypassed(cx, &mesh.places, &mesh.ring, &[parcel.author]);
-        mesh.census.draw_lot(cx, mesh.ring.head.is_none());
+        let is_senior = mesh.ring.head.is_none() || super::seconds::is_deputy(cx, mesh, cx.me);
+        mesh.census.draw_lot(cx, is_senior);
         let dependants = mesh.dependants(cx.me, [*from, parcel.author]);
         positions.extend(dependants.into_iter().filter_map(|it| parcel.roster.position(it)));
     }
