@@ -51,7 +51,7 @@ pub const RELAY_PRICE: Duration = ms(30);
 /// and one more copy from a place for this.
 pub const COPY_PRICE: Duration = Duration::from_micros(80);
 /// The round trip of an uplink that two trunks share: a shorter one is not thin, and a longer one no thinner.
-pub const UPLINK_TRIPS: (Duration, Duration) = (ms(3), ms(6));
+pub const UPLINK_TRIPS: (Duration, Duration) = (ms(3), ms(16));
 /// A stretch that two trunks share counts so many times for each that the place has,
 pub const CROWDING_PRICE: f32 = 4.0;
 /// and of the way from the root, this share counts.
