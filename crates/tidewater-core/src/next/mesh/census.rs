@@ -239,7 +239,8 @@ fn go_on(
         Stage::Again(first) => {
             let mut sides = last.sides();
             (0..2).for_each(|at| sides[at].retain(|it| first[at].contains(it)));
-            (sides[1].len() >= fewest).then_some(())?;
+            let has_company = last.is_silence_far || sides[0].len() >= fewest;
+            (has_company && sides[1].len() >= fewest).then_some(())?;
             survey.add(neighbours(cx.me, places));
             Some((survey, Stage::Whole(sides)))
         }
