@@ -1,7 +1,7 @@
 # Field networks: leaving other places alone
 
 What [the mesh](network-map.md) may send across a thin link when someone there seems silent. All figures are simulated, one run each. A field is named by its seed: those from 9920000 are drawn with `--nodes 400..800`,
-and those from 8310000 with `80..200`. *L* is with labels, and "30 s" means that the load was cut there. All but [the last table](#on-fresh-seeds) were tuned on. One field's p99 moves twofold by chance, and the geometric mean of 42 by a tenth.
+and those from 8310000 with `80..200`. *L* is with labels, and "30 s" means that the load was cut there. They were tuned on; [the manual](../docs/performance.md#field-networks) has fresh ones. One field's p99 moves twofold by chance, and the geometric mean of 42 by a tenth.
 
 ## The problem
 
