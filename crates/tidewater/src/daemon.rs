@@ -23,7 +23,7 @@ use crate::{
     api::{self, app::keeper::IndexKeeper},
     config::Settings,
     discovery::Discovery,
-    driver::{DiskNews, Driver, NodeHandle, Recipe},
+    driver::{DiskNews, Driver, NodeHandle, Recipe, rest},
     folder::{Claim, Endpoint, Folder},
     identity::{self, IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
@@ -150,7 +150,7 @@ fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> im
 async fn renew_papers(node: NodeHandle, path: PathBuf) {
     let (mut kept, mut has_warned) = (identity::papers(&path), false);
     loop {
-        tokio::time::sleep(PAPERS_INTERVAL).await;
+        rest(PAPERS_INTERVAL).await;
         let papers = node.read(|node, _| Ok(node.papers())).await.ok().flatten();
         let Some(papers) = papers.filter(|it| *it != kept) else { continue };
         let path = path.clone();

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 
 use crate::{
     config::{Settings, site_name},
-    driver::{CallError, NodeHandle},
+    driver::{CallError, NodeHandle, rest},
     phones::Phones,
     wifi::{self, Radio},
 };
@@ -140,7 +140,11 @@ impl Interfaces {
         };
         loop {
             let mut links = self.links.borrow().clone();
-            if let Ok(mut update) = tokio::time::timeout(LOOK_EVERY, watcher.changed()).await {
+            let update = tokio::select! {
+                update = watcher.changed() => Some(update),
+                () = rest(LOOK_EVERY) => None,
+            };
+            if let Some(mut update) = update {
                 let mut settled = std::pin::pin!(tokio::time::sleep(SETTLING));
                 loop {
                     tokio::select! {
