@@ -67,7 +67,8 @@ def write(writers: list[Node], group: str, texts: list[str]) -> None:
 
 def read(node: Node, cursor: int, texts: list[str]) -> None:
     """Follows the events until each of these has come, once."""
-    url, headers = f"{node.api['url']}/v1/events/stream?after={cursor}", {"Authorization": "Bearer " + node.api["token"]}
+    url = f"{node.api['url']}/v1/events/stream?after={cursor}"
+    headers = {"Authorization": "Bearer " + node.api["token"]}
     lacking = set(texts)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(urllib.request.Request(url, headers=headers)) as stream:
