@@ -716,7 +716,7 @@ async def revocation(w):
         await w.calm()
 
 
-@profile(24, actors=12)
+@profile(24, actors=15)
 async def shift(w):
     """Every kind of fault at once, while members pin, correct, hand over, forward, mark the map and share where they are."""
     duties = Duties(w)

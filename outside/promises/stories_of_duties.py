@@ -1,4 +1,4 @@
-"""Stories of handovers, the map and mail."""
+"""Stories of handovers, the map, a backlog and mail."""
 
 import base64
 import random
@@ -138,6 +138,24 @@ async def whereabouts(s: Stage, walker: Actor, witness: Actor, removed: Actor, u
     await s.eventually("the map once the walker hides", partial(places, witness), [])
 
 
+async def backlog(s: Stage, sender: Actor, reader: Actor, absent: Actor) -> None:
+    """A member comes back over a thin link to 600 messages, of which one is urgent."""
+    group = await s.found(*s.cast)
+    await absent.kill(examine=False)
+    sent = []
+    for place in range(600):
+        sent.append(await sender.write(group, urgent=place == 400))
+        await sleep(0.1)
+    await s.read(sent[-1], reader)
+    s.world.rule("story/thin", [absent.n], [sender.n, reader.n], kbit_s=64)
+    await absent.start()
+    await s.read(sent[-1], absent)
+    offers = absent.offers(*sent)
+    early = {place for _, place in offers[:offers.index(("shown", 300))]}
+    s.expect("the urgent one and the last come before the middle one", [400 in early, 599 in early], [True, True])
+    s.expect("all are shown in turn", [place for kind, place in offers if kind == "shown"] == list(range(600)))
+
+
 async def by_stick(s: Stage, chief: Actor, clerk: Actor, third: Actor, removed: Actor, finder: Actor) -> None:
     """An order, a file and a removal cross on a stick, which a stranger and the removed member load first."""
     group, content = await s.found(chief, clerk, third, removed), random.randbytes(MAILED_BYTES)
@@ -208,6 +226,6 @@ async def by_box(s: Stage, day: Actor, night: Actor, removed: Actor, box: Actor)
     s.expect("the box's groups and events", [await box.do("GET", "/v1/groups"), box.events], [[], []])
 
 
-OF_A_SHIFT: list[Story] = [handover, forwards, whereabouts]
+OF_A_SHIFT: list[Story] = [handover, forwards, whereabouts, backlog]
 OF_MAIL: list[Story] = [by_stick, by_box]
 STORIES = OF_A_SHIFT + OF_MAIL
