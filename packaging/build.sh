@@ -31,6 +31,7 @@ install_compilers() {
 compile() {
     CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
         CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_STRIP=true \
+        CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 \
         RUSTFLAGS="-C target-feature=+crt-static" \
         cargo build --locked --release --package tidewater --target-dir "$work" \
         --target x86_64-unknown-linux-gnu --target aarch64-unknown-linux-gnu
