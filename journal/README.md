@@ -56,6 +56,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [migrations](migrations.md) | How does a release open the folders of the one before? |
 | | [bytes](bytes.md) | Why did a message of 127 bytes take 815, and what does it take now? |
 | | [footprint](footprint.md) | Where do a node's processor time and memory go? |
+| | [node-cost](node-cost.md) | How few wakes, bytes and megabytes will do? |
 | | [driver](driver.md) | How many threads? |
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |

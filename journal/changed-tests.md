@@ -986,3 +986,9 @@ Someone who wrote none of them read the diffs, and ran only the outside check.
 | `catch_up::a_backlog_is_counted_down_truthfully` | The last screen is now offered ahead, and `to_go` never counted such messages. It is held against those that have been given in neither way, and must still be exact |
 | `marks::many_long_messages_of_a_leaver…` | It counts the marked messages, and not their events, since 60 now come ahead and again in turn. Each must still be cleared exactly once |
 | `camps::known_issue_a_member_who_lost_its_disk_in_a_long_schism…` | It is now late on one seed of twelve, so it goes through up to 30 in place of 3 |
+
+## A node's cost
+
+| test | change |
+|---|---|
+| `routes::tests::the_server_is_made_without_ever_holding_the_whole_document` | Stricter: making the server may take a twentieth of the document's memory, where it could take two thirds |
