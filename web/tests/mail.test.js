@@ -80,7 +80,11 @@ test("an order and its acknowledgement cross by a courier who is not in the grou
   const state = async () => (await east.api("GET", "/mail")).carriers[0].state;
   await until("the courier has that", async () => (await state()) === "visited");
 
+  // It is back within the minute between two visits, which no real courier is.
   await mesh.split(east);
+  await base.press("Mail");
+  await base.dialog.getByRole("button", { name: "Exchange now" }).click();
+  await base.confirm("Close");
   await base.sees("1 of 1 acknowledged");
   assert.equal((await driver.api("GET", "/groups")).length, 1);
 });
