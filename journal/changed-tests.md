@@ -992,3 +992,9 @@ Someone who wrote none of them read the diffs, and ran only the outside check.
 | test | change |
 |---|---|
 | `routes::tests::the_server_is_made_without_ever_holding_the_whole_document` | Stricter: making the server may take a twentieth of the document's memory, where it could take two thirds |
+
+## A tap's word
+
+| test | change |
+|---|---|
+| The judge's `untrue_word`, for a join whose starter is in no epoch at its last word | It asked for an epoch that was made after the join, and a tap of someone who is listed takes none. So it said "that epoch lacks the joiner" of one that listed them, 17 times on seed 104 of `formers-owe-each-other`. Such a word is now true if its starter was in an epoch when it began, and both the epoch that it names and the final roster list the joiner |

@@ -59,7 +59,12 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             word.epoch.and_then(|id| case.group.epochs.get(id)).is_some_and(lists)
         }
         UpdateKind::Join(_) => {
-            since.any(lists) || was_made_before(case, update, person, generation)
+            // A member's tap of someone who is listed already takes no new epoch.
+            let was_in = case.group.view(update.starter, update.started.at).claim().is_some();
+            let named = word.epoch.filter(|_| was_in).and_then(|id| case.group.epochs.get(id));
+            since.any(lists)
+                || named.is_some_and(lists) && ends_listed(case, update.starter, person, ..)
+                || was_made_before(case, update, person, generation)
         }
         _ => ends_listed(case, update.starter, person, generation..=generation),
     };

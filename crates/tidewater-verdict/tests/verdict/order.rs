@@ -368,6 +368,21 @@ fn applied_is_untrue_of_a_join_repeated_by_a_starter_who_is_out_and_forgot_nothi
 }
 
 #[test]
+fn a_tap_of_someone_who_stays_listed_is_applied_although_its_starter_is_then_in_no_epoch() {
+    let mut story = Story::new();
+    let epoch = story.epoch(3);
+    story.tap(3, &[2]);
+    story.wait(1);
+    story.tell(3, Happening::Standing(Standing::Joining));
+    let join = Started { id: Id(1000), node: 3, command: Command::Join(2), epoch: None };
+    story.say(join, UpdateState::Applied);
+    story.wait(100);
+    story.enter(&[3], epoch);
+    story.tell(3, Happening::Standing(Standing::Member));
+    story.holds();
+}
+
+#[test]
 fn a_destroyed_side_does_not_make_a_word_true_once_its_starter_has_reached_the_other() {
     for (ms, broken) in [(50, &[][..]), (10_000, &[Clause::UntrueWord])] {
         let mut story = Story::new();
