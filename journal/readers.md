@@ -14,8 +14,9 @@ This was a search by reading the code afresh, with a story in the simulator for 
 | A removed member steals a device. Its old key invites a puppet, and the stolen one invites that again. **The puppet outlasted the revocation,** with or without cause. | The reckoning took any join by a key that is not lost for rightful, though the ledger did not. | A join beside a member's removal of its author gives no claim against a thief's. |
 | A removed member with an officer's notice puts its remover out, through a member who has not heard, and confirms an heir. **The remover gave that heir the key of the epoch after the removal.** | Questions and wariness shut the gate, and not the door. A node that is out doubts nobody. | A wary node's door follows only a confirmer whom the epoch lists. |
 | That remover is invited back, and repeats the removal. A summary hides that the puppet's host was the thief's guest, so the puppet is cleared for all. | The hold followed only the invitations in memory. | It also takes strangers whom a summary says that a stranger invited. |
+| A puppet's newcomer has a ledger that is apart, so a member repeats the removal to it. The repeat follows a summary with the puppet in it, which then reads on. Found by 1 of 1,500 new walks of `outcasts`. | A repeat seems to have seen all that it follows. | The newcomer is asked about that person's guests. A hold beside the repeat would have vouched for the summary. |
 
-The first two are one kind: an epoch says whom it leaves out, and not why. The next two are another: a second judge of trust, beside the gate, that had not learned a rule of the first.
+The first two are one kind: an epoch says whom it leaves out, and not why. The next two are another: a second judge of trust, beside the gate, that had not learned a rule of the first. In the last two, a second removal has seen more than the first had.
 
 ## The wait
 
@@ -41,5 +42,7 @@ A ration for each sender would stop a liar from using up the others'. But a liar
 ## What is left
 
 - If the ledger is over 3 s behind the message, or never comes, the answer still goes to the removed member.
+- A returner whose advance comes to nothing asks only about those who stood in its old ledger. To ask about later ones it would have to keep that head's roster until the ledger comes, and would then ask about honest joiners too.
+- By reading, and with no test: in advance a returner may write to a revoked key's new guest, if it has the notice and both members who vouch lack it.
 - A giver who leaves out the unfounded, and withholds the past, is believed. So is an honest one whose summary was stored in disk format 11. Release 0.1.0 had no taps, so its summaries hide nobody.
 - A brief whose ledger a node refuses for good is not copied by that node, so its joiners lack it until someone pins again.

@@ -20,7 +20,7 @@ use tidewater_drill::{
 };
 
 /// The later ones each showed a leak once.
-const SEEDS: &str = "0..40,975,2181,3004,3187,3600,3831,4096,5726,5869";
+const SEEDS: &str = "0..40,975,2181,3004,3187,3600,3831,4096,5726,5869,71101";
 const NODES: NodeIndex = 8;
 const REMOVED: NodeIndex = 3;
 const OUTCASTS: Range<NodeIndex> = 3..6;
@@ -198,4 +198,36 @@ fn a_removed_member_and_its_guests_read_nothing_of_those_who_have_held_the_remov
     let leaks = Vec::from_iter(walks.iter().cloned().filter_map(Result::err));
     assert!(leaks.is_empty(), "{} seeds leak:\n{}", leaks.len(), leaks.join("\n\n"));
     assert!(walks.iter().flatten().sum::<usize>() > 10 * walks.len(), "too little was written");
+}
+
+/// Node 2 is removed, invites node 3 with a summary, and gives it no past. So node 0 can only repeat the removal,
+/// after a later summary that has node 3 in it.
+#[test]
+fn a_newcomer_to_whom_a_removal_is_repeated_is_asked_about_the_guests_that_it_had_not_seen() {
+    let mut mesh = Script::start_summarising(5, 2);
+    let group = mesh.create_group(0..3);
+    let summarise = |mesh: &mut Script, by| {
+        for step in 0..700 {
+            mesh.command(by, |it, now| it.rename(now, group, &step.to_string()));
+            mesh.run_for(Duration::from_millis(100));
+        }
+    };
+    mesh.partition([0..2, 2..5]);
+    mesh.remove_for_cause(0, group, 2);
+    summarise(&mut mesh, 2);
+    mesh.add(2, group, 3);
+    mesh.wait_for(Duration::from_secs(10), |mesh| mesh.group(3, group).is_some());
+    mesh.inflict(2, NodeFault::Destroy);
+    summarise(&mut mesh, 3);
+    mesh.add(3, group, 4);
+    mesh.run_for(Duration::from_secs(30));
+    mesh.heal();
+    let is_out = |mesh: &Script| {
+        mesh.group(4, group).unwrap().members.iter().all(|it| it.id != mesh.person(2))
+    };
+    mesh.wait_for(Duration::from_secs(120), is_out);
+    mesh.send(4, group, "secret");
+    mesh.run_for(Duration::from_secs(30));
+    assert_eq!(mesh.inbox(3, group), [""; 0], "the puppet reads");
+    assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
 }

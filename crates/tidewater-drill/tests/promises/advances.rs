@@ -152,3 +152,24 @@ fn a_restored_member_enters_the_epoch_early_and_seals_only_once_its_ledger_has_c
     mesh.wait_for(secs(90), |mesh| mesh.inbox(0, group) == ["back"]);
     assert!(has_ledger(&mesh, group));
 }
+
+/// Node 3 has node 4's join, and not its removal.
+#[test]
+#[should_panic(expected = "the removed member reads")]
+fn known_issue_a_returner_whose_ledger_never_comes_asks_about_someone_who_came_and_went_meanwhile()
+{
+    let (mut mesh, group) = group_of(5, 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    mesh.add(0, group, 4);
+    mesh.run_for(secs(20));
+    mesh.partition([0..3, 3..5]);
+    mesh.remove(0, group, 4);
+    rename_often(&mut mesh, group);
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..3));
+    mesh.partition([0..2, 2..5]);
+    mesh.run_for(secs(120));
+    mesh.send(AWAY, group, "secret");
+    mesh.run_for(secs(60));
+    assert!(!has(&mesh, 4, group, "secret"), "the removed member reads");
+}

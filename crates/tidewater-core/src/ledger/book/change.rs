@@ -109,6 +109,7 @@ impl Book {
         if before.len > 0 {
             self.ask_about_fallen(records, me, &new);
         }
+        self.ask_about_unseen_guests(records, me, &new);
         self.note_recalls(records, &new);
         self.note_told(people);
         old.filter(|_| is_anew).inspect(|old| self.on_started_over(records, me, old));

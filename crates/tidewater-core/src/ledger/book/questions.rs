@@ -10,6 +10,7 @@ use crate::{
         Ledger,
         graph::Entry,
         update::{Action, Cause, SignedUpdate, Update},
+        waiting::reach,
     },
     records::{Key, Records, Table},
     tuning,
@@ -90,6 +91,26 @@ impl Book {
                 self.raise_question((person, generation));
                 records.put(&Key::of(Table::Aside, self.group), &self.aside);
             }
+        }
+    }
+
+    /// The same for the guests of those whose removal these new updates repeat. A repeat follows a summary
+    /// that its author had not seen, so it seems to bear out joins that the first removal overturned.
+    pub(super) fn ask_about_unseen_guests(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        new: &[SignedUpdate],
+    ) {
+        // With the whole past, the first removal can be taken too.
+        let lacks_past = self.origin() > 0;
+        for repeat in new.iter().filter(|it| lacks_past && it.is_repeat()) {
+            let is_later = |it| self.seats.joined_at(it) > self.seats.joined_at(repeat.author);
+            let steps = self.seats.invitations().filter(|it| it.1 != me && is_later(it.1));
+            let seat = |it| Some((it, self.seats.standing_seat(it)?.generation));
+            let guests = reach(repeat.concerns(), steps).into_iter();
+            let seats = Vec::from_iter(guests.filter(|&it| !repeat.removes(it)).filter_map(seat));
+            self.ask(records, seats.into_iter());
         }
     }
 

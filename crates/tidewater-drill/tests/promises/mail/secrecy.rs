@@ -106,6 +106,11 @@ fn nobody_gets_a_key_or_a_message_from_a_writer_who_has_applied_their_removal_me
 fn a_courier_who_drops_its_own_removal_from_a_stick_is_copied_no_brief() {
     let (mut mesh, group) = two_camps();
     mesh.remove(0, group, 5);
+    // More than the other bundles repeat.
+    for step in 0..30 {
+        mesh.command(0, |node, now| node.rename(now, group, &numbered(step, 80)));
+        mesh.run_for(secs(1));
+    }
     crate::forerunners::pin(&mut mesh, 0, group);
     mesh.run_for(secs(120));
     let bundles = forensics::bundles_in(&write(&mut mesh, 0));
