@@ -49,3 +49,5 @@ the jam was at the sender, whom all were answering. The silence now grows by a s
 | work of a node | 10.47 ms/s | 10.47 ms/s |
 | p99 | 177 ms | 175 ms |
 | the simulator's memory, for each node | 3,432 KB | 3,460 KB |
+
+The rest of mail adds nothing: with it and without, that run's history is the same byte for byte, in the same processor time and memory.
