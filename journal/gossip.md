@@ -15,8 +15,8 @@ Three parts, of which none retries by itself. [The protocol](../docs/protocol.md
 | part | decides | in place of |
 |---|---|---|
 | partners | With whom to compare: a walk along a ring, past those who are silent. | calls, ties and the modes for small, large and sited groups |
-| [gossip](../crates/tidewater-core/src/next/mesh/gossip.rs) | When to say hello, from what each peer was last told. | the timers of each of those |
-| [the asker](../crates/tidewater-core/src/next/mesh/asker.rs) | Whom to ask for what, and when to ask another. | a retry loop for each kind of request |
+| [gossip](../crates/tidewater-core/src/group/mesh/gossip.rs) | When to say hello, from what each peer was last told. | the timers of each of those |
+| [the asker](../crates/tidewater-core/src/group/mesh/asker.rs) | Whom to ask for what, and when to ask another. | a retry loop for each kind of request |
 
 A hello only says what its sender has. All data is then asked for, so a receiver that is slow or behind a full link is sent less.
 

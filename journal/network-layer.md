@@ -1,6 +1,6 @@
 # The network layer
 
-Two layers stand side by side behind [the seam](../docs/seam.md). The one that this file calls the next, in [`next`](../crates/tidewater-core/src/next), [is now the default](#the-change-of-default).
+Two layers stand side by side behind [the seam](../docs/seam.md). The one that this file calls the next, in `next`, [is now the default](#the-change-of-default).
 The one that it calls the present or default layer is behind the core's feature `old-mesh`.
 
 ## The problem

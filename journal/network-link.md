@@ -1,6 +1,6 @@
 # The next layer's link
 
-The node's half of [the next network layer](network-layer.md): `next/net`, `next/transport`, and the search for absent members in `next/mesh`.
+The node's half of [the next network layer](network-layer.md): `net`, `transport`, and the search for absent members in `group/mesh`.
 Figures are simulated unless they say otherwise. Fields are drawn by `scenarios/fields.py`. A p99 over several is their geometric mean, one run each.
 One run says little, since any change gives it another course: the mean of 50 moves by about 5% by chance, and the count that held by two.
 
