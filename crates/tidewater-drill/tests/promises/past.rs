@@ -270,8 +270,7 @@ fn a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radi
 
 /// Node 2's one update lies beside all the others, so it can fold none of them away.
 #[test]
-#[should_panic(expected = "its ledger is full")]
-fn known_issue_a_split_of_seventy_thousand_updates_heals() {
+fn a_split_of_seventy_thousand_updates_heals() {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([0..2, 2..3]);
     mesh.command(2, |node, now| node.rename(now, group, "apart"));
