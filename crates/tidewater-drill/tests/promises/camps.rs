@@ -213,7 +213,7 @@ fn a_member_who_lost_its_disk_in_a_long_split_has_heard_everyone_ten_seconds_aft
 #[should_panic(expected = "is still listening")]
 fn known_issue_a_member_who_lost_its_disk_in_a_long_schism_has_heard_everyone_ten_seconds_after_the_heal()
  {
-    hears_everyone_after_a_long_split(Script::remove_for_cause, 30);
+    hears_everyone_after_a_long_split(Script::remove_for_cause, 120);
 }
 
 fn hears_everyone_after_a_long_split(remove: Remove, seeds: u64) {

@@ -140,7 +140,8 @@ impl<T: Clone> Peer<T> {
             shared.usual.on_trip(now - flight.slot.sent_at);
             self.trip = Some(now - flight.slot.sent_at);
             let stream = (self.place(&shared.ways), self.id);
-            shared.ways.bulk.on_trip(now, stream, flight.bytes, trip.as_secs_f32());
+            let trip = on_the_way.unwrap_or(trip.saturating_sub(held.unwrap_or_default()));
+            shared.ways.on_bulk_trip(now, stream, flight.bytes, trip);
         }
         self.record.on_answer(now);
         let is_of_use = |it: &Flight| flight.slot.sent_at - it.slot.sent_at < tuning::MEMORY / 16;

@@ -29,7 +29,7 @@ impl<T: Clone> Peer<T> {
         };
         shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
         if turn.class == Class::Bulk {
-            shared.ways.bulk.on_sent(now, place, parcel.bytes.len());
+            shared.ways.on_bulk_sent(now, place, parcel.bytes.len());
         }
         if self.route.is_relayed() && shared.ways.is_calm(now, self.lane(&shared.ways)) {
             for way in self.route.take_direct_tries(now) {

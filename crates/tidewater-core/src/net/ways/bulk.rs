@@ -5,9 +5,12 @@
 //! does not. Alone that nearly fills a link. Several senders' datagrams meet by chance, so between them
 //! they leave more of it free, which keeps the wait as short.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use super::{Place, Seconds, age, span};
+use super::{Place, Seconds, Ways, age, span, trips::Trips};
 use crate::{ids::PersonId, net::tuning, time::Instant};
 
 /// A stream that is idle for this long begins anew, and a least round trip counts for twice as long.
@@ -19,7 +22,7 @@ const SAMPLES: usize = 32;
 /// What a datagram carries while a byte takes longer than this, as it does below 800 kbit/s.
 const THIN_BYTES: f32 = 650.0;
 const THIN: Seconds = 10e-6;
-/// For a byte, which is 320 kbit/s. At home a late ack is mostly a busy processor. Slower air is left to the brake.
+/// For a byte, which is 320 kbit/s. On quick air at home, a late ack is mostly a busy processor.
 const SLOWEST_AT_HOME: Seconds = 25e-6;
 /// Between two datagrams: until one is acknowledged, and at most.
 const FIRST_GAP: Seconds = 0.2;
@@ -30,8 +33,6 @@ const GAPS: (f32, f32) = (3.0, 16.0);
 const QUEUES: (Seconds, Seconds) = (0.003, 0.014);
 /// On a long way it is this share of the round trip.
 const LONG_QUEUE: f32 = 0.15;
-/// Jitter counts up to the least round trip, or up to this, which a radio adds however short its way is.
-const RADIO_JITTER: Seconds = 0.05;
 /// A quick stream's datagrams must be late for this long, since among so many some always are.
 const FREAK: Seconds = 0.008;
 /// The least by which a stream then slows.
@@ -57,6 +58,8 @@ struct Stream {
     growth: f32,
     /// For how much of the stream's time its datagrams have lately been late.
     lateness: Seconds,
+    /// What jitter added at home before it began. Its own samples are too few at first.
+    spread: Seconds,
     /// By peer and size.
     baselines: BTreeMap<(PersonId, usize), Baseline>,
 }
@@ -71,6 +74,27 @@ struct Baseline {
     jitter: Seconds,
 }
 
+impl Ways {
+    /// A piece of a file has left.
+    pub fn on_bulk_sent(&mut self, now: Instant, place: Place, bytes: usize) {
+        let home = &self.path(Place::Home).trips;
+        let spread = if home.least.is_finite() { home.spread() } else { 0.0 };
+        self.bulk.on_sent(now, place, bytes, spread);
+    }
+
+    /// A datagram of any class has been acknowledged, after so long on the way.
+    pub fn on_bulk_trip(
+        &mut self,
+        now: Instant,
+        to: (Place, PersonId),
+        bytes: usize,
+        trip: Duration,
+    ) {
+        let way = &self.paths.get(&to.0).unwrap_or(&self.unknown).trips;
+        self.bulk.on_trip(now, to, (bytes, trip.as_secs_f32()), way);
+    }
+}
+
 impl Bulk {
     /// When the next datagram may leave for a place.
     pub fn opens_at(&self, place: Place) -> Instant {
@@ -83,23 +107,26 @@ impl Bulk {
         if is_quick { usize::MAX } else { THIN_BYTES as usize }
     }
 
-    pub fn on_sent(&mut self, now: Instant, place: Place, bytes: usize) {
+    fn on_sent(&mut self, now: Instant, place: Place, bytes: usize, spread: Seconds) {
         self.0.retain(|_, it| age(now, it.opens_at()) < MEMORY);
-        let fresh =
-            || Stream { byte_time: FIRST_GAP / THIN_BYTES, growth: GROWTH.1, ..Stream::default() };
+        let fresh = || Stream {
+            byte_time: FIRST_GAP / THIN_BYTES,
+            growth: GROWTH.1,
+            spread,
+            ..Stream::default()
+        };
         let stream = self.0.entry(place).or_insert_with(fresh);
         let is_limited = age(now, stream.opens_at()) <= SLACK;
         stream.limited_at = if is_limited { now } else { stream.limited_at };
         stream.last = (if is_limited { stream.opens_at() } else { now }, bytes as f32);
     }
 
-    /// A datagram of any class has been acknowledged.
-    pub fn on_trip(
+    fn on_trip(
         &mut self,
         now: Instant,
         (place, peer): (Place, PersonId),
-        bytes: usize,
-        trip: Seconds,
+        (bytes, trip): (usize, Seconds),
+        way: &Trips,
     ) {
         let Some(stream) =
             self.0.get_mut(&place).filter(|_| 2 * bytes > tuning::LEAST_DATAGRAM_BYTES)
@@ -118,15 +145,11 @@ impl Bulk {
             jitter = stream.baselines.values().map(Baseline::jitter).fold(jitter, f32::max);
         }
         let queue = (least / 2.0).clamp(QUEUES.0, QUEUES.1).max(least * LONG_QUEUE);
-        let excess = trip - least - queue.max(jitter.min(least.max(RADIO_JITTER)));
-        let growth = stream.growth;
-        stream.follow(now, bytes as f32 * stream.byte_time, trip, excess);
-        // Until the jitter is known, a late datagram may be chance, so it does not end the first quickening.
-        // Abroad it must, or streams that begin together overrun a thin link.
-        if place == Place::Home && stream.baselines.values().all(|it| it.latest.len() < SAMPLES) {
-            stream.growth = growth;
-        }
-        if place == Place::Home {
+        let jitter = jitter.max(stream.spread);
+        let excess = trip - least - queue.max(jitter);
+        stream.follow(now, bytes as f32 * stream.byte_time, (trip, excess), jitter > queue);
+        // On slow air a long datagram always takes longer than a short one.
+        if place == Place::Home && least - way.least < bytes as f32 * SLOWEST_AT_HOME / 4.0 {
             stream.byte_time = stream.byte_time.min(SLOWEST_AT_HOME);
         }
     }
@@ -137,8 +160,15 @@ impl Stream {
         self.last.0 + span(self.last.1 * self.byte_time)
     }
 
-    /// Takes in a datagram that stands for so much of the stream's `time`.
-    fn follow(&mut self, now: Instant, time: Seconds, trip: Seconds, excess: Seconds) {
+    /// Takes in a datagram that stands for so much of the stream's `time`. On a way that `is_noisy`, one late one is chance.
+    fn follow(
+        &mut self,
+        now: Instant,
+        time: Seconds,
+        (trip, excess): (Seconds, Seconds),
+        is_noisy: bool,
+    ) {
+        let was_late = self.lateness > 0.0;
         self.lateness = if excess > 0.0 { self.lateness + time } else { 0.0 };
         if excess <= 0.0 && age(now, self.limited_at) <= trip + SLACK {
             let round = self.slowed_at.map_or(trip, |_| trip.max(LEAST_ROUND));
@@ -146,6 +176,7 @@ impl Stream {
             self.byte_time /= 1.0 + self.growth * share;
             self.growth = (self.growth + GROWTH.0 * share).min(GROWTH.1);
         } else if self.lateness >= trip.min(FREAK)
+            && (was_late || !is_noisy)
             && self.slowed_at.is_none_or(|at| age(now, at) > trip)
         {
             let longest_gap = (GAPS.1 * trip).min(LONGEST_GAP);
@@ -170,13 +201,13 @@ impl Baseline {
         // Jitter spreads out the quickest trips too. Others' datagrams delay some, and leave those alike.
         let mut sorted = Vec::from(self.latest.clone());
         sorted.sort_unstable_by(f32::total_cmp);
-        let (count, spread) = (sorted.len() as f32, sorted[(sorted.len() + 1) / 4] - sorted[0]);
+        let (count, spread) = (sorted.len() as f32, sorted[(sorted.len() + 3) / 16] - sorted[0]);
         self.jitter += (spread - self.jitter) * 2.0 / (count + 1.0);
         self.least[0].min(self.least[1])
     }
 
     /// How much longer than the least a round trip takes by chance. A few samples count for little.
     fn jitter(&self) -> Seconds {
-        4.0 * self.jitter * (2.0 * self.latest.len() as f32 / SAMPLES as f32).min(1.0)
+        12.0 * self.jitter * (2.0 * self.latest.len() as f32 / SAMPLES as f32).min(1.0)
     }
 }

@@ -123,6 +123,28 @@ fn known_issue_ten_photos_of_ten_senders_raise_the_p99_of_text_by_half_at_most_w
 }
 
 #[test]
+#[should_panic(expected = "text is slowed")]
+fn known_issue_a_photo_on_one_slow_cell_at_most_doubles_the_p99_of_text() {
+    let scenario = format!(
+        "seed = {}\nnodes = 6\nduration_s = 1
+        link = {{ delay_ms = 2, jitter_ms = 1, mtu = 1200 }}
+        [[cells]]\nname = 'camp'\nnodes = '0..6'\nair = {{ kbit_s = 1000, packet_us = 500 }}",
+        seed()
+    );
+    let mesh = Script::on(Mesh::new(Layout::of(&scenario.parse().unwrap()), Hardware::FAST));
+    let (mut mesh, group) = accepted_on(mesh, 6);
+    mesh.change_links(&LinkFault::EndSetUp);
+    let calm = chat(&mut mesh, group, 120, |_| false);
+    let photo = send(&mut mesh, 3, group, PHOTO);
+    let busy = chat(&mut mesh, group, 480, |mesh| photo.is_at(mesh, 0..6));
+    assert!(photo.is_at(&mesh, 0..6));
+    let took = busy.len() / 10;
+    let [calm, busy] = [calm, busy].map(|it| it[it.len() * 99 / 100]);
+    println!("p99 {calm} ms, and {busy} beside the photo, which took {took} s");
+    assert!(busy <= 2 * calm, "text is slowed from {calm} to {busy} ms");
+}
+
+#[test]
 fn a_lone_file_gets_seven_tenths_of_a_thin_link() {
     const SIZE: usize = 3_000_000;
     let (mut mesh, group) = sites(1, 500, 0.01);
@@ -190,8 +212,7 @@ fn a_radios_jitter_is_not_taken_for_a_queue() {
 }
 
 #[test]
-#[should_panic(expected = "it crawls")]
-fn known_issue_a_file_crosses_a_long_way_with_much_jitter_in_a_minute() {
+fn a_file_crosses_a_long_way_with_much_jitter_in_a_minute() {
     (1..=12).for_each(|seed| assert_crosses(seed, (80, 80, 0.05)));
 }
 
