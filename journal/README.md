@@ -34,6 +34,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network link](network-link.md) | How does the next layer pace, repair and find peers, and what is left to do there? |
+| | [network toll](network-toll.md) | What brakes a link whose queue is too short to show its load, and what does that cost? |
 | | [network finding](network-finding.md) | How is the one link across a split found, and what may that cost? |
 | | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
 | | [network gap](network-gap.md) | Why did the first port trail the model on large networks? |

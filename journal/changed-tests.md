@@ -896,6 +896,17 @@ That found a bug: the mark stayed for good, since only a sender in question was 
 They are compiled only with the feature `old-mesh`, so they no longer run. Those of `jams.rs` were brought over to the new link: `is_congested` stands for `Jam`, bytes for datagrams, and a pipe's limit is 110%.
 **Five that passed on the old link fail on the new, and are known issues.** Nine of the twelve in `subnets.rs` were not brought over. No second reader has seen this, nor the three changes to browser tests above.
 
+Since [the toll](network-toll.md) those five, and `short-air` on seed 3, are plain tests, with the same seeds, loads and limits. The rest of the old `subnets.rs` is in the new one:
+
+| old test | now |
+|---|---|
+| A silent subnet, counted in datagrams among 300; a burst that is not repeated; one who has moved; a relay that is found | The same stories and limits |
+| A late echo | The same, and also after 6 s, since the new link forgets a sounding after 8 |
+| Many subnets tried no more than one; ever more seldom, but for keys | They called the old pacer. Now a whole node's datagrams are counted, with the same limits. That count has a first probe for each of 40 peers, on both sides of the ratio |
+| A subnet is far though its first answers were late; those of a flat network are not | **Another demand.** The old link guessed that from round trips, and the new one reads it from the address and the TTL. So they ask that late answers and jitter change neither |
+
+`camps::known_issue_a_member_who_lost_its_disk_in_a_long_schism…` stopped showing its bug on 30 seeds. It now runs up to 120, and shows it.
+
 ## A storm in an accepted group
 
 `catch_up::known_issue_a_storm_without_a_pause_leaves_room_in_its_ledger` stopped showing its bug once [a request refused renames](network-pulls.md#a-removal-after-a-storm-of-renames) at that pace.

@@ -95,7 +95,19 @@ The last was then kept for streams at home alone. With browsers starving the nod
 and the test failed again. So at home the pace is now at least 320 kbit/s. What that costs text on one slow cell is not measured.
 No pace at all, at home and astray, raised the p99 of text to 2.3 times.
 
-Long ways are still slow. One late trip sets the growth back to nothing, and it probably should not.
+Long ways were still slow, since one late trip set the growth back to nothing. A later pass, on 12 seeds of 80 + 80 ms, and one of ten senders with no loss, whose text has a p99 of 44 ms alone:
+
+| | 1.5 MB take | text beside ten photos |
+|---|---|---|
+| No bound on jitter, and on a jittery way two late trips in a row are needed | 18 to 41 s | 100 to 112 ms, and up to 1.6 crossings at 24 kbit/s |
+| The way's own jitter in place of the stream's | over 60 s on one seed | 96 ms |
+| No allowance for jitter | not run | 66 ms. So streams take each other for jitter |
+| Jitter by the quickest tenth, with sharper cuts among others | 27 to 95 s | 74 ms |
+| **By the quickest sixteenth, and no less than the jitter known at home before the stream** | 10 to 15 s | 72 and 84 ms, on two seeds |
+| The same with those sharper cuts | the same | 70 ms, but the photos took over 220 s, not 140 |
+
+The floor at home now holds only where a long datagram takes hardly longer than a short one, and trips leave out the peer's wait for a core. On one cell of 1 Mbit/s a photo for six still raises the p99 of text from 34 ms to 116 and 354, on two seeds.
+What the floor had cost there was not measured.
 
 ## Not done
 

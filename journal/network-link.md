@@ -155,7 +155,7 @@ With all of that and the mesh's changes, the 40 fields from 1000 went from 1.73 
 
 ## To do, in order
 
-1. Live messages of many senders across one thin link: the known issues in `net/tests/jams.rs`, and `far-clinic.toml`, with a p99 of 8 s.
+1. Live messages of many senders across one thin link: see [the toll](network-toll.md).
 2. Make the survey itself sound under loss, and drop the rule that avoids it.
 3. Slow air at 20 to 30% loss, as in 6600001, 6600050 and 6600036. And a mass restart, as in 5500044.
 4. A stream gets 55% of 8 Mbit/s at 150 ms each way, and offers up to twice what a link with next to no queue carries.
