@@ -1009,3 +1009,10 @@ Someone who wrote none of them read the diffs, and ran only the outside check.
 | test | change |
 |---|---|
 | The judge's `untrue_word`, for a join whose starter is in no epoch at its last word | It asked for an epoch that was made after the join, and a tap of someone who is listed takes none. So it said "that epoch lacks the joiner" of one that listed them, 17 times on seed 104 of `formers-owe-each-other`. Such a word is now true if its starter was in an epoch when it began, and both the epoch that it names and the final roster list the joiner |
+
+## Light syncs
+
+| test | change |
+|---|---|
+| The store's `faults::` | The script has five more syncs, four of them light. The shim and the model take a write with `O_DSYNC` to sync its own bytes and no others. No assertion has changed |
+| The nodes' shim | Such a write hangs, and is listed, like any sync |

@@ -87,4 +87,4 @@ On seed 1 all its readers were slow, and not a few. These runs starved far worse
 **The mend was not kept.** Groups were divided about as often. The stamp covers only the wait before a datagram is read, and a process may as well lose its processor between reading its clock and sending. That is a guess.
 The mend would also change simulated runs with pauses, in which knocks wait too.
 
-Next: run the 1,000 with claims logged, and once with surveys switched off. That bounds what any mend of the survey can gain.
+[The 1,000 have since been traced](real-processes.md).
