@@ -75,6 +75,9 @@ A single pair that joins two parts of over three places is sought only after 40 
 
 ## What is left
 
+**Fresh seeds gained less than tuned ones.** Of 24 labelled fields 20 held, as with the release, at a third of its p99. Of six large ones two held, and two of the others were late for a joiner. Those were not traced.
+The twelve from 9920000 were not run again whole. 9920004 and 9920011 still left readings unshown in their last whole runs.
+
 1. **A mass restart behind thin links** (9920011, 9920005, 8310056, 8310017). Listeners dial abroad, and handshakes alone are 75 to 140% of the link. They need one allowance for a whole place.
 2. **A survey that traffic overtakes** (9920004). With 26 ms of jitter a link of 3 ms takes three levels of surveys, of 2.5 s each. One senior on the wrong side then fills a queue of 6 s. The groups of a node should share what they have measured.
 3. **Slow air that is full for good** (8310074), with a right map. Hellos and ledgers overtake the pushes that would have made them needless.
