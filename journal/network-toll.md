@@ -27,7 +27,7 @@ Six tests of jams had become known issues. `--tables` showed three causes.
 | No relay is sought, and little forwarded, across a way that is full | The pipe: 213 and 260% became 100 and 118 |
 | The window shrinks to one datagram | Not alone. With a quicker toll, a queue that swung up to 8 s stayed under 0.5 |
 | A silent way is tried, and not each peer | Only the tests of subnets show a gain. Nine fields had 4.9 s without it and 5.8 with, which is within the noise |
-| A rank waits at least two round trips a step | Thin, at three round trips: 11.6 to 11.5 s, and 14.1 to 11.6. One run had made 12 rival commits |
+| A rank waits at least two round trips a step | Thin, at three round trips: 11.6 to 11.5 s, and 14.1 to 11.6. One run had made 12 rival commits. It was then capped at the last turn of 4.3 s, which it had overrun on slow links, and not measured again |
 
 Two faults came out on the way. A frame that was replaced before each timeout never counted as missed. And a piece that always followed a long datagram into a short queue was given up.
 

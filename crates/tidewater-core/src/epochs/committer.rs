@@ -128,7 +128,8 @@ pub(crate) fn delay(trip: Duration, rank: usize) -> Duration {
     // Where the last could not wait for so many steps, the first few are the ones to keep whole.
     let most = tuning::LAST_TURN.mul_f32((steps / (MAX_MEMBERS as f32).log2()).sqrt());
     // But no commit spreads in under two round trips, and behind a queue each rival lengthens those.
-    tuning::RANK_STEP.at(trip).mul_f32(steps).min(most).max(trip.mul_f32(2.0 * steps))
+    let least = trip.mul_f32(2.0 * steps).min(tuning::LAST_TURN);
+    tuning::RANK_STEP.at(trip).mul_f32(steps).min(most).max(least)
 }
 
 #[cfg(test)]
