@@ -23,6 +23,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [drafts in backups](drafts-in-backups.md) | What becomes of a message that waited in a backup? |
 | | [the user's own state](own-state.md) | How does what was accepted, blocked and read outlast a disk? |
+| | [coming back](coming-back.md) | What must not wait for all that a node has missed? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
 | | [bodies](bodies.md) | How does a message carry new things, when its bytes and ID are stored and signed? |

@@ -1,6 +1,6 @@
 # A member who has missed thousands of updates agrees late
 
-**Open.** Lateness. Found by a reader of the documents.
+**Partly fixed.** Lateness. Found by a reader of the documents.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ It skips the epochs between, but not the updates. A member believes no summary, 
 
 ## Fix
 
-None has been tried. Believing a summary would [let a removed thief draw any member away](bug-a-past-that-no-disk-has.md#what-was-tried).
+It enters the epoch and seals [on two members' word](../coming-back.md#talking-before-the-ledger-has-come), if it knows two who are in reach. Believing a summary would [let a removed thief draw any member away](bug-a-past-that-no-disk-has.md#what-was-tried).
 
 ## Cost
 
@@ -30,7 +30,7 @@ None.
 
 ## Tests
 
-`past::known_issue_a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radio`.
+`past::a_member_who_missed_two_thousand_updates_agrees_in_ten_seconds_on_a_thin_radio`.
 
 ## Attempts to break it
 

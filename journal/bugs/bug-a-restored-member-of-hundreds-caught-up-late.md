@@ -1,6 +1,6 @@
 # A restored member of 450 took 18 s to reach the epoch
 
-**Open.** Lateness. Found by a developer, in random scenarios.
+**Partly fixed.** Lateness. Found by a developer, in random scenarios.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ It has not been traced. At `e140cfb` that seed took 4 s, so a later fix may be t
 
 ## Fix
 
-None has been tried.
+[Six changes](../coming-back.md#hearing-450-members), after a trace of another seed.
 
 ## Cost
 
@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-None shows it. That run takes over ten minutes.
+`returns::a_restored_and_a_wiped_member_of_two_hundred_write_in_four_seconds`. The whole run takes over ten minutes.
 
 ## Attempts to break it
 
