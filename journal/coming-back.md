@@ -110,3 +110,8 @@ A wiped member of 70 was sent 48 to 57 KB. A list of leaves now names its group 
 A shelf is searched for twins if the peer lists no fewer messages on it. It now counts as it was when the peer was asked, since a trickle could make each side see the other as behind. That gave
 `twins::twins_are_found_at_the_end_of_a_long_shelf_and_behind_a_trickle_of_other_messages` no margin: it was then late on 3 or 4 of 24 other seeds, and later on 1 of 12. Letting only a gain of over 16 messages excuse a search made that 6 of 25, and was dropped.
 In the one that was traced, the two readers first spoke after 13 s.
+
+## Marks on leavers' messages
+
+Behind 24,000 messages and 67 removals, four returners each marked over 400 of the guests' messages, which a member who had stayed did not. We feared the new order of fetching. But side by side at 8,000, the old program marked 7 and the new one 3.
+The larger run was not repeated on the old program, nor traced. A remover that lags behind under load would explain it.
