@@ -36,3 +36,12 @@ A mark on someone who has had a seat now comes off only if the epoch's ledger ha
 If a summary has come to stand for that epoch's ledger meanwhile, the mark stays. The app's ringing for a cleared message is now in `trouble.test.js`, which hands the page the events.
 The check of the promises found that the first form also rewrote the message's first event, so that the log read differently the second time (profile `schism`, seeds 512 and 513). That event now stays as it was (`marks::the_log_reads_the_same_after_a_mark_is_taken_off`).
 A tester found the log and the app unchanged by a restart, a copy and a rebuilt index, and a cleared message erased when it expired. But a member who got a thief's order only after that device was invited again was shown it unmarked, and pinned. That is [mended](bug-a-new-seat-hid-a-thiefs-mark.md).
+
+## A ledger that takes over a minute
+
+`marks::a_joiner_is_not_marked_while_the_ledger_with_its_join_crawls_over_a_thin_link` failed after changes to the link and to fetching. A trace showed that no lead was lost: the fetch was under way, and the 60 s ran out.
+The test had no margin. On seeds 0 to 23 its 1,000 updates take 33 to 75 s at 64 kbit/s, and over 60 s on seven.
+
+Now a message waits for up to `GATHERING_LIMIT`, 600 s, as the listening does, while a page has come in the last minute and a member is among those who have updates to give. None of the 24 seeds marks a message.
+The cost: pages without end put off a message from someone without a seat for 600 s, if a member seems to have updates all that time. Outsiders alone still get 60 s.
+The fetch is no faster. In the trace both the member and the joiner are asked for the ledger, over the one thin link. That was left, since to change it alters every fetch.

@@ -87,8 +87,8 @@ pub const LEAST_DOUBTFUL_LISTEN: Duration = ms(1500);
 /// How long a message from an unknown sender waits for the updates that would seat them: at least,
 /// and while this node listens. They may have been refused, and it gets no receipt meanwhile.
 pub const LEDGER_PATIENCE: (Duration, Duration) = (s(6), s(10));
-/// The same while a ledger is on its way. The mark that it may then get is for good, so this is as
-/// long as a ledger takes on the worst link. It has an end, since a peer can drag one out.
+/// The same while a ledger is on its way. It has an end, since a peer can drag one out. While a member
+/// has updates to give and pages keep coming, [`GATHERING_LIMIT`] holds instead.
 pub const COMING_LEDGER_PATIENCE: Duration = s(60);
 /// How long a leaver's messages are left for a member to bring, who can vouch for them: time for a few
 /// to answer. And how long at most while one is being fetched from, since it could drag that out.
