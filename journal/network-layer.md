@@ -95,3 +95,17 @@ On fresh fields, with the range of three batches' median p99s:
 |---|---|---|
 | 42 from 8210000 | 26; 6; 2.3 to 16.6 s | 34; 0; 1.6 to 3.8 s |
 | 42 with `labelled = true`, from 8220000 | 25; 8; 4.4 to 23.4 s | 39; 0; 1.2 to 4.0 s |
+
+## The old layer is deleted
+
+9b8057a5 is the last commit that has it, behind the feature `old-mesh`. Of the conditions for that:
+
+| condition | |
+|---|---|
+| Passes every test of behaviour | Met. [The six tests of jams](network-toll.md) are plain again, and those of subnets are ported |
+| No slower on `main.toml` | [201 to 234 ms](real-processes.md) against 451 to 520. But the two were not run side by side, and most of the gain is in the store and the drill, where the old layer would have had it too |
+| Half the median p99 on small fields | Met: 2.5 s against the release's 8.3 on the same 24 |
+| Fewer unshown, and no fewer held, on small fields | Met on the 84 above. On those 24 both held 20, and left nothing unshown |
+| The same on large fields | **Not shown.** [Six fresh ones](network-fields.md) left nothing unshown, but only two held, and the old layer was not run on them |
+
+It went all the same. It had failed 14 tests since the new rules of membership, and each new frame had to be written for both.
