@@ -221,7 +221,10 @@ impl<T: Clone> Net<T> {
         let trip = trip.checked_sub(held).unwrap_or(trip);
         self.table.change(person, |peer, shared| {
             let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
-            match on_the_way {
+            // A stranger at its address may be nearer than any member. Their trips would then pass for a
+            // route that has grown, and while that is doubted a listener gives up nobody.
+            let least = shared.ways.path(home).least().filter(|_| peer.record.has_hinted_in_vain());
+            match on_the_way.filter(|&it| least.is_none_or(|least| 4 * it > 3 * least)) {
                 Some(it) => {
                     shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
                 }

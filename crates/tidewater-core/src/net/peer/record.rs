@@ -63,6 +63,11 @@ impl Record {
         self.pardons > 1 && now - self.unanswered_since > tuning::LEAST_USURPATION
     }
 
+    /// Whether it has never answered, though a hint has had it tried anew.
+    pub fn has_hinted_in_vain(&self) -> bool {
+        self.pardons > 0 && self.answered_at.is_none()
+    }
+
     pub fn misses(&self) -> u8 {
         self.strikes.saturating_add(self.knocks)
     }
