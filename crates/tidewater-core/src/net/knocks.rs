@@ -223,8 +223,14 @@ impl<T: Clone> Net<T> {
             let (home, was_away) = (peer.home(&shared.ways), peer.was_away(&shared.ways));
             // A stranger at its address may be nearer than any member. Their trips would then pass for a
             // route that has grown, and while that is doubted a listener gives up nobody.
-            let least = shared.ways.path(home).least().filter(|_| peer.record.has_hinted_in_vain());
-            match on_the_way.filter(|&it| least.is_none_or(|least| 4 * it > 3 * least)) {
+            let (path, is_vain) = (shared.ways.path(home), peer.record.has_hinted_in_vain());
+            let undercut = on_the_way.and_then(|it| path.undercut_by(it));
+            if let Some(before) = peer.record.undercut.filter(|_| is_vain) {
+                shared.ways.on_false_shortcut(now, home, before);
+            } else if !is_vain {
+                peer.record.undercut = peer.record.undercut.or(undercut);
+            }
+            match on_the_way.filter(|_| !is_vain || undercut.is_none()) {
                 Some(it) => {
                     shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
                 }

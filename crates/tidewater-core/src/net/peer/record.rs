@@ -30,6 +30,8 @@ pub struct Record {
     pub first_struck_at: Instant,
     pub struck_at: Instant,
     pub answered_at: Option<Instant>,
+    /// Its way's least trip, and until when that was doubted, before its unproven echo came far sooner.
+    pub undercut: Option<(Duration, Instant)>,
 }
 
 impl Record {
@@ -45,6 +47,7 @@ impl Record {
         first_struck_at: Instant(0),
         struck_at: Instant(0),
         answered_at: None,
+        undercut: None,
     };
 
     pub fn reach(&self) -> Reach {
@@ -115,6 +118,7 @@ impl Record {
             unanswered_since,
             struck_at: now,
             answered_at,
+            undercut: self.undercut,
             ..Record::NEW
         };
     }

@@ -301,6 +301,20 @@ impl Ways {
         self.path_mut(place).on_untimed();
     }
 
+    /// An echo that undercut this `least` was probably a stranger's. A route that is back at that has not
+    /// grown. What was `doubted_until` then still is, and so is a queue that has just stood.
+    pub fn on_false_shortcut(
+        &mut self,
+        now: Instant,
+        place: Place,
+        (least, doubted_until): (Duration, Instant),
+    ) {
+        let path = self.path_mut(place);
+        if path.trips.least < least.as_secs_f32() + CALM / 3.0 {
+            path.doubted_until = path.doubted_until.min(doubted_until.max(now + span(HALF_LIFE)));
+        }
+    }
+
     /// Every route has become longer, unless an ack has come on time by it `since`.
     fn lengthen_all(&mut self, now: Instant, rise: Seconds, since: Instant) {
         let stale = self.paths.values_mut().filter(|it| !it.is_current(since));

@@ -82,6 +82,11 @@ impl Path {
         self.trips.least.is_finite().then(|| span(self.trips.least))
     }
 
+    /// The least trip, and until when a queue may stand, if this `trip` is far shorter.
+    pub fn undercut_by(&self, trip: Duration) -> Option<(Duration, Instant)> {
+        self.least().filter(|&least| 4 * trip <= 3 * least).map(|it| (it, self.doubted_until))
+    }
+
     /// Whether the last ack has met no queue.
     pub fn is_clear(&self) -> bool {
         self.met == 0.0
