@@ -56,3 +56,16 @@ That is 55.8 million inputs in about 140 minutes of busy cores, and only 143,222
 The aim was 200 million, most of them into whole nodes, which would take over a month of one core.
 
 No input made the core panic. Two stopped a fuzzer, and both were faults of its checks: a node that has been revoked is right to seal nothing, and a survey's paced soundings are no spinning.
+
+## A stranger's echo that comes too soon
+
+`a_stranger_who_echoes_for_a_dead_member_holds_up_no_start_and_no_message` went red in its group of 41. The listening and the musters were suspected, but a trace showed another cause.
+The stranger's echo took 5 ms and members' acks 20 ms. So the least trip fell, the route then seemed to grow, and that is doubted for 20 s, in which a listener gives up nobody.
+
+| Change | Until all have the message, in the group of 41 |
+|---|---|
+| An echo that undercuts the least trip by a quarter is not timed, if its peer has never answered and a hint of it has been in vain | 6.3 to 8.7 s on 13 of 16 seeds. 20 s on three, where the first echo was the quick one |
+| Also, once that first echo proves vain, a route that is back at its old length is doubted for at most 2 s more | Those three take 7.5, 9.6 and 10.1 s. Of 16 new seeds, 14 take 6.3 to 9.0 s, and two 10.0 and 10.3 s |
+
+So three of 32 seeds still just miss the ten seconds. In the one that was traced, the sender first dialled the dead member after 3.8 s, and a usurped address takes 6 s to tell.
+Timing no quick echo of an unproven peer would be simpler, but changes every first survey, and was not tried. The other seeds were not run before the first change.
