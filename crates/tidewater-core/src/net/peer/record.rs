@@ -92,9 +92,9 @@ impl Record {
         self.first_struck_at = if self.strikes == 0 { now } else { self.first_struck_at };
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(count), now);
         self.calm_strikes = self.calm_strikes.saturating_add(count * u8::from(!is_congested));
-        if self.calm_strikes >> self.pardons.min(2) >= patience + tuning::SUSPECT_STRIKES
-            && now - self.first_struck_at
-                >= tuning::LEAST_SILENCE.max(trip * (patience + tuning::SUSPECT_STRIKES).into())
+        let tries = patience.saturating_add(tuning::SUSPECT_STRIKES);
+        if self.calm_strikes >> self.pardons.min(2) >= tries
+            && now - self.first_struck_at >= tuning::LEAST_SILENCE.max(trip * tries.into())
         {
             (self.verdict, self.is_silent) = (Reach::Down, true);
         }
