@@ -387,3 +387,34 @@ with nearly the same offsets in both runs. We did not measure the clocks apart f
 
 On 2b7566e, `--ci` failed check 51: its restored sender now waits for the member who is cut off. With [the user's step](changed-tests.md#the-outside-checks) added,
 sixteen runs of sixteen passed. Thirteen were of seed 1, which is the one in the tests, and fourteen used a debug build, with up to two runs to a core.
+
+## Briefs, handovers, the map and mail
+
+The passes in between are in [the checks of the promises](promise-checks.md). The list has grown from 82 promises to 100, with 17 clauses and 7 stories, written from the documents and the OpenAPI document.
+
+**The choice.** A pin, a marker, a correction, a forward and a handover are recorded as sends, so every older clause binds them with no new code. The two that have no text of their own are named by what a reader sees of them.
+Nobody calls for a node's silent messages, so those are a kind of their own, and are not held to order or to being saved. The load is in two new profiles, `shift` and `mail`, so that the older ones stay comparable.
+
+**What using them by hand found,** on real nodes, by the command line, the API and the app. The feed for ATAK was not tried.
+
+| finding | since |
+|---|---|
+| A brief that had been taken down was handed over as the brief, and could be forwarded | fixed |
+| With expiry, a wiped member got back a replaced brief and a marker that had been taken off, and a location outlasted the time to keep | fixed |
+| A leaver's position came back with their next seat. One who hid and was killed at once stayed on the map | fixed, and not tried again |
+| `map here` ended at one bad byte, and passed over a line with a BOM. The app showed no marker of those either side of 180° | likewise |
+| A stick lost all that followed one bad length, or a second file joined to it. An exchange just after a cut left nothing in the box | likewise |
+| Correcting a caption leaves the file out of a handover. Sticks do not shrink while some members never write. A stick may lack a neighbour's fresh acknowledgement. Only the roll call shows whom mail has reached | they stay |
+
+**Trials,** untimed, on two cores of an overloaded machine: 26 runs on seeds 6101 to 6105, over a changing program. Twenty held as first judged.
+
+| run | what broke | whose fault |
+|---|---|---|
+| `mail` 6104 | **A withdrawn quote stayed unmarked for good** at a guest who had waited to be let in. Four nodes repeat it | wrong, and fixed |
+| | A quoted brief that had been replaced was rightly marked | the check's |
+| `shift` 6104 | A handover was never saved. Its sender and two of its three readers were removed 30 s later | [The check's](changed-tests.md#the-outside-check-a-doubted-sender-and-two-false-alarms), at the end. **But it was late:** texts were saved meanwhile, and its small file took over a minute. That was not traced |
+| `schism` 6104 | `untrue_word` of a tap. The run is also unusable, and set aside a node with 28 messages to go | the check's, likewise |
+| `shift` and `mail` 6101 | `nothing_to_share` counted as turning a member away | the check's |
+| `mail` 6103 | `by_box` left the box at once, and nothing was in it. It now stays the minute that the guide asks | the exchange above |
+
+Two stories were wrong at first. One guessed at an error's name. In `dated_loss` the witnesses were restarted, and so were asked about the guest, as the guide allows. They are now cut off.
