@@ -930,7 +930,7 @@ and a plain test holds it to ten seconds more. Seed 2, and `harsh` on 8 and 31, 
 
 ## Tests of membership that were made strict again, and three that changed
 
-Nobody else has read these changes yet. [The reasons](membership.md#whom-a-summary-clears).
+[The reasons](membership.md#whom-a-summary-clears).
 
 | test | now |
 |---|---|
@@ -961,9 +961,9 @@ The new `mark_not_cleared` demands that the mark goes once they are let in. A re
 Two changes came after runs had failed, and those records were judged again. Each has a control and a forgery. For `untrue_word`, a tap is about the seat that stood when its node logged it, and not one that the node heard of just after.
 For `never_saved`, only members count as holders of a handover, as the protocol has it for files. Nobody else has read any of these.
 
-## The changes since 90f86c92, and those that had no second reader
+## The changes from 90f86c92 to 0a866d3e, and those that had no second reader
 
-Someone who wrote none of them read the diffs, and ran only the outside check.
+Someone who wrote none of them read the diffs, and ran only the outside check. That includes the three sections that follow this one.
 
 | what | found |
 |---|---|
@@ -978,7 +978,10 @@ Someone who wrote none of them read the diffs, and ran only the outside check.
 | Those that are back in `camps` and `out` | They only add. Three are known issues, and the docs list each |
 | `limits::…false_schism…`, `hoarding::a_schism…` | As strict |
 | The outside check's user, who taps for their own guest | The judge is the same. Such a tap restarts the ten seconds, and an invitation that is wrongly made to wait for one is no longer `update_unaccounted` |
-| `catch_up::a_backlog_is_counted_down_truthfully`, **which was not listed** | A message that was offered ahead now counts as fetched. That is what the API says of `to_go`, and the count must still be exact |
+| `catch_up::a_backlog_is_counted_down_truthfully` | A message that was offered ahead now counts as fetched. That is what the API says of `to_go`, and the count must still be exact |
+| `marks::many_long_messages…`; the known issue in `camps` with 30 seeds; `routes::tests::the_server…` | As strict, or stricter |
+| `maps::a_false_survey…` | As strict at the end. If the map is mended within its old wait, it no longer shows that a *check* does so |
+| The verdict's `untrue_word` for a tap | It accepts more, and what it accepts is true. **It covers any join and not only taps, and has a control but no forgery** |
 | `oldest.test.js`, **which was not listed** | Its new exceptions match only the map's three libraries. Nothing tries those in an old browser |
 | The store's fault script, **which was not listed** | Stricter. Its twelve syncs are the same, and five follow |
 | The three mendings of the checks | Each accepts less |
