@@ -963,7 +963,7 @@ For `never_saved`, only members count as holders of a handover, as the protocol 
 
 ## The changes from 90f86c92 to 0a866d3e, and those that had no second reader
 
-Someone who wrote none of them read the diffs, and ran only the outside check. That includes the three sections that follow this one.
+Someone who wrote none of them read the diffs, and ran only the outside check. That includes the entries up to that commit which follow this one.
 
 | what | found |
 |---|---|
@@ -979,19 +979,21 @@ Someone who wrote none of them read the diffs, and ran only the outside check. T
 | `limits::…false_schism…`, `hoarding::a_schism…` | As strict |
 | The outside check's user, who taps for their own guest | The judge is the same. Such a tap restarts the ten seconds, and an invitation that is wrongly made to wait for one is no longer `update_unaccounted` |
 | `catch_up::a_backlog_is_counted_down_truthfully` | A message that was offered ahead now counts as fetched. That is what the API says of `to_go`, and the count must still be exact |
-| `marks::many_long_messages…`; the known issue in `camps` with 30 seeds; `routes::tests::the_server…` | As strict, or stricter |
+| `marks::many_long_messages…`; the known issue in `camps` with more seeds; `routes::tests::the_server…` | As strict, or stricter |
 | `maps::a_false_survey…` | As strict at the end. If the map is mended within its old wait, it no longer shows that a *check* does so |
 | The verdict's `untrue_word` for a tap | It accepts more, and what it accepts is true. **It covers any join and not only taps, and has a control but no forgery** |
 | `oldest.test.js`, **which was not listed** | Its new exceptions match only the map's three libraries. Nothing tries those in an old browser |
-| The store's fault script, **which was not listed** | Stricter. Its twelve syncs are the same, and five follow |
+| The store's fault script, and both shims | Stricter. Its twelve syncs are the same, and five follow |
 | The three mendings of the checks | Each accepts less |
 | A removal that was first made after the loss | It accepts more, and rightly: no disk had the sender's own. Four forgeries bound it |
 | The verdict, for taps and schisms | Stricter in the end. **While any node in reach is asked, any two may differ,** even on one side, unless one only lags. Two changes were not listed: an answer restarts the ten seconds, and a tap can reopen a held seat. Its stories were not read |
 | The outside check's excuses for removals for cause, and for a returner's doubts | **Looser, as said.** The second also covers offering someone who was removed for cause, if they are doubted |
 | Its reading of a tap for someone listed | As strict |
 | The composer's input; the tour; one answer after a split; a storm in an accepted group | As strict, for the new rules |
-| The old link's tests of jams | **Five became known issues, against the rule on fault tests.** Their limits are as strict or stricter. All but one no longer tell the nodes of a crowd of 300 |
-| `short-air` on seed 3 | **Weaker, as its entry says** |
+| The old link's tests of jams | The five that had become known issues are plain again, and their limits are as strict or stricter. All but one no longer tell the nodes of a crowd of 300 |
+| Those of `subnets.rs` | As strict, but for the two that their entry calls another demand. **The ratio of many subnets to one is looser,** by the 40 probes on both sides |
+| `short-air` on seed 3; two in `past`; a file with much jitter | Plain, with the same seeds and limits |
+| `mail::bounds::a_member_who_streams…`, **which was not listed** | Its workload changed after it had failed. It really streams now, and a stick is added. **But the streamer has no link to the members in the ten seconds** |
 
 ## Coming back
 
