@@ -418,3 +418,31 @@ Nobody calls for a node's silent messages, so those are a kind of their own, and
 | `mail` 6103 | `by_box` left the box at once, and nothing was in it. It now stays the minute that the guide asks | the exchange above |
 
 Two stories were wrong at first. One guessed at an error's name. In `dated_loss` the witnesses were restarted, and so were asked about the guest, as the guide allows. They are now cut off.
+
+### The pass on 0a866d3e
+
+Each of the 29 profiles ran once, on seed 6201, with time judged. That took 11 minutes, with up to 16 runs at once on 17 cores and then on 13, beside other work.
+They had 25,357 messages, 824,301 owed readings, 12,163 updates, 851 kills, 314 pauses, 181 restores and 174 wipes. They read 29,792 quotes and 4,557 locations, tried 893 times to open another's handover, and had 4,719 readings by mail and 86 sticks.
+No later commit is covered. **23 held, 5 broke, and 1 was unusable.** No clause on secrecy broke, and none of the new ones.
+
+| profile | what broke | it is |
+|---|---|---|
+| `order` | Promise 2, `only_ahead`, once. A wiped sender repeated the retry key of a saved message, which then seems to have been sealed again. A reader who was wiped later got it ahead of a long backlog, and **never in turn,** in three lives running. Five smaller trials did not repeat it | **wrong** |
+| `storm` | Promise 14, `untrue_word`, 12 times. In a split, 13 members let in one waiting guest, and one of them was removed meanwhile. **The guest ended on the waiting list again, and the other twelve taps are called applied** | **wrong** |
+| | The run is also unusable for time: a heal took 19.9 s, in which nodes waited 14.9 s for cores | not judged |
+| `schism` | Promise 53, `removed_and_back`, twice. Two removals fell when the other side put their starter out for cause, and all 40 nodes were told, as documented. **Their starter still calls them applied and settled** | **a wrong word,** seen before |
+| `dense` | Promise 7, twice in one group. Two members had removed each other for cause, and sides of two and five stayed apart through 24 s of calm. The judge excuses such a schism only if it lasts to the end | a known issue |
+| `harsh` | Promise 7, at 25% loss: 10.1, 14.0, 14.0 and 18.5 s | late, and known |
+| `split` | Unusable: a heal took 13.8 s, in which nodes waited 9.7 s for cores. Nothing else broke | not judged |
+| the other 23 | Nothing. `large` agreed in 4.8 s, and the slowest catch-up took 2.5 s. `thin` drew 1,000 kbit/s, its widest | |
+
+| excused | times |
+|---|---|
+| offered ahead, and then shown in turn | 23,186 |
+| the reader's key was revoked | 596 |
+| someone who had been out doubted a member; a joiner with an earlier seat was in doubt | 35; 1 |
+| a join was outweighed by a removal that it had not seen | 33 |
+| sealed for someone whose removal no disk held | 9 |
+| sealed for someone removed; out of order: after the user had passed over all who knew | 5; 9 |
+| everyone in the group was out | 1 |
+| a mark on a sender in question, which is allowed | 2,127 |
