@@ -95,6 +95,8 @@ After 2,500 updates at 256 kbit/s the returner is in the epoch 2.5 s after its s
 
 A first draft let an assent to one head count for any later one. Two removed members could then have followed a true head with a false one. It now counts only if the new head lists nobody known whom the last left out.
 
+A second reading found a leak. If the ledger never came, the user was asked only about those whom the old ledger had listed, and not about someone who had come and gone meanwhile. The head's roster now stays on the disk until its ledger comes, and whoever comes to stand outside it is a question.
+
 It does not reach three other issues, which lack room or a link, and not time.
 
 - **A split of 70,000 updates.** Neither side can take the other's, so no giver holds the returner's heads. To drop that condition would make them agree on an epoch and never on a ledger.

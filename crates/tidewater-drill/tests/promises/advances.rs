@@ -155,9 +155,7 @@ fn a_restored_member_enters_the_epoch_early_and_seals_only_once_its_ledger_has_c
 
 /// Node 3 has node 4's join, and not its removal.
 #[test]
-#[should_panic(expected = "the removed member reads")]
-fn known_issue_a_returner_whose_ledger_never_comes_asks_about_someone_who_came_and_went_meanwhile()
-{
+fn a_returner_whose_ledger_never_comes_asks_about_someone_who_came_and_went_meanwhile() {
     let (mut mesh, group) = group_of(5, 4);
     mesh.inflict(AWAY, NodeFault::Kill);
     mesh.add(0, group, 4);
@@ -172,4 +170,5 @@ fn known_issue_a_returner_whose_ledger_never_comes_asks_about_someone_who_came_a
     mesh.send(AWAY, group, "secret");
     mesh.run_for(secs(60));
     assert!(!has(&mesh, 4, group, "secret"), "the removed member reads");
+    assert_eq!(mesh.group(AWAY, group).unwrap().questions, [mesh.person(4)]);
 }

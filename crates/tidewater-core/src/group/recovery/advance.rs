@@ -24,6 +24,7 @@ use crate::{
         header::{Epoch, EpochTag, Header},
         proof::{Asker, Proof},
         prover::Prover,
+        roster::Roster,
         winner,
     },
     group::{common::Common, fetch::Yield, post, reported},
@@ -45,6 +46,10 @@ pub struct Row {
     heads: Vec<UpdateId>,
     /// Those who stand here, and whom such a head has left out.
     gone: BTreeSet<PersonId>,
+    /// Those whom it lists. Anyone else who comes to stand here may be out in that ledger.
+    roster: Roster,
+    /// Whether this node goes by its own ledger again, and has asked its user about the `gone`.
+    has_ended: bool,
 }
 
 /// What a peer with another ledger has last said.
@@ -102,7 +107,7 @@ impl Advance {
 
     /// Whether this node is in a head whose ledger has yet to come. A commit would take the group back.
     pub fn is_ahead(&self) -> bool {
-        self.row.is_some()
+        self.row.as_ref().is_some_and(|row| !row.has_ended)
     }
 
     /// Whether this head beats any that has been given.
@@ -178,20 +183,33 @@ pub fn poll(cx: &mut Context, common: &mut Common, has_heard: bool) {
     }
 }
 
-/// Ends it if this node has moved on to a head that its own ledger bears out.
+/// Ends it if this node has moved on to a head that its own ledger bears out, and looks for more to ask about.
 pub fn follow_head(cx: &mut Context, common: &mut Common) {
     let heads = common.keys.head.epoch().map(|head| &head.header.ledger);
-    if common.advance.row.as_ref().is_some_and(|row| Some(&row.heads) != heads) {
+    if common.advance.row.as_ref().is_some_and(|row| row.has_ended || Some(&row.heads) != heads) {
         end(cx, common);
     }
 }
 
 /// This node has reported an epoch without some people. If their removals have not come, its user is asked.
 fn end(cx: &mut Context, Common { id, keys, advance, .. }: &mut Common) {
-    let Some(Row { heads, gone, .. }) = advance.row.take() else { return };
-    cx.records.delete(&Key::of(Table::Advance, *id));
-    if !keys.book.has_all(&cx.records, &heads) {
-        keys.book.ask_until_linked(&mut cx.records, gone, heads);
+    let (Some(row), key) = (&mut advance.row, Key::of(Table::Advance, *id)) else { return };
+    if keys.book.has_all(&cx.records, &row.heads) {
+        advance.row = None;
+        return cx.records.delete(&key);
+    }
+    let (seats, has_asked) = (keys.book.seats(), std::mem::replace(&mut row.has_ended, true));
+    let is_new = |&it: &PersonId| {
+        !row.roster.lists(it)
+            && !row.gone.contains(&it)
+            && seats.standing_seat(it).is_some_and(|seat| seat.inviter != cx.me)
+    };
+    let new = BTreeSet::from_iter(seats.standing().iter().copied().filter(is_new));
+    if !has_asked || !new.is_empty() {
+        row.gone.extend(&new);
+        cx.records.put(&key, row);
+        let people = if has_asked { new } else { row.gone.clone() };
+        keys.book.ask_until_linked(&mut cx.records, people, row.heads.clone());
     }
 }
 
@@ -271,7 +289,13 @@ fn enter(cx: &mut Context, common: &mut Common, giver: PersonId, epoch: &Epoch) 
         tracing::debug!(epoch = ?epoch.id, ?giver, "entered a head in advance of its ledger");
         let mut gone = advance.row.take().map(|row| row.gone).unwrap_or_default();
         gone.extend(keys.book.seats().standing().iter().filter(|&&it| !epoch.roster.lists(it)));
-        let row = advance.row.insert(Row { giver, heads: epoch.header.ledger.clone(), gone });
+        let row = advance.row.insert(Row {
+            giver,
+            heads: epoch.header.ledger.clone(),
+            gone,
+            roster: epoch.roster.clone(),
+            has_ended: false,
+        });
         cx.records.put(&Key::of(Table::Advance, *id), row);
     }
 }
