@@ -36,6 +36,8 @@ The last message alone is not enough: someone who was out when it was written, a
 
 A retry of an old message can then be sealed before its first sealing is back. It gets the mark of a possible repeat, as after passing members over. A node with leftovers still waits for everything.
 
+**That gave a wrong answer,** which the check of the promises found on seed 6201 of `order`. A later reader was offered one sealing ahead, took the message for given, and showed it in neither turn. Offers and turns are now kept apart.
+
 ## Hearing 450 members
 
 The doubt still hears each member at first hand. With its handshake that is about 530 bytes each way, so 450 take 1.0 s of a 2 Mbit/s radio, beside the ledger and the leaves. The target of 1.5 s is out of reach for such a node.

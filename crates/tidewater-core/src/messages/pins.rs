@@ -62,7 +62,9 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     // An ID lets a text be guessed. But one that is kept for longer than this stays replaced.
     for id in pin.replaces.into_iter().chain([message.id]) {
         let key = replaced_key(group, id);
-        if records.has(&key) && (id == message.id || !search::has_message(records, group, id)) {
+        if records.has(&key)
+            && (id == message.id || !search::has_message(records, group, id, |_| true))
+        {
             records.erase_all(&key);
         }
     }

@@ -6,6 +6,7 @@
 
 use super::sealed::{Body, Envelope};
 use crate::{
+    api::Happening,
     ids::{GroupId, MessageId, Number},
     records::{Key, Records, Table},
     time::{Allowance, Instant},
@@ -38,23 +39,30 @@ impl Repeats {
     }
 
     /// Whether the reader has been given this ID under another number.
+    ///
+    /// Either may be offered ahead first. That settles nothing: the first to have its turn is the one that is shown.
     pub fn is_one(
         &mut self,
         records: &mut Records,
         now: Instant,
-        id: MessageId,
-        envelope: &Envelope,
+        (id, envelope): (MessageId, &Envelope),
+        is_ahead: bool,
     ) -> bool {
         if !self.has_any && !envelope.may_be_repeat() {
             return false;
         }
         let (key, own) = (all_key(self.group).and(id.0), Some(envelope.number));
-        if let Some(given) = records.get::<Option<Number>>(&key) {
+        let given = records.get::<Option<Number>>(&key);
+        let key = if is_ahead { key.and("ahead") } else { key };
+        if let Some(given) = given.or_else(|| records.get(&key)) {
             return given != own;
         }
+        let counts = |what: &Happening| {
+            is_ahead || !matches!(what, Happening::Ahead(_) | Happening::Cleared(_))
+        };
         envelope.may_be_repeat() && {
-            let is_one =
-                self.searches.take(now) && super::search::has_message(records, self.group, id);
+            let is_one = self.searches.take(now)
+                && super::search::has_message(records, self.group, id, counts);
             records.put(&key, &own.filter(|_| !is_one));
             self.has_any = true;
             is_one

@@ -45,17 +45,26 @@ pub fn read(records: &Records, sieve: &Sieve, slice: Slice) -> Vec<Event> {
     events
 }
 
-/// Whether the log has a message. It looks at every outline, so it is for rare use.
-pub fn has_message(records: &mut Records, group: GroupId, id: MessageId) -> bool {
+/// Whether the log has a message, in an event that `counts`. It looks at every outline, so it is for rare use.
+pub fn has_message(
+    records: &mut Records,
+    group: GroupId,
+    id: MessageId,
+    counts: impl Fn(&crate::api::Happening) -> bool,
+) -> bool {
     let sieve = Sieve { groups: Some([group].into()), pick: Pick::Entries([id].into()) };
     let mut list = Shortlist::default();
     while !list.is_end {
         list = shortlist(records, &sieve, list.until);
-        if list.slices.iter().any(|&slice| !read(records, &sieve, slice).is_empty()) {
+        if list
+            .slices
+            .iter()
+            .any(|&slice| read(records, &sieve, slice).iter().any(|it| counts(&it.what)))
+        {
             return true;
         }
     }
-    records.unsynced().any(|it| it.group == group && it.entry() == Some(id))
+    records.unsynced().any(|it| it.group == group && it.entry() == Some(id) && counts(&it.what))
 }
 
 /// Outlines the start of what has none: an earlier release logged it, it was the last of a run, or

@@ -81,7 +81,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message) {
     records.erase_all(&original_key(group, message.id));
     for id in revision.replaced() {
         let key = replaced_key(Version { id, ..this });
-        if records.has(&key) && !search::has_message(records, group, id) {
+        if records.has(&key) && !search::has_message(records, group, id, |_| true) {
             records.erase_all(&key);
         }
     }

@@ -171,6 +171,7 @@ fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once() {
     };
     let id = send(&mut mesh);
     chat(&mut mesh, group, 3000..3100);
+    mesh.commit(1, group, 1);
     mesh.inflict(0, NodeFault::Wipe);
     come_back(&mut mesh, 0, group);
     assert_eq!(send(&mut mesh), id);
@@ -180,4 +181,14 @@ fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once() {
     mesh.set_link(quick_link());
     mesh.run_for(secs(30));
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
+
+    // This reader is offered the second sealing ahead, long before the first has its turn.
+    mesh.inflict(2, NodeFault::Wipe);
+    come_back(&mut mesh, 2, group);
+    mesh.run_for(secs(60));
+    assert!(mesh.ahead(2, group).contains(&"once".to_owned()));
+    assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
+    let inbox = mesh.inbox(2, group);
+    let at = |text: &str| inbox.iter().position(|it| it == text).unwrap();
+    assert!(at("once") < at(&numbered(3000, 700)), "it is shown after later ones");
 }
