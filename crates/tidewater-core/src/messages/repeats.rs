@@ -8,7 +8,7 @@ use super::sealed::{Body, Envelope};
 use crate::{
     api::Happening,
     ids::{GroupId, MessageId, Number},
-    records::{Key, Records, Table},
+    records::{Key, Records, Table, Told},
     time::{Allowance, Instant},
     tuning,
 };
@@ -46,12 +46,13 @@ impl Repeats {
         records: &mut Records,
         now: Instant,
         (id, envelope): (MessageId, &Envelope),
-        is_ahead: bool,
+        told: Told,
     ) -> bool {
         if !self.has_any && !envelope.may_be_repeat() {
             return false;
         }
         let (key, own) = (all_key(self.group).and(id.0), Some(envelope.number));
+        let is_ahead = told == Told::Ahead;
         let given = records.get::<Option<Number>>(&key);
         let key = if is_ahead { key.and("ahead") } else { key };
         if let Some(given) = given.or_else(|| records.get(&key)) {
