@@ -174,6 +174,41 @@ fn a_removal_for_cause_undoes_a_tap_that_it_had_not_seen() {
     (4..7).for_each(|guest| assert_eq!(mesh.inbox(guest, group), [""; 0]));
 }
 
+/// Nodes 1 and 2 each let in node 4, while node 0 `removes` someone. None of the three sees the others.
+/// Node 7 is a member who has invited nobody.
+fn assert_true_word_on_a_tap(removes: impl FnOnce(&mut Script, GroupId)) {
+    let (mut mesh, group) = overturn(settled(8, 4), false);
+    mesh.add(0, group, 7);
+    mesh.converge(group, [0, 1, 2, 7]);
+    mesh.partition([0..1, 1..2, 2..8]);
+    let guest = mesh.person(4);
+    let taps = [1, 2].map(|by| mesh.command(by, |node, now| node.let_in(now, group, &[guest]))[0]);
+    removes(&mut mesh, group);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let is_applied = mesh.update(1, group, taps[0]) == UpdateState::Applied;
+    for node in [0, 1] {
+        let waits = waiting(&mesh, node, group).contains(&guest);
+        assert!(!(is_applied && waits), "the tap is called applied, and its guest waits");
+        assert!(is_applied || waits, "the tap is not applied, and its guest is on no list");
+    }
+}
+
+#[test]
+fn the_word_on_a_tap_is_true_although_another_who_tapped_is_removed_meanwhile() {
+    assert_true_word_on_a_tap(|mesh, group| _ = mesh.remove(0, group, 2));
+}
+
+#[test]
+#[should_panic(expected = "the tap is called applied, and its guest waits")]
+fn known_issue_the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile() {
+    assert_true_word_on_a_tap(|mesh, group| {
+        let bystander = mesh.person(7);
+        mesh.command(0, |node, now| node.remove_for_cause(now, group, bystander));
+    });
+}
+
 #[test]
 fn whoever_is_left_out_or_reported_lost_leaves_everyones_list_and_a_stale_tap_lets_nobody_in() {
     let (mut mesh, group) = overturned(false);
