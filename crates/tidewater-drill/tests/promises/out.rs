@@ -576,3 +576,35 @@ fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 3..5));
     assert_eq!(mesh.group(4, group).unwrap().questions, [mesh.person(3)]);
 }
+
+/// Node 2's side falls. It first meets node 5, who has only just joined and has no past to give, and so
+/// starts over from a summary. There node 4's first seat has ended too, but by node 0's removal.
+#[test]
+#[should_panic(expected = "a fallen removal is called applied")]
+fn known_issue_a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary() {
+    let (mut mesh, group) = settled(6, 5);
+    mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..4), NodeSet::from([4])]);
+    let removal = mesh.remove(2, group, 4);
+    mesh.run_for(secs(5));
+    mesh.remove(3, group, 2);
+    (2..4).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
+    reseat(&mut mesh, 0, group, 4, 1);
+    for count in 0..450 {
+        mesh.command(0, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 5);
+    }
+    [2, 5].into_iter().for_each(|guest| _ = mesh.add(0, group, guest));
+    let has_joined = (0..10_000).any(|_| {
+        mesh.run_for(secs(1) / 1000);
+        mesh.standing(5, group) == Some(Standing::Member)
+    });
+    assert!(has_joined);
+    mesh.partition([vec![0, 1], vec![2, 5], vec![3], vec![4]].map(NodeSet::from_iter));
+    mesh.wait_for(secs(120), |mesh| mesh.agree(group, [2, 5]));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert!(mesh.agree(group, [0, 1, 2, 4, 5]) && mesh.roster(2, group).contains(4));
+    assert!(mesh.group(2, group).unwrap().questions.contains(&mesh.person(4)));
+    let word = mesh.update(2, group, removal);
+    assert_ne!(word, UpdateState::Applied, "a fallen removal is called applied");
+}
