@@ -1021,3 +1021,8 @@ Someone who wrote none of them read the diffs, and ran only the outside check. T
 |---|---|
 | The store's `faults::` | The script has five more syncs, four of them light. The shim and the model take a write with `O_DSYNC` to sync its own bytes and no others. No assertion has changed |
 | The nodes' shim | Such a write hangs, and is listed, like any sync |
+
+## A split of 70,000 updates
+
+Its known issue stopped failing, and was taken for mended. It was not: a returner now enters the head in advance, which met the test's demand of one epoch while the ledger was still full.
+It now demands room in the ledger, and one name, and is expected to fail again.

@@ -24,7 +24,7 @@ None.
 
 ## Tests
 
-`past::a_split_of_seventy_thousand_updates_heals`, which takes a minute or two.
+`past::known_issue_a_split_of_seventy_thousand_updates_heals`, which takes a minute or two.
 
 ## Attempts to break it
 
