@@ -1026,3 +1026,8 @@ Someone who wrote none of them read the diffs, and ran only the outside check. T
 
 Its known issue stopped failing, and was taken for mended. It was not: a returner now enters the head in advance, which met the test's demand of one epoch while the ledger was still full.
 It now demands room in the ledger, and one name, and is expected to fail again.
+
+## An urgent message behind a backlog, in the app
+
+The test looked for it in the timeline as soon as it was pinned, and failed once. The timeline stops at the first unread message, so it has the last only if the page is drawn before the rest have come.
+It now taps the pin first. Nobody has read this change a second time.

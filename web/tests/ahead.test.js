@@ -49,7 +49,6 @@ test("an urgent message at the end of a long backlog is pinned and rings once, r
   await base.say(group, "Evacuate now", { urgent: true });
   await mesh.heal();
   await reader.pinned.getByText(/Evacuate now/).waitFor();
-  await reader.reads("Evacuate now", "Urgent");
   await until("all has come", async () => (await medic.api("GET", `/groups/${group}`)).to_go === 0);
   await reader.stopsSeeing("An earlier message from Base is missing");
   assert.equal(rings, 1);
@@ -62,4 +61,7 @@ test("an urgent message at the end of a long backlog is pinned and rings once, r
   const handOn = async (event) => (await import("/js/alerts.js")).watchForAlerts(event);
   await reader.page.evaluate(handOn, pinned[0]);
   assert.equal(rings, 1);
+  // The timeline stops at the first unread message, which may be 600 before it.
+  await reader.pinned.getByText(/Evacuate now/).click();
+  await reader.reads("Evacuate now", "Urgent");
 });
