@@ -83,3 +83,23 @@ The twelve from 9920000 were not run again whole. 9920004 and 9920011 still left
 3. **Slow air that is full for good** (8310074), with a right map. Hellos and ledgers overtake the pushes that would have made them needless.
 4. A request for messages lists about 1.9 kB, and its answer has up to 32. Behind a short queue both are mostly repeats.
 5. An idle node takes 65 to 110 bytes a second, and 400 in a split with new keys, mostly in knocks. That was not worked on, nor was the heal of `storm.toml`.
+
+## More fresh fields
+
+| fields | release 0.1.0, which reads no labels | e368b3ae |
+|---|---|---|
+| 24 of 80 to 300 nodes with `labelled = true`, from 8410000 | 20; 0; 8.3 s | 20; 0; 2.5 s |
+| 24 without, from 8420000 | not run | 19; **1**; 2.6 s |
+| 6 of 400 to 1,500 without, from 8430000 | not run | **2**; 0; **24 s** |
+
+Most of the others missed only the ten seconds. In 8410015 and 8430001 some messages were still unsent at the end, and 8420003 ended in a jam, with old rosters.
+
+Then 90 of 80 to 300 nodes ran at 0a866d3e, half of them labelled, and 75 held. **Four left readings unshown, where none of 84 others had at 3b55cea6.** The seeds differ, but the toll or the rules against liars have probably cost that.
+The first thing to do is to run these at 90f86c92.
+
+| broke | seeds |
+|---|---|
+| `saved`, `agreement` and `convergence`, with 20,890 and 25,997 readings unshown | 8510018, 8510036 |
+| `saved`, with 24 and 3 unshown | 8520004 (also late), 8520026 |
+| `saved`, with none | 8510043, 8520038, 8520042 |
+| `convergence` alone | 8510017, 8510022, 8510025, 8510035, 8510040, 8520003, 8520015, 8520040 |

@@ -91,3 +91,22 @@ The whole scenario still has a p99 of 1.5 s. In the cut the slow readings were i
 
 It was not changed. It gives each node a disk and a processor of its own, as the field does, so it shows neither the shared disk nor a mass restart on shared cores.
 With disks in memory, the slowest percent spent 84 ms in flight and 84 in repair, so [the push's roofline](network-push.md#the-roofline) is what bounds that.
+
+## With the rule for stalls, and without
+
+The first three seeds had the rule. The others are of 0a866d3e, which lacks it, and also has the toll and the later changes to fetching.
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air × floor | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 936001 | first design | 100 | 304 | 3,452 | 221 | 2.17 | 26.7 | 10.2 | 13 |
+| | now | 92 | **222** | 1,528 | 193 | 1.76 | 35.8 | 10.9 | 3 |
+| 936002 | first design | 94 | 285 | 2,337 | 185 | 2.20 | 26.3 | 8.3 | 4 |
+| | now | 89 | **201** | 1,514 | 168 | 1.72 | 35.1 | 9.5 | 2 |
+| 936003 | first design | 102 | 294 | 1,682 | 231 | 2.28 | 27.6 | 10.5 | 3 |
+| | now | 97 | **234** | 1,696 | 221 | 1.75 | 36.7 | 11.6 | 3 |
+| 937001 | first design | 93 | 284 | 3,273 | 198 | 2.20 | 26.5 | 9.3 | 3 |
+| | now | 93 | **232** | 1,509 | 201 | 1.78 | 36.1 | 11.3 | 38 |
+| 937002 | first design | 98 | 298 | 2,558 | 208 | 2.21 | 27.2 | 10.3 | 2 |
+| | now | 94 | **230** | 2,387 | 208 | 1.74 | 35.7 | 11.1 | 3 |
+| 937003 | first design | 97 | 278 | 3,323 | 203 | 1.94 | 25.5 | 9.6 | 8 |
+| | now | 92 | **217** | 2,773 | 189 | 1.73 | 35.8 | 10.8 | 3 |
