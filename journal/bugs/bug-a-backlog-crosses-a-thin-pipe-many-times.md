@@ -20,7 +20,7 @@ We counted the frames that crossed the pipe, second by second.
 ## Fix
 
 1. In a large group a gateway says within a round trip of its first sign that another place is back (`Overlay::on_sign`).
-2. The members of a large place take turns, by lot, to fetch messages from another (`turn_abroad` in `group/fetch.rs`). What the first brings across goes round to the rest.
+2. The members of a large place take turns, by lot, to fetch messages from another (`turn_abroad` in `group/exchange/fetch.rs`). What the first brings across goes round to the rest.
 3. A request for keys, or its answer, is no bet.
 4. Where air is short, a peer who has not answered is not asked the same again for 1.5 s. Nobody asks twice for an epoch that does not list it. A query for a receipt replaces one that is still queued.
 

@@ -6,7 +6,7 @@
 `waiting::the_word_on_a_tap_is_true_although_another_who_tapped_is_removed_meanwhile`.
 
 **The cause.** The record has three removals for cause, of other people, in the same seconds. Any such removal makes stale every tap that lies beside it (`Taps` in `ledger/seats/cleared.rs`), since who brought whom may be folded away.
-So the guest is held again, as designed. But `fate` in `group/reports.rs` takes a join that a hold has set aside for outlived, and calls it applied. One bystander's removal shows it:
+So the guest is held again, as designed. But `fate` in `group/seats/reports.rs` takes a join that a hold has set aside for outlived, and calls it applied. One bystander's removal shows it:
 `waiting::known_issue_the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile`.
 
 | mend | why it was not tried |

@@ -9,16 +9,16 @@ use std::{
     time::Duration,
 };
 
-use super::{
-    commands,
-    common::Common,
-    diary::{self, Diary, Note},
-    reports::Carrier,
-};
 use crate::{
     api::{Error, Happening, MAX_LOSS_AGE_S, Succession},
     context::Context,
     epochs::committer,
+    group::{
+        commands,
+        common::Common,
+        diary::{self, Diary, Note},
+        reports::Carrier,
+    },
     identity::{Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::common::Common;
 use crate::{
     context::Context,
+    group::common::Common,
     ids::{GroupId, PersonId},
     ledger::update::SignedUpdate,
     records::{Key, Table},

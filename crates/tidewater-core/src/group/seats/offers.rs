@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{common::Common, fetch::Yield, giver, losses, presence::Presence, taps};
 use crate::{
     context::Context,
     epochs::proof::Proof,
+    group::{common::Common, fetch::Yield, giver, losses, presence::Presence, taps},
     identity::{Profile, Signed},
     ids::PersonId,
     ledger::{

@@ -1,16 +1,16 @@
 //! Hellos: what this node says of itself, and what it learns from its peers'.
 
-use super::{
-    accounts,
-    common::Common,
-    presence::Presence,
-    recovery::{doubt::Doubt, hearing::Hearing, listening::Listening, reminders},
-    reports::{Reports, Witness},
-};
 use crate::{
     api::SeatState,
     context::Context,
     epochs::{Keys, header::EpochTag},
+    group::{
+        accounts,
+        common::Common,
+        presence::Presence,
+        recovery::{doubt::Doubt, hearing::Hearing, listening::Listening, reminders},
+        reports::{Reports, Witness},
+    },
     identity::{Profile, Signed},
     ids::{GroupId, PersonId, Run},
     room::Footing,

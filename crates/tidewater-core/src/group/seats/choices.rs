@@ -3,12 +3,12 @@
 //! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
 //! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
 //! node's own is made again. After a lost disk it is also made again over another member's that
-//! is [known to be earlier](super::vintage). So is a longer time to keep messages, which erases nothing.
+//! is [known to be earlier](crate::group::vintage). So is a longer time to keep messages, which erases nothing.
 
-use super::{commands, common::Common};
 use crate::{
     api::Error,
     context::Context,
+    group::{commands, common::Common},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{book::Book, settings::Setting, update::Action},
     records::{Key, Records, Table},

@@ -7,11 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use super::common::Common;
 use crate::{
     api::MAX_MEMBERS,
     context::Context,
     epochs::keyring::Known,
+    group::common::Common,
     ids::PersonId,
     messages::{Arrival, sealed::Sealed, twins::Place},
     rations::Source,

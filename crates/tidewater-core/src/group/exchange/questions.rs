@@ -1,11 +1,5 @@
 //! What a peer may ask about a group, and who is answered.
 
-use super::{
-    common::Common,
-    fetch, mesh,
-    presence::Presence,
-    recovery::{advance, newest, past},
-};
 use crate::{
     MAX_DATAGRAM_BYTES, codec,
     context::Context,
@@ -14,6 +8,12 @@ use crate::{
         keyring::Known,
         proof::{Asker, Proof},
         prover::Prover,
+    },
+    group::{
+        common::Common,
+        fetch, mesh,
+        presence::Presence,
+        recovery::{advance, newest, past},
     },
     ids::PersonId,
     ledger::pages::Bookmark,

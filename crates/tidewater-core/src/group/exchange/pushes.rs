@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{common::Common, offers, post};
 use crate::{
     codec,
     context::Context,
@@ -15,6 +14,7 @@ use crate::{
         proof::{Commit, Missing},
         winner,
     },
+    group::{common::Common, offers, post},
     ids::PersonId,
     ledger::update::{Action, SignedUpdate, is_well_formed},
     messages::{Arrival, brief::Brief, sealed::Sealed, tally},
@@ -90,7 +90,7 @@ impl Pushes {
             Item::Commit(commit, key) => self.on_commit(cx, common, from, commit, key.clone()),
             Item::Leaf(tag, leaf) => on_leaf(cx, common, *tag, leaf),
             Item::Move(tag, update) => on_move(cx, common, from, *tag, update),
-            Item::Fix(fix) => super::map::sightings::on_fix(cx, common, fix),
+            Item::Fix(fix) => crate::group::map::sightings::on_fix(cx, common, fix),
             Item::Place(..) | Item::Shirkers(..) => Ok(None),
         }
     }

@@ -7,14 +7,14 @@ use std::{
 
 use rand::RngExt;
 
-use super::{
-    common::Common,
-    reminders,
-    reports::{Carrier, Reports, Request},
-};
 use crate::{
     api::{Authority, Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     context::Context,
+    group::{
+        common::Common,
+        reminders,
+        reports::{Carrier, Reports, Request},
+    },
     identity::{Card, Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger::{

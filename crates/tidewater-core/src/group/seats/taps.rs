@@ -1,13 +1,13 @@
 //! The two things that a user is asked after a split: whether to take the other side's updates, and
 //! whether to trust those who wait.
 
-use super::{
-    common::Common,
-    reports::{Carrier, Reports},
-};
 use crate::{
     api::{Error, Happening, OtherSide},
     context::Context,
+    group::{
+        common::Common,
+        reports::{Carrier, Reports},
+    },
     identity::Card,
     ids::{PersonId, UpdateId},
     ledger::{Ledger, LedgerDigest, book::Book, other_side::Petition},

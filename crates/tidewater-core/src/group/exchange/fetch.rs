@@ -4,13 +4,6 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 
-use super::{
-    common::Common,
-    offers::{self, Strangers},
-    presence::Presence,
-    recovery::{advance, newest, past},
-    unvouched::{self, Unvouched},
-};
 use crate::{
     api::MAX_MEMBERS,
     context::Context,
@@ -21,6 +14,13 @@ use crate::{
         leaf::SignedLeaf,
         leaves::LeavesDigest,
         proof::{Missing, Proof},
+    },
+    group::{
+        common::Common,
+        offers::{self, Strangers},
+        presence::Presence,
+        recovery::{advance, newest, past},
+        unvouched::{self, Unvouched},
     },
     ids::PersonId,
     messages::{Arrival, appeals, sealed::Sealed, tally::Tally},

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{common::Common, doubt, reports::Reports};
 use crate::{
     context::Context,
+    group::{common::Common, doubt, reports::Reports},
     ids::PersonId,
     records::{Key, Records, Table},
 };
@@ -26,7 +26,7 @@ pub fn has(records: &Records, person: PersonId) -> bool {
 }
 
 /// Notes that the user has been told that only an admin can remove someone from this seat.
-pub(super) fn leave_to_admins(records: &mut Records, common: &Common, person: PersonId) {
+pub(in crate::group) fn leave_to_admins(records: &mut Records, common: &Common, person: PersonId) {
     if let Some(seat) = common.keys.book.seats().standing_seat(person) {
         records.put(&asked_key(common, person), &u64::from(seat.generation));
     }
@@ -42,7 +42,7 @@ pub fn forget(records: &mut Records, is_meant: impl Fn(&PersonId) -> bool) {
 
 /// Makes a question of each of their seats in a group that is in doubt, once, unless its removal waits.
 /// A group that the user has deleted was never lost with a disk, and comes back only as a new one does.
-pub(super) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
+pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
     if !(common.is_in_doubt() && common.seats(cx.me)) || doubt::was_deleted(&cx.records, common.id)
     {
         return;

@@ -1,0 +1,27 @@
+//! Who belongs: the updates that this node starts and takes, and what its user is told and asked of them.
+//!
+//! | file | its one idea |
+//! |---|---|
+//! | [`commands`] | An update that this node starts is checked, signed, taken and pushed. |
+//! | [`choices`] | A name or a setting waits while the node is listening. |
+//! | [`reports`] | Each such update is followed to its last word. |
+//! | [`offers`] | Other people's updates are taken, or learned from. |
+//! | [`presence`] | Peers' hellos show whether this node has a seat. |
+//! | [`taps`] | What a split leaves for the user to decide. |
+//! | [`losses`] | A lost device's seat is ended, and its puppets'. |
+//! | [`reported`] | The people whom the user has reported lost. |
+//! | [`diary`] | The time of a loss is a place in the ledger. |
+//! | [`names`] | A message keeps the name that it was written under. |
+//! | [`vintage`] | Since when the group has had its settings. |
+
+pub(crate) mod choices;
+pub(super) mod commands;
+pub(crate) mod diary;
+pub(super) mod losses;
+pub(crate) mod names;
+pub(super) mod offers;
+pub(super) mod presence;
+pub(crate) mod reported;
+pub(crate) mod reports;
+pub(super) mod taps;
+pub(crate) mod vintage;
