@@ -39,6 +39,8 @@ const STEPS: &[Step] = &[
     |records| {
         diaries::name_updates(records);
     },
+    // To 13: new rows and variants.
+    |_| {},
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

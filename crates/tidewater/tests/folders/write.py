@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has a release's own program write the data folders of a team and of an organisation.
 
-    write.py PROGRAM OUT team|organisation|guests|shift [--freeze]
+    write.py PROGRAM OUT team|organisation|guests|shift|camp [--freeze]
 
 Each folder gets a `shown.json`: what its node last answered, and what the tests need to know of it. With
 `--freeze`, the files that mean nothing after a stop are left out. See README.md.
@@ -324,9 +324,55 @@ def shift() -> None:
     base.note(f"{path}/messages/{attach(base, 'A file that waits')}/file")
 
 
+def camp() -> None:
+    """What format 11 could not store: a brief, a handover, the map, a dated loss, and mail in a box."""
+    base, boat, radio = everyone = [Node(name) for name in ["Base", "Boat", "Radio"]]
+    river = equip(everyone)
+    path = f"/v1/groups/{river}"
+    relief, box = Node("Relief"), Node("Box")
+    for node in (relief, box):
+        node.start()
+        node.cli("name", node.name)
+    box.cli("mail", "carry", "on")
+    base.cli("brief", "River", "Staging is at the school")
+    boat.say(river, [base, radio], "Before the relief came")
+    boat.cli("map", "mark", "River", "29.75,-95.36", "Bridge out", "--symbol", "hazard")
+    radio.stop()
+    shutil.rmtree(radio.data)
+    base.cli("lost", "Radio")
+    until("Radio is out", lambda: radio.id not in boat.group(river)["epoch"]["roster"])
+    base.cli("group", "add", "River", relief.get("/v1/me")["card"])
+    relief.join(river)
+    agree(river, base, boat, relief)
+    base.cli("hand-over", "River", "Relief", "--hours", "8")
+    shown = lambda: [it["what"]["shown"] for it in relief.events() if "shown" in it["what"]]  # noqa: E731
+    handover = until("it is handed over", lambda: [it for it in shown() if '"handover"' in json.dumps(it)])[0]["id"]
+    quotes = f"{path}/messages/{handover}/quotes"
+    until("the quotes have come", lambda: "Before the relief" in json.dumps(relief.attempt("GET", quotes)))
+    until("the brief has come", lambda: "Staging" in json.dumps(relief.get(f"{path}/brief")))
+    boat.cli("map", "share", "River", "--hours", "8")
+    boat.call("PUT", "/v1/location", {"position": {"lat_e7": 297600000, "lon_e7": -953700000}, "accuracy_m": 12})
+    until("Boat is on the map", lambda: "297600000" in json.dumps(base.get(f"{path}/map")))
+
+    def visit(node: Node) -> None:
+        node.cli("mail", "use", box.get("/v1/me")["card"])
+        node.cli("mail", "exchange")
+
+    for node in (relief, boat):
+        visit(node)
+        node.note(f"{path}/brief", *[quotes] * (node is relief))
+        node.stop()
+    base.send(river, "Left in the box")
+    until("the others are missed", lambda: sum(it["in_reach"] for it in base.group(river)["members"]) == 1)
+    visit(base)
+    for node in (base, box):
+        node.note()
+    box.stop()
+
+
 OUT.mkdir(parents=True)
 try:
-    {"team": team, "organisation": organisation, "guests": guests, "shift": shift}[sys.argv[3]]()
+    {"team": team, "organisation": organisation, "guests": guests, "shift": shift, "camp": camp}[sys.argv[3]]()
 finally:
     for process in filter(None, (it.process for it in NODES)):
         process.kill()

@@ -34,6 +34,8 @@ const ORGANISATION: [&str; 3] =
     ["0.1.0/organisation/base", "0.1.0/organisation/boat", "0.1.0/organisation/medic"];
 const GUESTS: [&str; 3] = ["format-10/base", "format-10/medic", "format-10/guest"];
 const SHIFT: [&str; 3] = ["format-11/base", "format-11/boat", "format-11/medic"];
+const CAMP: [&str; 3] = ["format-12/base", "format-12/boat", "format-12/relief"];
+const BOX: &str = "format-12/box";
 /// What the team's devices had yet to get out.
 const WAITING: [&str; 3] = ["Waiting for anyone", "Sent, and not yet saved", "Waiting in doubt"];
 
@@ -175,8 +177,8 @@ fn start_together(folders: &[TempDir]) -> Vec<Node> {
 
 #[test]
 fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read() {
-    for name in [TEAM, ORGANISATION, GUESTS, SHIFT].as_flattened().iter().chain(&["0.1.0/team/dee"])
-    {
+    let sets = [TEAM, ORGANISATION, GUESTS, SHIFT, CAMP];
+    for name in sets.as_flattened().iter().chain(&["0.1.0/team/dee", BOX]) {
         let folder = as_written(name);
         let (mut node, then) = (Node::start_in(folder.path(), &PRIVATE), shown(folder.path()));
         assert_shows(&node, &then);
@@ -250,6 +252,24 @@ fn folders_of_format_11_keep_their_files_their_keepsakes_and_an_unsent_draft() {
     let path = format!("{river}/unsent/{}", draft.as_str().unwrap());
     nodes[2].api.post::<Value>(&path, json!({})).unwrap();
     await_texts(&nodes[1], &["A draft in a backup"]);
+    assert_they_chat_on(&nodes);
+}
+
+#[test]
+fn a_letter_in_a_box_of_format_12_reaches_its_reader_while_its_writer_is_off() {
+    let folders = [CAMP[1], BOX].map(as_written);
+    assert!(!shown(folders[0].path()).to_string().contains("Left in the box"));
+    let nodes = start_together(&folders);
+    nodes[0].cli(&["mail", "exchange"]);
+    await_texts(&nodes[0], &["Left in the box"]);
+}
+
+#[test]
+fn folders_of_format_12_keep_their_marker_and_chat_on() {
+    let folders = CAMP.map(as_written);
+    let nodes = start_together(&folders);
+    let map = format!("/v1/groups/{}/map", groups(&nodes[0])[0]["id"].as_str().unwrap());
+    assert!(get(&nodes[0], &map).to_string().contains("Bridge out"));
     assert_they_chat_on(&nodes);
 }
 
