@@ -23,3 +23,12 @@ enforce who may use which of those.
 **How we knew that nothing changed.** A seed gives the same history byte for byte. So each step was compared with the commit
 before it, by the hashes of 35 histories: the 26 regression files, 8 swarm seeds that failed then, and 300 nodes with a split
 group of 200. All were the same.
+
+## Folders and features
+
+`group/` had grown to 28 files side by side. They are now in `seats`, `exchange` and `recovery`, beside `mesh`, `files`, `mail` and `map`. Only paths changed.
+
+| feature of the core | by leaving it off | |
+|---|---|---|
+| `schema` | The core needs 60 crates and not 69, by `cargo tree` | The program always turns it on |
+| `forensics` | An installed program can't copy out frames or read keys for a caller, and counts no signatures. The time that this saves was not measured | Cargo joins features, so a program that is built together with the drill has it. Nothing in the program calls it |

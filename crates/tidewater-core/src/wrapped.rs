@@ -14,7 +14,6 @@ pub use crate::api::WrappedKey;
 use crate::{
     identity::{self, Identity},
     ids::PersonId,
-    work,
 };
 
 impl WrappedKey {
@@ -25,7 +24,8 @@ impl WrappedKey {
         key: &[u8; 32],
         mut rng: impl CryptoRng,
     ) -> Option<WrappedKey> {
-        work::count(|work| work.key_agreements += 2);
+        #[cfg(feature = "forensics")]
+        crate::work::count(|work| work.key_agreements += 2);
         let (encapsulated, ciphertext) =
             hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
                 &OpModeS::Base,
@@ -56,7 +56,8 @@ impl WrappedKey {
         secret: &<Kem as hpke::Kem>::PrivateKey,
         info: &[u8],
     ) -> Option<Zeroizing<[u8; 32]>> {
-        work::count(|work| work.key_agreements += 2);
+        #[cfg(feature = "forensics")]
+        crate::work::count(|work| work.key_agreements += 2);
         let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
             &OpModeR::Base,
             secret,

@@ -6,7 +6,6 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    handovers,
     header::Epoch,
     key::ReadKey,
     leaf::{Leaf, LeafSecret, is_later},
@@ -44,7 +43,8 @@ impl SealedKey {
     ) -> Option<SealedKey> {
         admits(epoch, leaf, forebears).then_some(())?;
         let wrapped = WrappedKey::new(&leaf.key, &info(epoch.id.hash, leaf), &key.0, rng)?;
-        handovers::note(leaf.person, key);
+        #[cfg(feature = "forensics")]
+        crate::epochs::handovers::note(leaf.person, key);
         Some(SealedKey(wrapped))
     }
 

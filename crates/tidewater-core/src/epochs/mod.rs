@@ -12,6 +12,7 @@ pub(crate) mod claims;
 pub(crate) mod committer;
 pub mod door;
 pub mod gate;
+#[cfg(feature = "forensics")]
 pub(crate) mod handovers;
 pub(crate) mod head;
 pub mod header;

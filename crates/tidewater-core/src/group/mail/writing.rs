@@ -15,7 +15,6 @@ use crate::{
     codec,
     context::Context,
     epochs::{
-        handovers,
         header::{Epoch, EpochTag},
         keyring::Known,
         proof::{Proof, RosterCode},
@@ -205,7 +204,8 @@ impl Goods {
                 if let Some(tail) = self.tail.as_ref().filter(|_| base.is_none()) {
                     letter.enclose(&Enclosure::Ledger(tail.clone()));
                 }
-                admitted.iter().for_each(|&person| handovers::note(person, key));
+                #[cfg(feature = "forensics")]
+                admitted.iter().for_each(|&person| crate::epochs::handovers::note(person, key));
                 let roster = RosterCode::explicit(
                     &known.epoch,
                     base.replace(known.epoch.clone()).as_deref(),

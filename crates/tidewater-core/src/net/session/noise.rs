@@ -22,7 +22,6 @@ use crate::{
     WIRE_VERSION, codec,
     identity::{Identity, link_key},
     ids::PersonId,
-    work,
 };
 
 /// What sealing adds to a plaintext.
@@ -170,7 +169,8 @@ impl Opening {
         index: Index,
         rng: &mut dyn CryptoRng,
     ) -> Option<Opening> {
-        work::count(|work| work.key_agreements += 3);
+        #[cfg(feature = "forensics")]
+        crate::work::count(|work| work.key_agreements += 3);
         let mut state = Handshake::new(identity, Some(&link_key(to)?), rng)?;
         let noise = write(&mut state, greeting)?;
         let datagram = [&[1, WIRE_VERSION], &index.0[..], &noise].concat();
@@ -186,7 +186,8 @@ impl Opening {
 
     /// Reads the answer. After a forged one, the real one can still be read.
     pub fn read_answer(&mut self, noise: &[u8]) -> Option<Greeting> {
-        work::count(|work| work.key_agreements += 2);
+        #[cfg(feature = "forensics")]
+        crate::work::count(|work| work.key_agreements += 2);
         read(&mut self.state, noise)
     }
 
@@ -204,7 +205,8 @@ pub fn answer(
     noise: &[u8],
     rng: &mut dyn CryptoRng,
 ) -> Option<(Greeting, Session, Vec<u8>)> {
-    work::count(|work| work.key_agreements += 5);
+    #[cfg(feature = "forensics")]
+    crate::work::count(|work| work.key_agreements += 5);
     let mut state = Handshake::new(identity, None, rng)?;
     let theirs = read(&mut state, noise)?;
     if state.get_remote_static()? != link_key(theirs.person)? {
