@@ -9,6 +9,7 @@ use super::sealed::{Envelope, Sealed};
 use crate::{
     codec,
     ids::{Number, Run},
+    memo::Memo,
     ranges::Ranges,
 };
 
@@ -95,9 +96,12 @@ impl Tally {
     }
 
     fn of_digest(digest: [u8; 32]) -> Tally {
-        let mut uniform = [0; 64];
-        blake3::Hasher::new_keyed(&digest).finalize_xof().fill(&mut uniform);
-        let sum = RistrettoPoint::from_uniform_bytes(&uniform);
+        static POINTS: Memo<RistrettoPoint> = Memo::new(1 << 14);
+        let sum = POINTS.get(&[&digest], || {
+            let mut uniform = [0; 64];
+            blake3::Hasher::new_keyed(&digest).finalize_xof().fill(&mut uniform);
+            RistrettoPoint::from_uniform_bytes(&uniform)
+        });
         Tally { count: 1, hint: codec::prefix(&digest), sum }
     }
 

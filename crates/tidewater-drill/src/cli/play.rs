@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     panic::{self, AssertUnwindSafe},
     path::PathBuf,
-    process,
+    process, thread,
 };
 
 use anyhow::{Context, Result};
@@ -114,6 +114,8 @@ impl Play {
         if let Some(tables) = mesh.tables() {
             fs::write(self.out.join("tables.txt"), tables.to_string())?;
         }
+        // Freeing thousands of nodes takes as long as judging them.
+        thread::spawn(move || drop(mesh));
         Ok(history)
     }
 

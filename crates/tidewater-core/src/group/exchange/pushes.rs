@@ -147,7 +147,10 @@ impl Pushes {
         let arrival = mail.receive(&mut cx.records, cx.now, keys, known, sealed, Source::Unvouched);
         if arrival == Arrival::New {
             common.on_message(cx);
-            if common.knows(sender) && self.spoke_at.insert(sender, cx.now).is_none() {
+            if common.knows(sender) {
+                self.spoke_at.insert(sender, cx.now);
+            }
+            if self.spoke_at.len() > common.keys.book.profiles().len() {
                 self.spoke_at.retain(|&person, _| common.keys.book.profile(person).is_some());
             }
         }

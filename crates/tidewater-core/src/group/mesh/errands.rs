@@ -299,6 +299,8 @@ pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<Per
         });
         members.truncate(tuning::SUCCESSORS);
         return members;
+    } else if open.is_empty() {
+        return Vec::new();
     }
     members.retain(|&it| {
         common.mesh.places.are_together(cx.me, it) && !common.mesh.ring.is_absent(cx, it)

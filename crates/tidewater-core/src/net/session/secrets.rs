@@ -16,7 +16,7 @@ use snow::{
 };
 use zeroize::Zeroizing;
 
-use crate::identity::Identity;
+use crate::{identity::Identity, memo::Memo};
 
 type Key = Zeroizing<[u8; 32]>;
 
@@ -127,7 +127,8 @@ impl types::Dh for X25519 {
 
     fn set(&mut self, secret: &[u8]) {
         self.secret.copy_from_slice(secret);
-        self.public = MontgomeryPoint::mul_base_clamped(*self.secret).0;
+        static PUBLIC: Memo<[u8; 32]> = Memo::new(1 << 16);
+        self.public = PUBLIC.get(&[secret], || MontgomeryPoint::mul_base_clamped(*self.secret).0);
     }
 
     fn generate(&mut self, rng: &mut dyn types::Random) -> Result<(), Error> {
@@ -147,7 +148,9 @@ impl types::Dh for X25519 {
 
     fn dh(&self, public: &[u8], out: &mut [u8]) -> Result<(), Error> {
         let public = MontgomeryPoint(*public.first_chunk().ok_or(Error::Dh)?);
-        out[..32].copy_from_slice(&public.mul_clamped(*self.secret).0);
+        static AGREED: Memo<[u8; 32]> = Memo::new(1 << 16);
+        let pair = [&self.public.min(public.0)[..], &self.public.max(public.0)];
+        out[..32].copy_from_slice(&AGREED.get(&pair, || public.mul_clamped(*self.secret).0));
         Ok(())
     }
 }
