@@ -66,6 +66,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
+| | [sleepers](sleepers.md) | What must the mesh know of members who are awake a tenth of the time? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |

@@ -58,6 +58,11 @@ pub struct Settings {
     /// Neither look for people on the local network nor be found there
     #[arg(long)]
     pub no_discovery: bool,
+    // It spares the others the wait for a relay who is asleep. It is off since a node that stays on should do its
+    // share. Turn it on for a laptop that is mostly shut. See `journal/sleepers.md`.
+    /// Say that this device is mostly asleep, so that no member counts on it to pass things on
+    #[arg(long)]
+    pub sleeps: bool,
     /// How often keys refresh by themselves; 0 is never [default: 24]
     #[arg(long, value_name = "HOURS")]
     pub refresh_hours: Option<u32>,
@@ -106,6 +111,7 @@ impl Settings {
             subnet: self.subnet.or(file.subnet),
             api: self.api.or(file.api),
             no_discovery: self.no_discovery || file.no_discovery,
+            sleeps: self.sleeps || file.sleeps,
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
             reserve_mb: self.reserve_mb.or(file.reserve_mb),
             files_mb: self.files_mb.or(file.files_mb),
@@ -127,7 +133,8 @@ impl Settings {
     /// The part that the core needs.
     pub fn for_core(&self, addresses: Vec<SocketAddr>) -> tidewater_core::Config {
         let site = site_name(self.site.as_deref());
-        let mut config = tidewater_core::Config { addresses, site, ..Default::default() };
+        let mut config =
+            tidewater_core::Config { addresses, site, sleeps: self.sleeps, ..Default::default() };
         self.files_mb.inspect(|&it| config.file_cap_bytes = u64::from(it) * 1_000_000);
         if let Some(hours) = self.refresh_hours {
             config.refresh_every = (hours > 0).then(|| Duration::from_hours(hours.into()));

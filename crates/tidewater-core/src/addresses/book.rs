@@ -232,7 +232,7 @@ mod tests {
 
     fn profile(version: u64, hosts: &[u8]) -> Profile {
         let addresses = hosts.iter().copied().map(at).collect();
-        let whereabouts = Whereabouts { addresses, relays: Vec::new() };
+        let whereabouts = Whereabouts { addresses, ..Whereabouts::default() };
         Profile {
             person: ANA,
             name: "Ana".into(),

@@ -61,10 +61,12 @@ pub struct Place {
     pub subnet: IpNet,
     /// A name of its cell, which says nothing of where in the tree that is.
     pub site: Option<String>,
+    /// Whether it is mostly asleep.
+    pub sleeps: bool,
 }
 
 impl From<Place> for Surroundings {
-    fn from(Place { subnet, site }: Place) -> Surroundings {
+    fn from(Place { subnet, site, .. }: Place) -> Surroundings {
         Surroundings { subnets: vec![subnet], site: site.map(|it| SiteLabel::of(it.as_bytes())) }
     }
 }
@@ -144,7 +146,8 @@ impl Conditions {
         let name = |cell| chance::stream(self.layout.seed, "site", cell as u64).u64(..);
         let cell = self.places.get(address.node as usize).filter(|_| self.layout.labelled);
         let site = cell.map(|&cell| format!("{:016x}", name(cell)));
-        Place { subnet: self.layout.addresses.subnet(address), site }
+        let sleeps = self.layout.sleepers.contains(address.node);
+        Place { subnet: self.layout.addresses.subnet(address), site, sleeps }
     }
 
     /// The cap on what one node sends, and on what it receives.

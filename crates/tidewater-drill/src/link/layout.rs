@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Addresses;
 use crate::{
     NodeIndex,
-    scenario::{Between, LinkKeys, Scenario, Tree},
+    scenario::{Between, LinkKeys, NodeSet, Scenario, Tree},
 };
 
 /// A mesh's links, cells and addresses.
@@ -23,6 +23,8 @@ pub struct Layout {
     pub tree: Tree,
     /// Whether each node is told a name of its cell.
     pub labelled: bool,
+    /// The nodes that are told that they are mostly asleep.
+    pub sleepers: NodeSet,
     /// The numbers of the addresses.
     pub addresses: Arc<Addresses>,
 }
@@ -31,8 +33,8 @@ impl Layout {
     /// A mesh with no cells, in which every pair has this link.
     pub fn flat(seed: u64, nodes: NodeIndex, link: LinkKeys) -> Layout {
         let addresses = Arc::new(Addresses::flat(seed, nodes));
-        let (between, tree) = Default::default();
-        Layout { nodes, seed, link, between, tree, labelled: false, addresses }
+        let (between, tree, sleepers) = Default::default();
+        Layout { nodes, seed, link, between, tree, labelled: false, sleepers, addresses }
     }
 
     /// A scenario's mesh.
@@ -40,6 +42,8 @@ impl Layout {
         let mut layout = Layout::flat(scenario.seed, scenario.nodes, scenario.link);
         (layout.between, layout.tree) = (scenario.between.clone(), scenario.tree());
         layout.labelled = scenario.labelled;
+        let declared = scenario.sleepers.clone().filter(|it| !it.undeclared);
+        layout.sleepers = declared.map(|it| it.nodes).unwrap_or_default();
         if scenario.is_routed() {
             let (cells, leases) = (layout.tree.cells.len(), scenario.leases());
             layout.addresses = Arc::new(Addresses::routed(scenario.seed, cells, &leases));

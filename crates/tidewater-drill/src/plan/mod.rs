@@ -12,7 +12,7 @@ use crate::{
     GroupIndex, NodeIndex,
     chance::{self, Weighted},
     link::LinkFault,
-    scenario::{Action, Event, Groups, Mix, NodeFault, NodeSet, Scenario, Span, Tree},
+    scenario::{Action, Event, Groups, Mix, NodeFault, NodeSet, Scenario, Sleepers, Span, Tree},
     time::{self, Micros},
 };
 
@@ -90,6 +90,7 @@ impl Plan {
         for (position, event) in scenario.events.iter().enumerate() {
             plan.add_event(scenario, position, event);
         }
+        plan.add_sleeps(scenario);
         plan.add_chat(scenario);
         plan.add_updates(scenario);
         // A stable sort, so that events at one time stay in file order.
@@ -99,6 +100,22 @@ impl Plan {
 
     fn add(&mut self, at_s: f64, deed: Deed) {
         self.steps.push(Step { at: time::from_seconds(at_s), deed });
+    }
+
+    /// The first turn of each kind is cut short by lot, so that the sleepers are out of step from the start.
+    fn add_sleeps(&mut self, scenario: &Scenario) {
+        let Some(Sleepers { nodes, awake_s, asleep_s, .. }) = &scenario.sleepers else { return };
+        for node in nodes.iter() {
+            let (rng, mut at_s) = (&mut chance::stream(scenario.seed, "sleep", node.into()), 0.0);
+            let turns = [(awake_s, NodeFault::Pause), (asleep_s, NodeFault::Resume)];
+            for (count, (mean_s, end)) in turns.into_iter().cycle().enumerate() {
+                at_s += mean_s * (rng.f64() + if count < turns.len() { 0.0 } else { 0.5 });
+                if at_s >= scenario.duration_s {
+                    break;
+                }
+                self.add(at_s, Deed::Nodes(end, [node].into()));
+            }
+        }
     }
 
     /// Nodes that are in no group at first get arrivals too, which count once they have joined one.

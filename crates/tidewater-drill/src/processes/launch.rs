@@ -82,6 +82,7 @@ impl Launcher {
         command.args(["--advertise", &flags.advertise.to_string()]);
         command.args(["--subnet", &flags.place.subnet.to_string()]);
         command.args(flags.place.site.iter().flat_map(|site| ["--site", site]));
+        command.args(flags.place.sleeps.then_some("--sleeps"));
         command.args(["--api", &format!("127.0.0.1:{}", flags.api_port)]);
         let log = File::options().create(true).append(true).open(home.log())?;
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);

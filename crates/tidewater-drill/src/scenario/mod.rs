@@ -75,9 +75,26 @@ pub struct Scenario {
     /// The steady load.
     #[serde(default)]
     pub load: Load,
+    /// The nodes that are mostly asleep.
+    pub sleepers: Option<Sleepers>,
     /// What else happens.
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
+}
+
+/// Nodes that are paused and resumed throughout the load, as phones are.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sleepers {
+    /// Which.
+    pub nodes: NodeSet,
+    /// How long each is awake at a time: from half of this to half as much again.
+    pub awake_s: f64,
+    /// And asleep, likewise.
+    pub asleep_s: f64,
+    /// Whether they are started like any others, without `--sleeps`.
+    #[serde(default)]
+    pub undeclared: bool,
 }
 
 /// A link's figures. One that is left out is perfect, or in a `set_link` stays as it was.

@@ -25,6 +25,12 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     require(scenario.cpu_share.is_none_or(|share| share > 0.0), "cpu_share", "more than 0")?;
     link(&scenario.link)?;
     load(&scenario.load)?;
+    if let Some(sleepers) = &scenario.sleepers {
+        exist(scenario, "sleepers.nodes", [&sleepers.nodes])?;
+        for (key, time_s) in [("awake_s", sleepers.awake_s), ("asleep_s", sleepers.asleep_s)] {
+            require(time_s.is_finite() && time_s >= 1.0, key, "at least 1")?;
+        }
+    }
     for (position, entry) in scenario.between.iter().enumerate() {
         between(scenario, entry).map_err(within("between", position))?;
     }

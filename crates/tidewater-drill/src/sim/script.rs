@@ -81,6 +81,16 @@ impl Script {
         Script::start_on(Layout::flat(1, nodes, link), hardware)
     }
 
+    /// Starts nodes of which some say that they are mostly asleep.
+    pub fn start_with_sleepers(
+        seed: u64,
+        nodes: NodeIndex,
+        link: LinkKeys,
+        sleepers: NodeSet,
+    ) -> Script {
+        Script::start_on(Layout { sleepers, ..Layout::flat(seed, nodes, link) }, Hardware::FAST)
+    }
+
     fn start_on(layout: Layout, hardware: Hardware) -> Script {
         super::trace_if_asked();
         let mut mesh = Mesh::new(layout, hardware);

@@ -8,7 +8,7 @@ mod nodes;
 mod traffic;
 mod updates;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -42,6 +42,8 @@ pub struct Facts {
     pub phases: BTreeMap<Phase, Micros>,
     pub mesh: Mesh,
     pub faults: Vec<(Micros, Fault)>,
+    /// The nodes that were ever paused.
+    pub paused: BTreeSet<Node>,
     pub link_changes: Vec<Micros>,
     /// Each with the number of faults that came before it.
     pub recoveries: Vec<(Micros, usize, Recovery)>,
@@ -232,6 +234,9 @@ impl Facts {
             if self.nodes[node as usize].suffer(now.at, fault) {
                 self.groups.values_mut().for_each(|group| group.forget(now.at, node));
             }
+        }
+        if let Fault::Pause(nodes) = fault {
+            self.paused.extend(nodes);
         }
         self.faults.push((now.at, fault.clone()));
     }

@@ -67,6 +67,8 @@ pub struct Bucket {
 pub struct Waits {
     pub counts: MessageCounts,
     pub shown: Sample,
+    /// Those of them between nodes that were never paused.
+    pub steady: Sample,
     pub backlog: Sample,
     pub saved: Sample,
     pub never_shown: u64,
@@ -142,6 +144,12 @@ impl Waits {
             {
                 self.shown.add(ms);
                 shown_then.add(ms);
+                let paused = &case.run.paused;
+                if !paused.is_empty()
+                    && ![message.sender, reader].iter().any(|it| paused.contains(it))
+                {
+                    self.steady.add(ms);
+                }
                 class.into_iter().for_each(|class| self.by_size[class].add(ms));
                 if let Some(cell) = case.run.cell_of(reader, due) {
                     self.by_cell.entry(cell).or_default().add(ms);

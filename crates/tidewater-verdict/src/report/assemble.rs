@@ -77,6 +77,7 @@ impl Report {
             shown_ms: waits.shown.distribution(),
             shown_ms_by_size: waits.by_size(),
             shown_ms_worst_cell: waits.worst_cell(),
+            shown_ms_never_paused: waits.steady.distribution(),
             backlog_ms: waits.backlog.distribution(),
             never_shown: waits.never_shown,
             saved_ms: waits.saved.distribution(),

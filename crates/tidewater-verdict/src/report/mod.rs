@@ -66,6 +66,8 @@ pub struct Report {
     pub shown_ms_by_size: BTreeMap<&'static str, Distribution>,
     /// The same for the readers in the cell with the longest p99, of those with 100 such pairs.
     pub shown_ms_worst_cell: Distribution,
+    /// In a run with pauses: the same for the pairs of which neither was ever paused.
+    pub shown_ms_never_paused: Distribution,
     /// The same for all other owed pairs.
     pub backlog_ms: Distribution,
     /// Pairs still owed when the drain ended.

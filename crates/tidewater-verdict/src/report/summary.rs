@@ -16,6 +16,7 @@ impl Report {
         let sizes = sizes.into_iter().map(|(name, &waits)| (format!("  {name} members"), waits));
         let rest = [
             ("shown_ms_worst_cell", self.shown_ms_worst_cell),
+            ("shown_ms_never_paused", self.shown_ms_never_paused),
             ("backlog_ms", self.backlog_ms),
             ("saved_ms", self.saved_ms),
             ("update_ms", self.update_ms),

@@ -197,6 +197,7 @@ impl Detours {
                 && ring.sign_at(cx, **it).is_some()
                 && !ring.is_absent(cx, **it)
                 && !unheard.contains(it)
+                && !places.sleeps(**it)
         };
         // The latest who were heard are on this side of a partition.
         let mut fit = Vec::from_iter(ring.others().iter().filter(is_fit).copied());

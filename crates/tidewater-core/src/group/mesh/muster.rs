@@ -255,6 +255,7 @@ impl Call {
             }
         };
         people.retain(|&it| muster.is_wide || !places.are_joined(cx.me, it));
+        people.retain(|&it| !places.sleeps(it));
         // The far end of a thread is on the other side.
         people.retain(|&it| !gossip.is_thread(it) || !muster.explains(Some(it)));
         Call { since, cause, stage, people, passes: 0, next: 0, silent: usize::MAX, due_at: cx.now }

@@ -15,7 +15,10 @@ use std::{
     time::Duration,
 };
 
-use super::trunks::{Distance, Distances, Trunks};
+use super::{
+    sleepers::first_host,
+    trunks::{Distance, Distances, Trunks},
+};
 use crate::{
     api::MAX_MEMBERS,
     codec,
@@ -67,6 +70,7 @@ struct Member {
     label: Label,
     name: Name,
     subnet: u64,
+    sleeps: bool,
     place: Place,
     /// How many of its place are senior to it, and how many have lower IDs.
     ranks: (usize, usize),
@@ -87,7 +91,9 @@ impl Member {
 #[derive(Default)]
 pub struct Places {
     members: BTreeMap<PersonId, Member>,
+    /// Sleepers come after all others.
     seniority: Vec<PersonId>,
+    has_sleepers: bool,
     /// The members of each place, senior first.
     places: Vec<Vec<PersonId>>,
     /// The subnet that is divided.
@@ -110,6 +116,11 @@ impl Places {
     /// Someone without a seat is in none.
     pub fn of(&self, person: PersonId) -> Option<Place> {
         self.members.get(&person).map(|member| member.place)
+    }
+
+    /// Whether a member is a [sleeper](super::sleepers).
+    pub fn sleeps(&self, person: PersonId) -> bool {
+        self.has_sleepers && self.members.get(&person).is_some_and(|member| member.sleeps)
     }
 
     /// The claim that has last sorted a member.
@@ -381,14 +392,18 @@ impl Places {
         is_new
     }
 
-    /// These are the members now, senior first, in these subnets.
-    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, u64)>) {
+    /// These are the members now, senior first, in these subnets, and whether each sleeps.
+    pub fn on_members(&mut self, members: impl Iterator<Item = (PersonId, u64, bool)>) {
         let before = std::mem::take(&mut self.members);
         self.seniority.clear();
-        for (person, subnet) in members {
+        for (person, subnet, sleeps) in members {
             let old = before.get(&person).copied().unwrap_or_default();
-            self.members.insert(person, Member { subnet, ..old });
+            self.members.insert(person, Member { subnet, sleeps, ..old });
             self.seniority.push(person);
+        }
+        self.has_sleepers = self.members.values().any(|it| it.sleeps);
+        if self.has_sleepers {
+            self.seniority.sort_by_cached_key(|it| self.members[it].sleeps);
         }
         self.redraw();
     }
@@ -397,13 +412,18 @@ impl Places {
         let main_subnet = nearly_all(self.members.values().map(|it| it.subnet));
         // Where nearly all are in one place, so is a newcomer until a check shows otherwise.
         let usual = nearly_all(self.members.values().map(|it| it.name)).unwrap_or_default();
+        let hosts = self.members.iter().take_while(|_| self.has_sleepers).filter(|it| !it.1.sleeps);
+        let hosts = Vec::from_iter(hosts.map(|it| *it.0));
         let mut numbers = BTreeMap::new();
         self.places.clear();
         for person in &self.seniority {
+            let host = first_host(*person, &hosts).and_then(|it| self.of(it));
             let Some(member) = self.members.get_mut(person) else { continue };
             let name = if member.name == Name::None { usual } else { member.name };
             let key = (member.subnet, (Some(member.subnet) == main_subnet).then_some(name));
-            member.place = *numbers.entry(key).or_insert(self.places.len());
+            // A place of sleepers alone would have one for its head, so each counts as where its host is.
+            let host = host.filter(|_| member.sleeps && !numbers.contains_key(&key));
+            member.place = host.unwrap_or_else(|| *numbers.entry(key).or_insert(self.places.len()));
             self.places.resize(numbers.len(), Vec::new());
             member.ranks.0 = self.places[member.place].len();
             self.places[member.place].push(*person);

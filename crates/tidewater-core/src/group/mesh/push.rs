@@ -46,10 +46,11 @@ pub fn plan(
     cx: &Context,
     mesh: &Mesh,
     parcel: &Parcel,
-    readers: Vec<PersonId>,
+    mut readers: Vec<PersonId>,
     from: PersonId,
 ) -> (Vec<Copy>, Vec<PersonId>) {
     let Mesh { places, ring, .. } = mesh;
+    let to_sleepers = super::sleepers::serve(cx, mesh, &mut readers);
     let is_first_here = from == cx.me || !places.are_together(cx.me, from);
     let hands_over = is_first_here && readers.len() > tuning::FEW;
     let (home, abroad): (Vec<_>, Vec<_>) = (readers.into_iter())
@@ -83,6 +84,7 @@ pub fn plan(
             && (ring.is_lonely || mesh.gossip.followers().any(|one| one == *it))
     };
     copies.extend(left.extract_if(.., is_tunnelled).map(Copy::direct));
+    copies.extend(to_sleepers);
     (copies, left)
 }
 

@@ -46,7 +46,8 @@ pub fn share_out<'a>(
     copies: impl Iterator<Item = &'a Copy>,
 ) -> BTreeMap<PersonId, u8> {
     let (needed, mut asked) = (count.min(tuning::RECEIPTS_ASKED - 1), Vec::new());
-    for copy in copies {
+    let (sleepers, others): (Vec<_>, Vec<_>) = copies.partition(|it| mesh.places.sleeps(it.to));
+    for copy in others.into_iter().chain(sleepers) {
         let most = if mesh.places.are_together(cx.me, copy.to) { count } else { needed };
         if asked.len() >= most {
             break;
@@ -121,7 +122,14 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
                 .seat(it)
                 .filter(|_| is_gone(it) && places.are_joined(cx.me, it))
                 .map(|it| it.1.min(2));
-            (is_gone(it), is_new(it), !places.are_together(cx.me, it), rank, reach(it))
+            (
+                is_gone(it),
+                places.sleeps(it),
+                is_new(it),
+                !places.are_together(cx.me, it),
+                rank,
+                reach(it),
+            )
         });
         is_cut_off |= holders.iter().take(enough).any(|&it| is_gone(it));
         // A guide may be wrong, or lie, so those whom it has named have only half of the turns.

@@ -15,6 +15,7 @@ use super::{
     grace::Grace,
     link,
     places::{Place, Places},
+    sleepers::first_host,
     trunks::Trunks,
 };
 use crate::{
@@ -30,6 +31,8 @@ use crate::{
 pub struct Ring {
     /// The other members from this node on: those at home, and then place by place.
     others: Vec<PersonId>,
+    /// Those of them who are sleepers. They come last.
+    sleepers: BTreeSet<PersonId>,
     /// Those who have used up their tries, and have given no sign since.
     absent: BTreeSet<PersonId>,
     /// Those whom a muster has not heard, and who have given none either.
@@ -47,6 +50,12 @@ pub struct Ring {
     pub head: Option<PersonId>,
     /// Whether some are missing, and hardly anyone answers.
     pub is_lonely: bool,
+    /// Whether this node is a [sleeper](super::sleepers).
+    pub is_sleeper: bool,
+    /// The sleepers whose first choice of a host it is.
+    pub wards: Vec<PersonId>,
+    /// Whether it is a sleeper, and no member answers who is not.
+    pub lacks_hosts: bool,
     /// For a head: whether a whole place is.
     pub has_lost_place: bool,
     /// How many go before this node when a commit is due.
@@ -76,8 +85,9 @@ impl Ring {
         self.behind_partners.contains(&person) && self.is_absent(cx, person)
     }
 
+    /// Sleepers aside.
     pub fn absent(&self) -> impl Iterator<Item = PersonId> {
-        self.absent.iter().copied()
+        self.absent.difference(&self.sleepers).copied()
     }
 
     /// When there was last any sign of someone, with no relay between.
@@ -129,7 +139,8 @@ impl Ring {
         cx: &Context,
         people: impl IntoIterator<Item = PersonId>,
     ) -> Option<PersonId> {
-        let mut people = people.into_iter().filter(|it| !self.unheard.contains(it)).enumerate();
+        let is_fit = |it: &PersonId| !self.unheard.contains(it) && !self.sleepers.contains(it);
+        let mut people = people.into_iter().filter(is_fit).enumerate();
         people.find(|&(passed, it)| self.is_there(cx, it, passed)).map(|(_, person)| person)
     }
 
@@ -150,6 +161,7 @@ impl Ring {
         places: &Places,
         among: impl Fn(PersonId) -> bool,
     ) -> Vec<PersonId> {
+        let among = |it| among(it) && !places.sleeps(it);
         let home = Vec::from_iter(places.around(cx.me).iter().copied().filter(|&it| among(it)));
         let Some(own) = home.iter().position(|&it| it == cx.me) else { return Vec::new() };
         let width = tuning::HEAP_WIDTH;
@@ -176,11 +188,20 @@ impl Ring {
     pub fn arrange(&mut self, me: PersonId, places: &Places) {
         let (home, count) = (places.of(me), places.count());
         let mut others = places.around(me).to_vec();
-        let own = others.iter().position(|&it| it == me).unwrap_or(0);
+        self.is_sleeper = places.sleeps(me);
+        let (hosts, sleepers) = others.split_at(others.partition_point(|&it| !places.sleeps(it)));
+        let mut hosts = if sleepers.is_empty() { Vec::new() } else { hosts.to_vec() };
+        hosts.sort_unstable();
+        self.wards =
+            sleepers.iter().copied().filter(|&it| first_host(it, &hosts) == Some(me)).collect();
+        let first = first_host(me, &hosts).unwrap_or(me);
+        let own = others.iter().position(|&it| it == first).unwrap_or(0);
         others.rotate_left(own);
         let abroad = (0..count).map(|it| (it + home.unwrap_or(0)) % count);
         others.extend(abroad.filter(|&it| Some(it) != home).flat_map(|it| places.members(it)));
         others.retain(|&it| it != me);
+        self.sleepers = others.extract_if(.., |it| places.sleeps(*it)).collect();
+        others.extend(self.sleepers.range(me..).chain(self.sleepers.range(..me)));
         self.absent.retain(|&it| places.of(it).is_some());
         self.echoed_at.retain(|&it, _| places.of(it).is_some());
         self.grace.on_members(|it| places.of(it).is_some());
@@ -198,9 +219,11 @@ impl Ring {
         let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
         self.head = seniors.clone().find(|&it| self.is_there(cx, it, 0));
         let (mut partners, mut missing, mut passed) = (Vec::new(), Vec::new(), 0);
+        let has_steady =
+            |partners: &[PersonId]| partners.first().is_some_and(|&it| !places.sleeps(it));
         let mut nearest = 0;
         for &person in &self.others {
-            if partners.len() == tuning::COMPANY {
+            if partners.len() == tuning::COMPANY || places.sleeps(person) && has_steady(&partners) {
                 break;
             } else if self.is_there(cx, person, passed) {
                 partners.push(person);
@@ -222,11 +245,15 @@ impl Ring {
         let later = missing[nearest..].iter().copied().filter(|_| !self.is_lonely);
         self.behind_partners = later.filter(|&it| places.are_together(cx.me, it)).collect();
         self.head = seniors.clone().find(|it| self.is_there(cx, *it, 0) && !missing.contains(it));
+        self.lacks_hosts = self.is_sleeper && !has_steady(&partners);
+        if self.is_sleeper && !self.lacks_hosts {
+            self.head = self.head.filter(|&it| !places.sleeps(it)).or(Some(partners[0]));
+        }
         // A relay is the last resort.
         let is_relayed = |it: &&PersonId| link::is_relayed(cx, **it) && !link::is_silent(cx, **it);
         partners.extend(missing.iter().filter(is_relayed).take(tuning::COMPANY - partners.len()));
         // Whoever has company at home leaves other places to the head.
-        if !self.is_lonely && places.of(cx.me).is_some() {
+        if !self.is_lonely && places.of(cx.me).is_some() && !self.is_sleeper {
             partners.retain(|&it| places.are_together(cx.me, it));
             missing.retain(|&it| places.are_together(cx.me, it));
         }
@@ -237,7 +264,9 @@ impl Ring {
         }
         let home = places.of(cx.me).filter(|_| self.head.is_none());
         self.bridges = home.map_or_else(Vec::new, |it| self.bridge(cx, places, it, &mut missing));
-        let is_last = |it: &PersonId| is_joined(it) && places.around(*it).last() == Some(it);
+        let is_last = |it: &PersonId| {
+            is_joined(it) && places.around(*it).iter().rfind(|&&it| !places.sleeps(it)) == Some(it)
+        };
         self.has_lost_place = home.is_some() && missing.iter().any(is_last);
         let head_of = |it: Place| self.first_of(cx, places.members(it).iter().copied());
         let heads = Vec::from_iter((0..places.of(cx.me).unwrap_or(0)).filter_map(head_of));
@@ -274,7 +303,9 @@ impl Ring {
                         .towards(home, place, |it| heads.contains_key(&it))
                         .is_some_and(|it| it != place)
             };
-            missing.extend(members.take_while(|&it| Some(it) != head && !is_behind()));
+            missing.extend(
+                members.take_while(|&it| Some(it) != head && !places.sleeps(*it) && !is_behind()),
+            );
         }
         let others = round.into_iter().filter(|it| heads.contains_key(it));
         let is_next =

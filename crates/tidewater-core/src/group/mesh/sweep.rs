@@ -185,6 +185,7 @@ fn neighbours(
     is_caller: bool,
     is_there: impl Fn(PersonId) -> bool,
 ) -> Vec<PersonId> {
+    let is_there = |it| is_there(it) && !places.sleeps(it);
     let there = |place| places.members(place).iter().copied().filter(|&it| is_there(it));
     let all = Vec::from_iter((0..places.count()).flat_map(there).filter(|&it| it != me));
     if all.len() <= tuning::FEW {

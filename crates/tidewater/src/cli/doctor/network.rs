@@ -399,7 +399,7 @@ mod tests {
         let of = |addresses: &[&str], has_relay: bool, is_nearby| {
             let relays = Vec::from_iter(has_relay.then(|| (PersonId::default(), at("192.0.2.9"))));
             let addresses = addresses.iter().map(|it| at(it)).collect();
-            let whereabouts = identity::Whereabouts { addresses, relays };
+            let whereabouts = identity::Whereabouts { addresses, relays, sleeps: false };
             complaints(|n| n.missing.push(Missing { name: "Ana".into(), whereabouts, is_nearby }))
         };
         assert!(of(&["192.0.2.9"], false, true).starts_with("Ana: announced on this network"));

@@ -1,0 +1,72 @@
+//! Members who are mostly asleep, as phones are. Here they are the seniors, who would otherwise do all the work.
+
+use test_case::test_matrix;
+use tidewater_drill::scenario::NodeFault::{Kill, Pause, Resume, Wipe};
+
+use super::*;
+
+fn camp(seed: u64, nodes: NodeIndex, sleepers: NodeIndex, link: LinkKeys) -> (Script, GroupId) {
+    settled_on(Script::start_with_sleepers(seed, nodes, link, (0..sleepers).into()), nodes)
+}
+
+fn all_have(mesh: &Script, group: GroupId, nodes: impl Into<NodeSet>, count: usize) -> bool {
+    nodes.into().iter().all(|node| mesh.inbox(node, group).len() == count)
+}
+
+#[test_matrix([1, 2, 3])]
+fn a_sleeper_is_given_no_duty_and_is_pushed_everything_while_it_is_awake(seed: u64) {
+    let (mut mesh, group) = camp(seed, 50, 25, quick_link());
+    let taps = Vec::from_iter((0..50).map(|node| tap(&mut mesh, node)));
+    for (count, author) in (1..).zip([49, 0, 30, 7]) {
+        mesh.refresh(author, group);
+        mesh.wait_for(ms(500), |mesh| mesh.agree(group, 0..50));
+        mesh.send(author, group, "hello");
+        let readers = NodeSet::from_iter((1..49).filter(|it| ![7, 30].contains(it)));
+        mesh.wait_for(ms(500), |mesh| all_have(mesh, group, readers.clone(), count));
+    }
+    let is_duty = |bytes: Vec<u8>| matches!(codec::decode(&bytes), Some(Frame::Relay(_, _, duty)) if !duty.readers.is_empty());
+    let relays = Vec::from_iter((0..50).filter(|&it| taps[it].try_iter().any(is_duty)));
+    assert!(relays[0] >= 25, "{relays:?}");
+}
+
+#[test_matrix([1, 2, 3])]
+fn the_others_do_not_wait_for_sleepers_who_catch_up_as_they_wake(seed: u64) {
+    let (mut mesh, group) = camp(seed, 50, 25, quick_link());
+    (0..25).for_each(|node| mesh.inflict(node, Pause));
+    for count in 1..=5 {
+        mesh.send(49, group, "hello");
+        mesh.wait_for(ms(150), |mesh| all_have(mesh, group, 25..49, count));
+        mesh.refresh(40, group);
+        mesh.run_for(secs(10));
+    }
+    for node in 0..5 {
+        mesh.inflict(node, Resume);
+        mesh.wait_for(secs(2), |mesh| all_have(mesh, group, [node], 5));
+        mesh.inflict(node, Pause);
+    }
+}
+
+#[test_matrix([1, 2, 3])]
+fn sleepers_talk_and_agree_when_everyone_else_is_gone(seed: u64) {
+    let (mut mesh, group) = camp(seed, 24, 12, reference_link());
+    (12..24).for_each(|node| mesh.inflict(node, Kill));
+    (1..12).step_by(2).for_each(|node| mesh.inflict(node, Pause));
+    mesh.send(0, group, "anyone?");
+    mesh.refresh(2, group);
+    mesh.refresh(8, group);
+    mesh.run_for(secs(10));
+    assert!(mesh.agree(group, [0, 2, 4, 6, 8, 10]));
+    mesh.wait_for(secs(20), |mesh| all_have(mesh, group, [2, 4, 6, 8, 10], 1));
+}
+
+#[test_matrix([1, 2, 3])]
+fn a_sleeper_who_is_invited_in_its_sleep_or_loses_its_disk_is_found(seed: u64) {
+    let mesh = Script::start_with_sleepers(seed, 21, reference_link(), (10..21).into());
+    let (mut mesh, group) = settled_on(mesh, 20);
+    mesh.inflict(20, Pause);
+    mesh.add(3, group, 20);
+    mesh.run_for(secs(120));
+    mesh.inflict(20, Resume);
+    mesh.restart(15, Wipe);
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..21));
+}
