@@ -580,8 +580,7 @@ fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again
 /// Node 2's side falls. It first meets node 5, who has only just joined and has no past to give, and so
 /// starts over from a summary. There node 4's first seat has ended too, but by node 0's removal.
 #[test]
-#[should_panic(expected = "a fallen removal is called applied")]
-fn known_issue_a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary() {
+fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary() {
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..4), NodeSet::from([4])]);
     let removal = mesh.remove(2, group, 4);
@@ -606,5 +605,6 @@ fn known_issue_a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back
     assert!(mesh.agree(group, [0, 1, 2, 4, 5]) && mesh.roster(2, group).contains(4));
     assert!(mesh.group(2, group).unwrap().questions.contains(&mesh.person(4)));
     let word = mesh.update(2, group, removal);
-    assert_ne!(word, UpdateState::Applied, "a fallen removal is called applied");
+    assert_eq!(word, UpdateState::Refused(Refusal::StarterLostSeat));
+    assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
 }

@@ -1,8 +1,8 @@
 //! Guests whose inviter was removed by someone who had not seen them wait for one tap.
 
-use test_case::test_case;
+use test_case::{test_case, test_matrix};
 use tidewater_core::{
-    GroupId, PersonId,
+    GroupId, PersonId, UpdateId,
     api::{Error, Refusal, UpdateState},
 };
 use tidewater_drill::{
@@ -174,39 +174,61 @@ fn a_removal_for_cause_undoes_a_tap_that_it_had_not_seen() {
     (4..7).for_each(|guest| assert_eq!(mesh.inbox(guest, group), [""; 0]));
 }
 
-/// Nodes 1 and 2 each let in node 4, while node 0 `removes` someone. None of the three sees the others.
-/// Node 7 is a member who has invited nobody.
-fn assert_true_word_on_a_tap(removes: impl FnOnce(&mut Script, GroupId)) {
+/// Nodes 1 and 2 each let in a guest, while node 0 `removes` someone. None of the three sees the others.
+/// Node 7 is a member who has invited nobody. Returns node 1's tap.
+fn tapped_beside(
+    (guest, is_old): (NodeIndex, bool),
+    removes: impl FnOnce(&mut Script, GroupId),
+) -> (Script, GroupId, UpdateId) {
     let (mut mesh, group) = overturn(settled(8, 4), false);
     mesh.add(0, group, 7);
     mesh.converge(group, [0, 1, 2, 7]);
+    let (mut mesh, group) = aged((mesh, group), is_old);
     mesh.partition([0..1, 1..2, 2..8]);
-    let guest = mesh.person(4);
+    let guest = mesh.person(guest);
     let taps = [1, 2].map(|by| mesh.command(by, |node, now| node.let_in(now, group, &[guest]))[0]);
     removes(&mut mesh, group);
     mesh.run_for(secs(5));
     mesh.heal();
     mesh.run_for(secs(30));
-    let is_applied = mesh.update(1, group, taps[0]) == UpdateState::Applied;
-    for node in [0, 1] {
-        let waits = waiting(&mesh, node, group).contains(&guest);
-        assert!(!(is_applied && waits), "the tap is called applied, and its guest waits");
-        assert!(is_applied || waits, "the tap is not applied, and its guest is on no list");
-    }
+    (mesh, group, taps[0])
+}
+
+fn assert_the_tap_holds(is_old: bool, removes: impl FnOnce(&mut Script, GroupId)) {
+    let (mesh, group, tap) = tapped_beside((4, is_old), removes);
+    assert_eq!(mesh.update(1, group, tap), UpdateState::Applied);
+    assert!(mesh.agree(group, [0, 1, 4]), "the tap is called applied, and its guest waits");
 }
 
 #[test]
 fn the_word_on_a_tap_is_true_although_another_who_tapped_is_removed_meanwhile() {
-    assert_true_word_on_a_tap(|mesh, group| _ = mesh.remove(0, group, 2));
+    assert_the_tap_holds(false, |mesh, group| _ = mesh.remove(0, group, 2));
 }
 
-#[test]
-#[should_panic(expected = "the tap is called applied, and its guest waits")]
-fn known_issue_the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile() {
-    assert_true_word_on_a_tap(|mesh, group| {
-        let bystander = mesh.person(7);
-        mesh.command(0, |node, now| node.remove_for_cause(now, group, bystander));
-    });
+#[test_case(false; "fresh")]
+#[test_case(true; "after a summary")]
+fn the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile(is_old: bool) {
+    assert_the_tap_holds(is_old, |mesh, group| _ = mesh.remove_for_cause(0, group, 7));
+}
+
+#[test_matrix([4, 6], [false, true])]
+fn a_tap_for_the_guest_of_someone_who_is_removed_for_cause_meanwhile_waits_for_its_user(
+    guest: NodeIndex,
+    is_old: bool,
+) {
+    let (mut mesh, group, tap) =
+        tapped_beside((guest, is_old), |mesh, group| _ = mesh.remove_for_cause(0, group, 3));
+    assert_eq!(mesh.roster(0, group), [0, 1, 2, 7].into());
+    mesh.restart(1, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    let (view, person) = (mesh.group(1, group).unwrap(), mesh.person(guest));
+    assert_eq!(mesh.update(1, group, tap), UpdateState::Pending);
+    assert_eq!((view.waiting_list, view.waiting_singly), (vec![], vec![person]));
+
+    mesh.command(1, |node, now| node.let_in(now, group, &[person]));
+    mesh.converge(group, [0, 1, 2, guest, 7]);
+    assert_eq!(mesh.update(1, group, tap), UpdateState::Applied);
+    assert_eq!(mesh.group(2, group).unwrap().waiting_singly, []);
 }
 
 #[test]

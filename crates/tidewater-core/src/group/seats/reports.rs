@@ -47,7 +47,7 @@ pub enum Carrier {
     Leaf(Serial),
     /// Nothing any more: the word on it is final.
     Closed(UpdateState),
-    /// Nothing until the user taps: a join whose guest turns out to have left, or to have been removed.
+    /// Nothing until the user taps: a join whose guest turns out to have left, or to have been removed or held.
     Untapped,
 }
 
@@ -301,6 +301,17 @@ impl Reports {
         None
     }
 
+    /// The joins that a hold has set aside, though this node has kept its own: each one's place, guest and entry.
+    pub fn held(&self, book: &Book) -> Vec<(usize, PersonId, UpdateId)> {
+        let held = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
+            (&UpdateKind::Join(guest), Carrier::Ledger { id, .. }) => {
+                matches!(fate(book, row), Some(Fate::Held)).then_some((at, guest, id))
+            }
+            _ => None,
+        };
+        self.rows.iter().enumerate().filter_map(held).collect()
+    }
+
     /// The removals that have yet to be signed.
     pub fn unsigned(&self) -> Vec<Request> {
         self.requests(|kind| matches!(kind, UpdateKind::Remove(_)))
@@ -365,7 +376,7 @@ impl Reports {
         joins
     }
 
-    /// Gives one of those a new carrier. The old was for a seat that had ended, and says nothing.
+    /// Gives one of those a new carrier. The old has come to nothing.
     pub fn carry_instead(&mut self, records: &mut Records, at: usize, carrier: Carrier) {
         let row = &mut self.rows[at];
         (row.carrier, row.fallen) = (carrier, Vec::new());
@@ -489,7 +500,7 @@ fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
         (_, Some(Fate::Outlived)) => true,
         (_, Some(Fate::NoRoom)) => return Some(UpdateState::Refused(Refusal::GroupFull)),
         (_, Some(Fate::Fallen)) => return Some(LOST_SEAT),
-        (_, Some(Fate::Undone) | None) => false,
+        (_, Some(Fate::Undone | Fate::Held) | None) => false,
     };
     Some(if is_applied { UpdateState::Applied } else { UpdateState::Pending })
 }
@@ -500,8 +511,10 @@ enum Fate {
     Seated(PersonId),
     /// This person's seat has ended, as it asked.
     Unseated(PersonId),
-    /// The seat that it asked for has been given, and has ended or been held since.
+    /// The seat that it asked for has been given, and has ended since, or has been held long after.
     Outlived,
+    /// A hold has set it aside, and not the join that this node acted under.
+    Held,
     /// The group is full.
     NoRoom,
     /// It has fallen, the seat is as it found it, and this node may ask again.
@@ -531,7 +544,9 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
                 None if row.is_forfeit() => Fate::Fallen,
                 None if seats.has_ended(person, generation) => Fate::Outlived,
                 None if stands(person) => Fate::Seated(person),
-                // Only a user lets in someone who is held.
+                None if seats.is_set_aside(person, id) && ledger.holds(id) => {
+                    if ledger.is_by_member(id) { Fate::Held } else { Fate::Fallen }
+                }
                 None if has_counted || seats.is_set_aside(person, id) => Fate::Outlived,
                 None if seats.next_generation(person) == generation => Fate::Undone,
                 None => Fate::Fallen,

@@ -5,6 +5,7 @@ use crate::{
     api::{Error, Happening, OtherSide},
     context::Context,
     group::{
+        commands,
         common::Common,
         reports::{Carrier, Reports},
     },
@@ -12,6 +13,7 @@ use crate::{
     ids::{PersonId, UpdateId},
     ledger::{Ledger, LedgerDigest, book::Book, other_side::Petition},
     seam::GroupOutput,
+    tuning,
 };
 
 /// What one group's user is being asked.
@@ -22,7 +24,7 @@ pub struct Asked {
     petition: Option<Petition>,
     /// The ledger that it was last held against.
     checked: Option<LedgerDigest>,
-    /// Those whom the user has invited on a disk that did not know of their removal or leave.
+    /// Those whom the user has invited on a disk that did not know of their removal or leave, or who have been held.
     pub guests: Vec<PersonId>,
     /// The people and the side that the client was last told of.
     told: (Vec<PersonId>, Option<UpdateId>),
@@ -75,7 +77,37 @@ pub fn follow_guests(cx: &mut Context, common: &mut Common, reports: &mut Report
     });
 }
 
-/// Gives such invitations whatever `carrier` there is for their guests.
+/// Takes up the invitations whose guests have been held. A tap that only a bystander's removal has made stale
+/// is signed again, since its user would have said the same. The rest wait for the user's word.
+pub fn follow_holds(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
+    let held = reports.held(&common.keys.book);
+    for batch in held.chunk_by(|a, b| a.2 == b.2) {
+        let (book, listed) = (&common.keys.book, common.waiting_list(cx).together);
+        let guests = batch.iter().map(|it| it.1);
+        let guests = guests.filter(|it| listed.contains(it) && common.clears(cx.me));
+        let guests = book.stale_by_bystanders(&cx.records, batch[0].2, guests);
+        let cards = Vec::from_iter(guests.iter().filter_map(|&it| book.card(it)));
+        let may_invite = book.may_invite(cx.me);
+        let tapped = (!cards.is_empty()).then(|| commands::tap(cx, common, &cards).ok());
+        let carriers = tapped.flatten().unwrap_or_default();
+        for &(at, guest, _) in batch {
+            let carrier = match carriers.get(&guest) {
+                Some(&carrier) => carrier,
+                None if !may_invite => Carrier::refused_for(Error::NotAnAdmin),
+                None => {
+                    common.asked.guests.push(guest);
+                    Carrier::Untapped
+                }
+            };
+            reports.carry_instead(&mut cx.records, at, carrier);
+        }
+        for &guest in carriers.keys().take(tuning::FIRST_GUESTS) {
+            common.emit(cx, GroupOutput::Tell(guest));
+        }
+    }
+}
+
+/// Gives the invitations that wait for a tap whatever `carrier` there is for their guests.
 pub fn carry_guests(
     cx: &mut Context,
     common: &mut Common,

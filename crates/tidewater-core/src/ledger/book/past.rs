@@ -2,12 +2,13 @@
 
 use super::Book;
 use crate::{
-    ids::PersonId,
+    ids::{PersonId, UpdateId},
     ledger::{
         Ledger, Offer,
         pages::{Bookmark, Gathered},
+        update::SignedUpdate,
     },
-    records::Records,
+    records::{Key, Records, Table},
     time::Instant,
     tuning,
 };
@@ -132,6 +133,25 @@ impl Book {
         self.history.follow(records, &self.ledger);
         self.backfill.on_stretch();
         self.end_linked_questions(records);
+        self.check_own(records);
         Some(())
+    }
+
+    /// A node that starts over can't tell which of its updates led up to the summary. This strikes out those
+    /// that the past has since shown not to have, and has the group told of the removals among them.
+    pub(super) fn check_own(&mut self, records: &mut Records) {
+        let is_lacking =
+            |it: &(&UpdateId, &u32)| *it.1 >= self.origin() && !self.has_all(records, &[*it.0]);
+        let fallen = Vec::from_iter(self.aside.own.iter().filter(is_lacking).map(|it| *it.0));
+        if fallen.is_empty() {
+            return;
+        }
+        self.aside.own.retain(|id, _| fallen.binary_search(id).is_err());
+        records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        self.has_shrunk = true;
+        let dropped = fallen.iter().filter_map(|&id| records.get(&self.dropped_key(id)));
+        let is_open = |it: &SignedUpdate| it.ends().is_some_and(|it| self.is_in_question(it.0));
+        let removals = Vec::from_iter(dropped.filter(is_open));
+        self.unrecalled.on_dropped(records, &self.ledger, removals.iter());
     }
 }

@@ -225,6 +225,7 @@ impl Book {
             self.ask_about_dropped((former.person, former.ended - 1), is_back, false);
         }
         self.outlast(records, me, old);
+        self.check_own(records);
         self.people.take_in(&self.ledger);
         self.people.on_folded(records, me, old, &self.ledger);
     }

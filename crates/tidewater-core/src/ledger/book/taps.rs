@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 
 use super::Book;
 use crate::{
-    ids::{GroupId, PersonId},
-    ledger::seats::cleared::{Accepted, Roots},
+    ids::{GroupId, PersonId, UpdateId},
+    ledger::{
+        seats::cleared::{Accepted, Roots},
+        update::Cause,
+        waiting::reach,
+    },
     records::{Key, Records, Table},
     tuning,
 };
@@ -46,6 +50,31 @@ impl Book {
                 || self.is_asked_singly(me, (*it, seats[it]))
         });
         Waiting { together, singly }
+    }
+
+    /// Those of a tap's `guests` for whom it is stale only by the removals of bystanders: nobody who has had
+    /// a hand in bringing them has been removed for cause since. It takes the whole past to be sure of that.
+    pub fn stale_by_bystanders(
+        &self,
+        records: &Records,
+        tap: UpdateId,
+        guests: impl Iterator<Item = PersonId>,
+    ) -> Vec<PersonId> {
+        if self.origin() > 0 || !self.graph.position(tap).is_some_and(|at| self.seats.is_stale(at))
+        {
+            return Vec::new();
+        }
+        let seen = [tap];
+        let for_cause = self.beyond(&seen).filter(|it| it.cause().is_some_and(Cause::is_grave));
+        let distrusted = BTreeSet::from_iter(for_cause.flat_map(|it| it.concerns()));
+        let mut steps = Vec::new();
+        for update in self.history.updates(records) {
+            // A member who is cleared all the same answers for their own guests.
+            let guests = update.invites().iter().map(|it| it.profile.person);
+            steps.extend(guests.filter(|&it| !self.seats.clears(it)).map(|it| (update.author, it)));
+        }
+        let suspects = reach(distrusted.into_iter(), steps.into_iter());
+        guests.filter(|it| !suspects.contains(it)).collect()
     }
 
     /// Whether nothing is sealed until the user has answered about some member.

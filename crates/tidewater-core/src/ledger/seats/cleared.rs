@@ -154,6 +154,11 @@ impl Seats {
         tenure.is_some_and(|&it| self.tenures[it].grants.iter().any(|&it| self.is_sound(it)))
     }
 
+    /// Whether the update at this position is a [stale](Taps) tap.
+    pub(in crate::ledger) fn is_stale(&self, at: usize) -> bool {
+        self.taps.stale.contains(&at)
+    }
+
     pub(super) fn is_sound(&self, grant: usize) -> bool {
         self.trust.sound.get(grant).copied().unwrap_or(self.grants[grant].holds)
     }
