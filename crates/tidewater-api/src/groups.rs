@@ -30,6 +30,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(answer_other_side))
         .with(route!(leave))
         .with(route!(refresh))
+        .with(route!(answer_questions))
         .with(route!(withdraw))
         .with(route!(pass_over))
         .with(route!(pass_over_all))
@@ -70,6 +71,16 @@ pub struct Cards {
 pub struct Guests {
     /// Some or all of the group's `waiting_list` and `waiting_singly`. If one neither waits nor is in, nobody is let in.
     pub people: Vec<PersonId>,
+}
+
+/// The answer about a group's `questions`. Whoever is in neither list stays in question.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct Staying {
+    /// Those who may stay, and read what you write.
+    pub stay: Vec<PersonId>,
+    /// Those to remove, also if they are in `stay`. If one is a member who is not in question, nothing is done.
+    pub remove: Vec<PersonId>,
 }
 
 /// The answer about a group's `other_side`.
@@ -347,6 +358,18 @@ async fn refresh(
     let request = ("refresh", group);
     let update = retry.once(&api, request, move |node, now| node.refresh(now, group)).await?;
     Ok(Json(Started { update }))
+}
+
+/// Answers for all of a group's `questions` at once, or for some.
+#[utoipa::path(post, path = "/v1/groups/{group}/questions", tag = "groups",
+    params(("group" = GroupId, Path)), responses((status = OK, body = Group)))]
+async fn answer_questions(
+    api: Api,
+    Path(group): Path<GroupId>,
+    Json(Staying { stay, remove }): Json<Staying>,
+) -> Reply<Group> {
+    api.node.command(move |node, now| node.answer_questions(now, group, &stay, &remove)).await?;
+    show_group(api, Path(group)).await
 }
 
 /// Withdraws a removal that the group lacks. To repeat it instead, remove the member again.

@@ -1,7 +1,7 @@
 // @ts-check
 // One question about several people: who comes in of those who wait, and who stays of those who were removed.
 
-import { letIn, letStay, remove } from "../node/commands.js";
+import { answerQuestions, letIn, remove } from "../node/commands.js";
 import { openDialog } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -44,9 +44,8 @@ export function openWaiting(group) {
 export function openQuestions(group, people, areSuspects = false) {
   /** @param {string[]} chosen */
   async function command(chosen) {
-    for (const id of chosen) await letStay(group, id);
-    if (!mayManage(group)) return;
-    for (const id of people.filter((each) => !chosen.includes(each))) await remove(group, id);
+    const others = mayManage(group) ? people.filter((each) => !chosen.includes(each)) : [];
+    await answerQuestions(group, chosen, others);
   }
   const task = areSuspects ? t.chooseSuspectsNote : t.chooseStayingNote;
   const notes = [mayManage(group) ? task : t.chooseStayingNoAdmin];

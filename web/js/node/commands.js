@@ -36,6 +36,10 @@ export const remove = (group, person, forCause = false) =>
 /** Withdraws the removal of someone who is still a member. */
 export const letStay = (group, person) => api.delete(`/groups/${group.id}/questions/${person}`);
 
+/** Answers at once about several who are in question: some stay, and the others are removed. */
+export const answerQuestions = (group, stay, others) =>
+  api.post(`/groups/${group.id}/questions`, { stay, remove: others });
+
 /** Lets in people from the waiting list. */
 export const letIn = (group, people) => api.post(`/groups/${group.id}/waiting-list`, { people });
 

@@ -22,6 +22,7 @@ mod keys;
 pub mod leaf;
 pub mod leaves;
 pub(crate) mod mail_keys;
+pub mod ousted;
 pub mod proof;
 pub(crate) mod prover;
 pub mod roster;

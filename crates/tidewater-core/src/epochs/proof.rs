@@ -9,6 +9,7 @@ use super::{
     door::SealedKey,
     header::{Epoch, EpochTag, Header},
     leaf::{Serial, SignedLeaf},
+    ousted::SeatPrint,
     roster::{Roster, Serials},
 };
 use crate::{
@@ -117,6 +118,15 @@ pub enum People {
         /// Who is new.
         added: Vec<PersonId>,
     },
+    /// The same, with the prover's word on some who are missing.
+    Explained {
+        /// Positions in the base.
+        removed: Vec<u16>,
+        /// Who is new.
+        added: Vec<PersonId>,
+        /// The seats of those who are [put out](super::ousted).
+        out: Vec<SeatPrint>,
+    },
 }
 
 impl RosterCode {
@@ -141,6 +151,17 @@ impl RosterCode {
         RosterCode { people, ..RosterCode::implicit(epoch, base) }
     }
 
+    /// The same with these seats named as ended.
+    pub fn explained(self, out: Vec<SeatPrint>) -> RosterCode {
+        let people = match self.people {
+            People::Explicit { removed, added } if !out.is_empty() => {
+                People::Explained { removed, added, out }
+            }
+            people => people,
+        };
+        RosterCode { people, ..self }
+    }
+
     /// The roster that a header names. `base` is the code's, if the receiver has it.
     pub fn roster(
         &self,
@@ -150,7 +171,7 @@ impl RosterCode {
     ) -> Result<Roster, Missing> {
         let people = match &self.people {
             People::Standing => ledger.standing_at(&header.ledger).ok_or(Missing::Ledger)?,
-            People::Explicit { removed, added } => {
+            People::Explicit { removed, added } | People::Explained { removed, added, .. } => {
                 let removed = &removed[..removed.len().min(MAX_MEMBERS)];
                 let before = (0..).zip(base.iter().flat_map(|base| base.roster.iter()));
                 let kept = before.filter(|(at, _)| !removed.contains(at)).map(|(_, it)| it);

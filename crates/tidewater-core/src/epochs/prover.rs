@@ -19,6 +19,8 @@ pub(crate) struct Prover {
     newer_leaf: Option<SignedLeaf>,
     base: Option<Arc<Epoch>>,
     is_explicit: bool,
+    /// Whether the peer is in an epoch, and has yet to be told who is [put out](super::ousted).
+    owes_word: bool,
 }
 
 impl Prover {
@@ -37,6 +39,7 @@ impl Prover {
             leaf,
             base: base.map(|known| known.epoch),
             is_explicit: asker.is_explicit,
+            owes_word: asker.base.is_some(),
         }
     }
 
@@ -50,9 +53,13 @@ impl Prover {
             || base.as_ref().is_some_and(is_close)
             || !keys.book.holds_all(&epoch.header.ledger);
         let code = if is_explicit { RosterCode::explicit } else { RosterCode::implicit };
+        let mut roster = code(epoch, base.as_deref());
+        if is_explicit && std::mem::take(&mut self.owes_word) {
+            roster = roster.explained(keys.ousted.tell(&keys.book, base.as_deref()));
+        }
         Proof {
             header: epoch.header.clone(),
-            roster: code(epoch, base.as_deref()),
+            roster,
             key: self.leaf.as_ref().and_then(|leaf| keys.seal(local, known, leaf)),
             newer_leaf: self.newer_leaf.take(),
         }

@@ -93,6 +93,13 @@ impl People {
         }
     }
 
+    /// Those whom only folded updates name, the last to have mattered first.
+    pub fn latest_formers(&self) -> Vec<PersonId> {
+        let mut formers = Vec::from_iter(self.formers.keys().copied());
+        formers.sort_by_key(|it| !self.formers[it]);
+        formers
+    }
+
     pub fn strangers(&self) -> usize {
         self.strangers.len()
     }

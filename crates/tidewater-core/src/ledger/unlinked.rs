@@ -35,8 +35,9 @@ impl Unlinked {
         &mut self,
         records: &mut Records,
         heads: Vec<UpdateId>,
-        people: BTreeSet<PersonId>,
+        mut people: BTreeSet<PersonId>,
     ) {
+        people.retain(|it| !self.row.iter().any(|noted| noted.0 == heads && noted.1.contains(it)));
         if !people.is_empty() && self.row.len() < tuning::REMEMBERED_LEDGERS {
             self.row.push((heads, people));
             self.write(records);

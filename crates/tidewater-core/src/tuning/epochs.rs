@@ -62,3 +62,5 @@ pub const ROOT_WAIT: Duration = s(2);
 pub const MAIL_KEY_LIFE_S: u64 = 28 * 24 * 3600;
 /// Those that are kept in one group: nine times what daily refreshes draw, in a row of 20 KB.
 pub const MOST_MAIL_KEYS: usize = 256;
+/// The seats that a proof names as ended: over an hour of a busy group's removals, in two names' bytes.
+pub const MOST_OUSTED_NAMED: usize = 16;

@@ -172,3 +172,28 @@ fn a_returner_whose_ledger_never_comes_asks_about_someone_who_came_and_went_mean
     assert!(!has(&mesh, 4, group, "secret"), "the removed member reads");
     assert_eq!(mesh.group(AWAY, group).unwrap().questions, [mesh.person(4)]);
 }
+
+/// Only the returner is of the organisation, so the members who vouch never hear that node 3 was stolen.
+#[test]
+fn a_returner_writes_nothing_in_advance_to_the_guest_of_a_key_that_it_knows_to_be_revoked() {
+    let (mut mesh, group) = group_of(6, 3);
+    mesh.enrol([AWAY, 3, 5], [5]);
+    mesh.run_for(secs(60));
+    mesh.revoke(5, 3, 1);
+    mesh.run_for(secs(60));
+    [AWAY, 5].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(20));
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(20));
+    mesh.remove(3, group, 3);
+    rename_often(&mut mesh, group);
+    assert_eq!(mesh.roster(0, group), [0, 1, AWAY, 4].into());
+
+    mesh.inflict(AWAY, NodeFault::Start);
+    mesh.send(AWAY, group, "back");
+    mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, AWAY]));
+    mesh.run_for(secs(120));
+    assert!(has_ledger(&mesh, group));
+    assert!(!has(&mesh, 4, group, "back"), "the puppet reads");
+}

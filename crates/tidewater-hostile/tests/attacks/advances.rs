@@ -26,7 +26,7 @@ fn pose(liar: &mut Enemy, victim: PersonId, head: &Forged) {
                 Talk::Answer(id, Answer::Ledger(Offer { start, ..Offer::default() }))
             }
             Talk::Ask(id, Request::Advance(..)) => {
-                Talk::Answer(id, Answer::Advance(head.proof(victim), Vec::new()))
+                Talk::Answer(id, Answer::Advance(head.proof(victim), Vec::new(), [0; 8]))
             }
             Talk::Ask(id, Request::Assent(_)) => Talk::Answer(id, Answer::Assent),
             _ => continue,

@@ -167,10 +167,10 @@ fn a_removed_member_is_neither_told_of_later_urgent_messages_nor_given_them_by_n
 }
 
 #[test]
-fn messages_under_epochs_whose_updates_never_come_hold_up_a_sender_for_three_seconds_in_a_minute() {
+fn messages_under_epochs_whose_updates_never_come_cost_a_sender_ten_seconds_and_one_answer() {
     let mut siege = Siege::start(4, 4);
     let (id, victim, mut liar) = (siege.id, siege.person(0), siege.turn(3));
-    let mut late = 0;
+    let (mut late, mut answers) = (0, 0);
     for count in 1..=120 {
         liar.forger.update(Action::Merge);
         let epoch = liar.forger.invent(count.into(), [victim]);
@@ -187,8 +187,14 @@ fn messages_under_epochs_whose_updates_never_come_hold_up_a_sender_for_three_sec
         let message = siege.send(0, id, "talk");
         siege.pass(MOMENT / 5, &mut [&mut liar]);
         late += u32::from(siege.delivery(0, id, message).epoch.is_none());
+        let asked = siege.group(0, id).unwrap().questions;
+        if !asked.is_empty() {
+            siege.command(0, |node, now| node.answer_questions(now, id, &asked, &[]));
+            answers += 1;
+        }
     }
+    assert_eq!(answers, 1);
     assert!(siege.inbox(0, id).len() > 100, "the lies were not heard");
-    assert!((1..=7).contains(&late), "{late} of 120 waited for a tenth of a second");
+    assert!((1..=21).contains(&late), "{late} of 120 waited for a tenth of a second");
     assert_eq!(siege.inbox(1, id).len(), 120);
 }

@@ -274,11 +274,15 @@ pub enum GroupCommand {
     Leave { group: String },
     /// Replace your key in a group
     Refresh { group: String },
-    /// Withdraw earlier removals that the group lacks
+    /// Withdraw earlier removals that the group lacks, so that those people stay
     Withdraw {
         group: String,
-        #[arg(required = true, value_name = "PERSON")]
+        /// Only these [default: all that `group show` lists as removed and still in]
+        #[arg(value_name = "PERSON")]
         people: Vec<String>,
+        /// Remove these again, in the same answer
+        #[arg(long, value_name = "PERSON", num_args = 1..)]
+        remove: Vec<String>,
     },
     /// After a lost disk, send without waiting for those who have not answered. If one of them is the
     /// only one who knows of a removal, the removed person can read what you send

@@ -20,6 +20,7 @@ use crate::{
     api::{
         groups::{
             Admins, Cards, Created, Decision, Done, Guests, Joins, Keep, PassedOver, Started,
+            Staying,
         },
         node::{Me, Name},
         organisation::{Returned, Returns},
@@ -76,8 +77,8 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         GroupCommand::ShutOut { group, code } => decide(&view(&group)?, &code, false, client, out),
         GroupCommand::Leave { group } => started(leave(&path(&group, "")?, me, retry, client)?),
         GroupCommand::Refresh { group } => started(client.post(&update(&group, "/refresh")?, ())?),
-        GroupCommand::Withdraw { group, people } => {
-            out.show(withdraw(&group, &people, client)?, summary)
+        GroupCommand::Withdraw { group, people, remove } => {
+            out.show(withdraw(&group, &people, &remove, client)?, summary)
         }
         GroupCommand::PassOver { group, people, all: _ } => pass_over(group, &people, client, out),
         GroupCommand::BringBack { group, people } => {
@@ -196,12 +197,18 @@ fn describe_other_side(group: &Group, side: &OtherSide) -> String {
     )
 }
 
-fn withdraw(group: &str, people: &[String], client: &Client) -> Result<Group> {
-    let group = &format!("/v1/groups/{}", lookup::group(client, group)?);
-    for person in everyone(people, client)? {
-        client.delete::<Group>(&format!("{group}/questions/{person}"))?;
+/// A lost device's guests stay only by name.
+fn withdraw(group: &str, people: &[String], remove: &[String], client: &Client) -> Result<Group> {
+    let path = &format!("/v1/groups/{}", lookup::group(client, group)?);
+    let group: Group = client.get(path)?;
+    let (mut stay, remove) = (everyone(people, client)?, everyone(remove, client)?);
+    let unasked = Vec::from_iter(stay.iter().copied().filter(|it| !group.questions.contains(it)));
+    anyhow::ensure!(unasked.is_empty(), "there is no question about {}", names(&group, &unasked));
+    if stay.is_empty() {
+        stay.extend(group.questions.iter().filter(|it| !group.suspects.contains(it)));
     }
-    client.get(group)
+    anyhow::ensure!(stay.len() + remove.len() > 0, "nobody is removed and still in");
+    client.post(&format!("{path}/questions"), Staying { stay, remove })
 }
 
 /// With no people, it passes over all who are unheard.

@@ -81,3 +81,32 @@ fn the_other_side_is_shut_out_from_the_command_line() {
     let view = base.group(group).unwrap();
     assert_eq!((view.members.len(), view.other_side), (1, None));
 }
+
+/// Base removes three members, and is itself removed for cause by Boat, who has not heard, and invites it again.
+#[test]
+fn all_the_removals_that_have_fallen_take_one_answer() {
+    let [mut base, mut boat, mut a, mut b, mut c] = [(); 5].map(|()| Node::start());
+    let group = base.found(&[&boat, &a, &b, &c]);
+    let ([me, boat_id], card) = ([&base, &boat].map(|it| it.me().id.to_string()), base.me().card);
+    let people = [&a, &b, &c].map(|it| it.me().id.to_string());
+    _ = [&mut boat, &mut a, &mut b, &mut c].map(Node::stop);
+    people.iter().for_each(|it| _ = base.cli(&["group", "remove", "ops", it]));
+    eventually("the three are out", || base.group(group).unwrap().members.len() == 2);
+    base.stop();
+
+    _ = [&mut boat, &mut a, &mut b, &mut c].map(Node::start_again);
+    boat.cli(&["group", "remove", &group.to_string(), &me, "--for-cause"]);
+    eventually("Base is removed", || boat.group(group).unwrap().members.len() == 4);
+    base.start_again();
+    eventually("its removals have fallen", || base.group(group).unwrap().members.len() == 4);
+    boat.cli(&["group", "add", &group.to_string(), &card]);
+    base.await_membership(group);
+    let withdraw = ["group", "withdraw", "ops", "--remove"];
+    fails_saying(tidewater(&base.data).args(withdraw).arg(boat_id), "no open question");
+    assert_eq!(base.group(group).unwrap().questions.len(), 3);
+
+    base.cli(&[&withdraw[..], &[&people[0]]].concat());
+    eventually("one is out", || base.group(group).unwrap().members.len() == 4);
+    let view = base.group(group).unwrap();
+    assert_eq!((view.questions, view.former[0].id), (vec![], a.me().id));
+}

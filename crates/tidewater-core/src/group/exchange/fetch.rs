@@ -163,8 +163,8 @@ impl Fetch {
                     Some(_) => Yield::Spent,
                 }
             }
-            (Want::Advance(_), Answer::Advance(proof, profiles)) => {
-                advance::on_given(cx, common, peer, (&proof, &profiles))
+            (Want::Advance(_), Answer::Advance(proof, profiles, notices)) => {
+                advance::on_given(cx, common, peer, (&proof, &profiles, notices))
             }
             (&mut Want::Assent(head), answer) => common.advance.on_assent(peer, head, &answer),
             (Want::Latest(latest), answer) => self.on_latest(cx, common, peer, latest, answer),
@@ -280,11 +280,7 @@ impl Fetch {
         peer: PersonId,
         (known, sealed): (&Known, &Sealed),
     ) {
-        let roster = &known.epoch.roster;
-        if known.own_key().is_none()
-            && !roster.lists(cx.me)
-            && common.keys.keyring.is_reader(roster, cx.me)
-            && let Some(&sender) = roster.get(usize::from(sealed.envelope.sender))
+        if let Some(&sender) = known.epoch.roster.get(usize::from(sealed.envelope.sender))
             && sender != peer
             && common.seats(sender)
             && self.asked_senders.insert(sender)
@@ -315,7 +311,15 @@ impl Fetch {
                 is_undecoded |= !self.learn(cx, common, proof) && self.is_explicit;
             }
             let Some(known) = common.keys.keyring.get(&cx.records, cx.now, tag) else { continue };
-            self.turn_to_sender(cx, common, peer, (&known, sealed));
+            let roster = &known.epoch.roster;
+            if known.own_key().is_none()
+                && !roster.lists(cx.me)
+                && common.keys.keyring.is_reader(roster, cx.me)
+            {
+                // This peer's door is shut to the heir, and to ask again would not open it.
+                self.turn_to_sender(cx, common, peer, (&known, sealed));
+                continue;
+            }
             if self.unvouched.leaves(cx, common, peer, (&known, sealed)) {
                 is_refused = true;
                 continue;

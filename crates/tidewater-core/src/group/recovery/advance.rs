@@ -27,10 +27,11 @@ use crate::{
         roster::Roster,
         winner,
     },
-    group::{common::Common, fetch::Yield, post, reported},
+    group::{common::Common, diary, fetch::Yield, post, reported},
     identity::{Profile, Signed},
     ids::{GroupId, PersonId, UpdateId},
     ledger,
+    organisation::Held,
     records::{Key, Records, Table},
     seam::{GroupOutput, GroupView, Output, Reach, View},
     sync::{Topic, Want, ledgers::Sighting},
@@ -75,6 +76,8 @@ pub struct Advance {
     stances: BTreeMap<PersonId, Stance>,
     /// The last head that has been given, and by whom.
     given: Option<(PersonId, Arc<Epoch>)>,
+    /// The digest of the notices that its giver had.
+    notices: [u8; 8],
     /// The profiles of those in it whom the ledger does not name, until it is seconded.
     profiles: Vec<Signed<Profile>>,
     /// The head that each member has last been asked to give.
@@ -173,10 +176,14 @@ pub fn poll(cx: &mut Context, common: &mut Common, has_heard: bool) {
     if is_seconded(common, giver, &epoch) {
         enter(cx, common, giver, &epoch);
         let gone = common.advance.row.as_ref().map(|row| &row.gone);
+        // Only the ledger shows whom a lost device has let in, and a giver who lacks the notice has not looked.
+        let is_recent = |it: &Held| cx.unix_s.saturating_sub(it.heard_at) < diary::SPAN_S;
+        let may_have_puppets = common.advance.notices != cx.organisation.digest()
+            && cx.organisation.revocations().any(is_recent);
         let is_barred = |&it: &PersonId| {
             gone.is_some_and(|gone| gone.contains(&it))
                 || cx.organisation.is_revoked(it)
-                || !common.seats(it) && reported::has(&cx.records, it)
+                || !common.seats(it) && (may_have_puppets || reported::has(&cx.records, it))
         };
         let is_open = has_heard && have_all_assented && !epoch.roster.iter().any(is_barred);
         common.keys.open_in_advance = is_open.then(|| epoch.tag());
@@ -314,7 +321,7 @@ pub fn on_given(
     cx: &mut Context,
     common: &mut Common,
     giver: PersonId,
-    (proof, profiles): (&Proof, &[Signed<Profile>]),
+    (proof, profiles, notices): (&Proof, &[Signed<Profile>], [u8; 8]),
 ) -> Yield {
     let Common { keys, advance, .. } = common;
     let Ok(known) = keys.learn(&mut cx.local(), proof) else { return Yield::Spent };
@@ -342,7 +349,7 @@ pub fn on_given(
             advance.profiles.push(profile.clone());
         }
     }
-    advance.given = Some((giver, known.epoch));
+    (advance.given, advance.notices) = (Some((giver, known.epoch)), notices);
     Yield::Spent
 }
 
@@ -365,10 +372,8 @@ pub fn give(
     let new = known.epoch.roster.iter().filter(is_new);
     let profiles = new.filter_map(|&it| book.profile(it).cloned()).collect();
     let (keys, local) = (&mut common.keys, &mut cx.local());
-    Some(Answer::Advance(
-        Prover::new(local, keys, peer, asker).prove(local, keys, &known),
-        profiles,
-    ))
+    let proof = Prover::new(local, keys, peer, asker).prove(local, keys, &known);
+    Some(Answer::Advance(proof, profiles, cx.organisation.digest()))
 }
 
 /// Assents to a roster, unless this node has anyone in it out or in question, or is left out itself.

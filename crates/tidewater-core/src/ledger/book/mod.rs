@@ -209,6 +209,37 @@ impl Book {
         updates.filter_map(join).take(tuning::MOST_REPORTS).collect()
     }
 
+    /// Those who have lately lost a seat, the latest first, and some of them twice.
+    pub fn put_out(&self) -> impl Iterator<Item = PersonId> {
+        let updates = self.graph.entries.iter().rev().map(|it| &it.update);
+        let named =
+            updates.flat_map(|it| it.concerns().chain(it.sets_aside().iter().map(|it| it.0)));
+        named.chain(self.people.latest_formers()).filter(|&it| !self.seats.stands(it))
+    }
+
+    /// The members whose joins are in any ledger that has `held` these updates, and seats this `roster`.
+    pub fn seated_by(
+        &self,
+        records: &Records,
+        mut held: Vec<UpdateId>,
+        roster: &[PersonId],
+    ) -> BTreeSet<PersonId> {
+        // Someone with a later seat may be listed there by an earlier one.
+        let first_seat = |it| self.seats.standing_seat(it).filter(|seat| seat.generation == 0);
+        let listed = || roster.iter().filter_map(|&it| Some((it, first_seat(it)?.join)));
+        let depths = held.iter().filter_map(|&id| self.history.depth_of(records, &self.ledger, id));
+        let depth = depths.chain(listed().filter_map(|it| self.seats.joined_at(it.0))).max();
+        held.extend(listed().map(|it| it.1));
+        let past = self.graph.past_of(&held);
+        let is_seated = |&person: &PersonId| {
+            self.seats.live_joins(person).all(|join| match self.graph.position(join) {
+                Some(at) => past.has(at),
+                None => self.seats.joined_at(person) < depth || held.contains(&join),
+            })
+        };
+        self.seats.standing().iter().copied().filter(is_seated).collect()
+    }
+
     /// Erases a ledger that could not be loaded, so that it can be fetched anew.
     pub fn erase(group: GroupId, records: &mut Records) {
         records.erase_all(&Key::of(Table::Update, group));

@@ -125,12 +125,20 @@ impl Book {
         mut people: BTreeSet<PersonId>,
         heads: Vec<UpdateId>,
     ) {
-        people.retain(|&it| self.seats.stands(it) && !self.is_in_question(it));
+        people.retain(|&it| {
+            self.seats.stands(it) && (!self.is_in_question(it) || self.unlinked.has(it))
+        });
         let seat = |&it: &PersonId| Some((it, self.seats.standing_seat(it)?.generation));
-        let seats = Vec::from_iter(people.iter().filter_map(seat));
-        if !seats.is_empty() {
-            self.ask(records, seats.into_iter());
-            self.unlinked.note(records, heads, people);
+        let new = people.iter().filter(|&&it| !self.is_in_question(it));
+        let seats = Vec::from_iter(new.filter_map(seat));
+        self.ask(records, seats.into_iter());
+        self.unlinked.note(records, heads, people);
+    }
+
+    /// That ledger is grounds no more for asking about this person.
+    pub fn ask_no_more(&mut self, records: &mut Records, person: PersonId, heads: &[UpdateId]) {
+        if self.unlinked.answered(|it| it == heads).contains(&person) {
+            self.withdraw(records, person);
         }
     }
 

@@ -370,6 +370,22 @@ fn known_issue_a_puppet_that_calls_itself_founded_and_withholds_the_past_is_doub
     assert!(newcomer.book.seats().doubts(puppet.id()), "the puppet is cleared");
 }
 
+/// So no wait for the past could mend that: this is all that an honest group's newcomer gets, too.
+#[test]
+fn a_puppet_that_withholds_only_the_removal_is_cleared_with_the_whole_past_until_a_member_is_heard()
+{
+    let cast = Cast::new(4);
+    let [mut member, mut thief, mut puppet, mut newcomer] = Holder::all(&cast, 2);
+    member.sign(cast.remove_for(1, 0, Cause::Ordinary));
+    thief.sign(cast.join(&[2]));
+    puppet.hear(&thief);
+    puppet.sign(cast.join(&[3]));
+    newcomer.hear(&puppet);
+    assert!(newcomer.book.origin() == 0 && newcomer.book.seats().clears(puppet.id()));
+    newcomer.hear(&member);
+    assert!(newcomer.book.seats().doubts(puppet.id()));
+}
+
 #[test]
 fn a_giver_who_calls_a_member_unfounded_has_the_user_asked_and_nobody_held() {
     let cast = Cast::new(4);

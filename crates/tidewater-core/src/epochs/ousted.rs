@@ -1,0 +1,54 @@
+//! A prover's word on whom its ledger has put out.
+//!
+//! A roster does not say whether it leaves someone out because they were removed, or because its author never
+//! heard of them. So that goes with the proof, to an asker who may lack the ledger. It only ever makes
+//! [messages wait](crate::messages), and only for someone whom a member's epoch does leave out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::header::Epoch;
+use crate::{
+    ids::PersonId,
+    ledger::{book::Book, seats::Seat},
+    tuning,
+};
+
+/// Names a seat. A false match costs a wait at most.
+pub type SeatPrint = [u8; 4];
+
+/// The members of whom this node has been told so.
+#[derive(Default)]
+pub(crate) struct Ousted(BTreeMap<PersonId, SeatPrint>);
+
+impl Ousted {
+    /// A proof has come with these.
+    pub fn hear(&mut self, book: &Book, prints: &[SeatPrint]) {
+        let prints = &prints[..prints.len().min(tuning::MOST_OUSTED_NAMED)];
+        self.0.retain(|&person, _| book.seats().stands(person));
+        let members = book.seats().standing().iter();
+        let seats =
+            members.filter_map(|&it| Some((it, print(it, book.seats().standing_seat(it)?))));
+        self.0.extend(seats.filter(|it| prints.contains(&it.1)));
+    }
+
+    /// Whether it has been told so of this member's present seat.
+    pub fn has(&self, book: &Book, person: PersonId) -> bool {
+        let seat = book.seats().standing_seat(person);
+        seat.is_some_and(|it| self.0.get(&person) == Some(&print(person, it)))
+    }
+
+    /// What to say to an asker whose head is `theirs`. If that is unknown here, as
+    /// it is across a split, the latest to be put out are named.
+    pub fn tell(&self, book: &Book, theirs: Option<&Epoch>) -> Vec<SeatPrint> {
+        let heard = self.0.keys().copied().filter(|&it| self.has(book, it));
+        let mut named = BTreeSet::new();
+        let is_news =
+            |&it: &PersonId| theirs.is_none_or(|head| head.roster.lists(it)) && named.insert(it);
+        let people = heard.chain(book.put_out()).filter(is_news).take(tuning::MOST_OUSTED_NAMED);
+        people.filter_map(|it| Some(print(it, *book.people().get(&it)?))).collect()
+    }
+}
+
+fn print(person: PersonId, seat: Seat) -> SeatPrint {
+    std::array::from_fn(|at| person.0[at] ^ seat.join.0[at])
+}
