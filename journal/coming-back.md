@@ -118,4 +118,7 @@ In the one that was traced, the two readers first spoke after 13 s.
 ## Marks on leavers' messages
 
 Behind 24,000 messages and 67 removals, four returners each marked over 400 of the guests' messages, which a member who had stayed did not. We feared the new order of fetching. But side by side at 8,000, the old program marked 7 and the new one 3.
-The larger run was not repeated on the old program, nor traced. A remover that lags behind under load would explain it.
+It is the remover's lag. That story removes a guest the moment its last message is accepted, and a removal vouches only for what its author had been shown. Whoever stayed had those messages before the removal, and a returner has the removal first.
+Run again with 24,000 messages and 67 removals, the four marked 14 to 18. With a second's pause before each removal they marked none.
+
+To let a holder's word outweigh the removal's was not built. A member who has not heard of a removal gives that word for all that a thief writes.

@@ -447,8 +447,10 @@ No later commit is covered. **23 held, 5 broke, and 1 was unusable.** No clause 
 | everyone in the group was out | 1 |
 | a mark on a sender in question, which is allowed | 2,127 |
 
-**The wrong word in `schism` is open.** Six simulated nodes show the same word (`out::known_issue_a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary`).
+**The wrong word in `schism`.** Six simulated nodes showed the same word (`out::a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary`).
 A node that starts over at a summary notes all its own updates as having counted (`Book::outlast`), and `fate` then calls a removal applied if that seat has ended, whoever ended it.
 That fits the record, though the run was not traced: both removals were of first seats, which the other side had ended too. In 74 variants where the starter met a member with the past, it said refused.
 In the small story the starter is asked about that person, but the one other member that was looked at had no `removal_fell`. That was not traced.
 No small mend is plainly safe: a summary does not say whose removal ended a seat, so calling these refused would be wrong for removals that the group did take.
+But the past does say so, and the node fetches that anyway. It now strikes out each update of its own that is as deep as the past which it has, and is not in it (`Book::check_own`). The word then turns to refused, and the group is told of the fall.
+Until that stretch has come, the old word stands.

@@ -29,6 +29,27 @@ The first two are one kind: an epoch says whom it leaves out, and not why. The n
 
 A ration for each sender would stop a liar from using up the others'. But a liar can add any number of senders.
 
+## A wait that ends in a question
+
+The last option above was built after all, since the answer still leaked whenever the link broke again. What had spoken against it was the joiner whom the other side has not heard of: to ask about one would be a false question, in a run where nobody was removed.
+So a node has to tell the two apart, with no ledger and perhaps no link.
+
+| how | |
+|---|---|
+| Ask the sender | Not built. The link is what is missing, and honest senders on thin links would wait a round trip |
+| A count or a list of removals in each message | Not built. Every message would pay, and a count does not say whom |
+| Whether the sender was in reach when the person joined | Not built. A jam looks like reach |
+| **What the epoch's signers are known to have held:** the joins of those whom it lists, their own updates, their earlier epochs | Built. It needs nobody's word. It misses the newest member, if the sender has signed nothing since that join |
+| **The prover's word,** four bytes for each of up to 16 seats, once in an answer | Built. It comes with the key, so no message can be shown without it, and it covers that newest member. A liar can leave it out, and mail does not carry it |
+
+A joiner whom neither shows to be out costs the old wait of 3 s at most, and no question. Both sides of a split can invite one person, whose join then seems to vouch for earlier ones. That errs towards a wait, and was not seen.
+
+The question comes only once a message is held up, and ends by itself with the ledger. A first draft left it standing in 2 of 16 random thefts: a member had followed the thief's branch and written there, and that ledger never comes.
+So it also ends when a signer is distrusted, or when that member writes to the person again.
+
+**In advance, a returner did write to a revoked key's guest.** We had taken that for a race of milliseconds, since notices go with every hello. But members who are not of the organisation never take one.
+The giver now says which notices it has. To send it the revoked keys was not built: it would tell outsiders of them, and there can be thousands.
+
 ## What held
 
 | tried | how |
@@ -41,8 +62,7 @@ A ration for each sender would stop a liar from using up the others'. But a liar
 
 ## What is left
 
-- If the ledger is over 3 s behind the message, or never comes, the answer still goes to the removed member.
+- If the ledger never comes, and neither the signers' past nor a prover shows that the newest member is out, the answer still goes to that person.
 - A returner whose advance comes to nothing asks only about those who stood in its old ledger. To ask about later ones it would have to keep that head's roster until the ledger comes, and would then ask about honest joiners too.
-- By reading, and with no test: in advance a returner may write to a revoked key's new guest, if it has the notice and both members who vouch lack it.
 - A giver who leaves out the unfounded, and withholds the past, is believed. So is an honest one whose summary was stored in disk format 11. Release 0.1.0 had no taps, so its summaries hide nobody.
 - A brief whose ledger a node refuses for good is not copied by that node, so its joiners lack it until someone pins again.

@@ -16,7 +16,8 @@ A first try only put the sender among those to be greeted. That mended the group
 
 ## What is left
 
-If that sender has gone, nobody gives the key. Meanwhile the heir asks again and again: a removed puppet four times a second, and two members every three seconds.
+If that sender has gone, nobody gives the key. The heir used to ask again and again meanwhile, 816 times in two minutes. A message without a key counted as turned away for now, and each new list of shelves reset the back-off.
+Such a pull now ends, and only a later hello begins another: 10 times (`replacements::a_replacement_who_is_refused_a_key_does_not_ask_again_and_again`).
 
 The door can't be widened for that. A holder sees an epoch whose ledger it never had, which lists a revoked key and not the confirmer. So does a member who has been led onto a removed officer's branch,
 and is still sent the real group's messages. There the confirmer is the removed member, and the heir its puppet.

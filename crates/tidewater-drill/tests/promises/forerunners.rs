@@ -155,18 +155,19 @@ fn a_message_from_a_side_that_has_not_heard_of_a_joiner_raises_no_question() {
     let mut races = 0;
     for seed in 0..12 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 5, thin_link()), 4);
-        let race = race(&mut mesh, group, |mesh| {
-            mesh.add(2, group, 4);
-            mesh.refresh(0, group);
-        });
+        let race = race(&mut mesh, group, |mesh| _ = mesh.add(2, group, 4));
         let Some(reader) = race else { continue };
         split_again(&mut mesh, reader);
-        mesh.send(reader, group, "welcome");
-        mesh.wait_for(secs(5), |mesh| has(mesh, 4, group, "welcome"));
+        let id = mesh.send(reader, group, "welcome");
+        mesh.run_for(secs(3));
+        let state = mesh.delivery(reader, group, id);
         mesh.run_for(secs(30));
         let [near, far] = [reader, 0].map(|it| mesh.group(it, group).unwrap());
-        assert_eq!((near.questions, near.waiting), (vec![], None));
-        races += u32::from(near.name != far.name);
+        assert!(near.questions.is_empty() && has(&mesh, 4, group, "welcome"));
+        if near.name != far.name {
+            assert!(state.epoch.is_some(), "seed {seed}: {state:?}");
+            races += 1;
+        }
     }
     assert!(races >= 3, "the message came first only {races} times");
 }
