@@ -33,9 +33,11 @@ A stick first gave each bundle's length, so one bad byte there lost all the rest
 An acknowledgement first became a message when its order's sender was down and unheard for 20 s, and this node was not congested. In a jam of 80 members that made 21 needless messages:
 the jam was at the sender, whom all were answering. The silence now grows by a second for each member, and there are none at 80 or 500.
 
+A request to a carrier was first never repeated. If the link gave it up, and the carrier was heard again within ten seconds, the visit hung for 130 s: a cut of seven seconds was enough.
+To end it sooner would end each visit whose answer waits behind others' on a thin link. So it is repeated, and the carrier remembers what came of each visitor's last piece.
+
 ## Left open
 
-- A request to a carrier is not repeated. If the link gives it up, and the carrier is heard again within ten seconds, that visit hangs for 130 s before the next begins.
 - A courier who is back within a minute of a visit is not visited sooner for that.
 
 ## What a group without mail pays

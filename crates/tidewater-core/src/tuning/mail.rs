@@ -87,7 +87,8 @@ pub const DEPUTIES: usize = 3;
 /// and they visit this often. So often, too, is a bundle read again for which room was short.
 pub const SELDOM_VISIT_INTERVAL: Duration = s(3600);
 /// A visit is given up when its carrier has been silent for this long. It is as long again until a
-/// carrier whom the user has named is tried anew, so a courier need stop for only half a minute.
+/// carrier whom the user has named is tried anew, so a courier need stop for only half a minute. A request
+/// to one who is heard is repeated this often.
 pub const CARRIER_SILENCE: Duration = s(10);
 /// Or when one answer has taken this long: a piece at 4 kbit/s.
 pub const CARRIER_PATIENCE: Duration = s(130);

@@ -1,6 +1,9 @@
 //! This node as a box or a courier. It serves anyone, since it can't tell members from others.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use super::say;
 use crate::{
@@ -24,17 +27,20 @@ pub struct Carrier {
     partial: Vec<(PersonId, bool, Vec<u8>)>,
     /// When each has lately been told that this node carries mail, and how long until that is repeated.
     offered_at: BTreeMap<PersonId, (Instant, Duration)>,
+    /// What came of the last piece of each of the latest users, by its request, since that may be repeated.
+    taken: VecDeque<((PersonId, u32), Reply)>,
     round_at: Instant,
     used_at: Option<Instant>,
 }
 
 impl Carrier {
     pub fn open(cx: &Context) -> Option<Carrier> {
-        let (partial, offered_at, round_at, used_at) = Default::default();
+        let (partial, offered_at, taken, round_at, used_at) = Default::default();
         Some(Carrier {
             bag: Bag::open(&cx.records, cx.now)?,
             partial,
             offered_at,
+            taken,
             round_at,
             used_at,
         })
@@ -84,7 +90,7 @@ impl Carrier {
         &mut self,
         cx: &mut Context,
         user: PersonId,
-        errand: Errand,
+        (id, errand): (u32, Errand),
         is_colleague: impl Fn(&Context, Option<&Signed<Profile>>) -> bool,
     ) -> Reply {
         match errand {
@@ -96,9 +102,17 @@ impl Carrier {
                 piece.map_or(Reply::Refused, |it| Reply::Piece(it.into()))
             }
             Errand::Put(piece) => {
+                if let Some((_, reply)) = self.taken.iter().find(|it| it.0 == (user, id)) {
+                    return reply.clone();
+                }
                 self.used_at = Some(cx.now);
                 let is_stranger = !is_colleague(cx, piece.profile.as_deref());
-                self.take(cx, (user, is_stranger), &piece).map_or(Reply::Refused, Reply::Taken)
+                let reply =
+                    self.take(cx, (user, is_stranger), &piece).map_or(Reply::Refused, Reply::Taken);
+                self.taken.retain(|it| it.0.0 != user);
+                self.taken.truncate(tuning::MOST_OFFERS);
+                self.taken.push_front(((user, id), reply.clone()));
+                reply
             }
         }
     }

@@ -187,7 +187,7 @@ impl Node {
                 }
             }
             MailTalk::Ask(id, errand) if cx.view().has_room(Demand::Unseated) => {
-                let serve = |it: &mut Carrier| it.serve(cx, peer, errand, is_colleague);
+                let serve = |it: &mut Carrier| it.serve(cx, peer, (id, errand), is_colleague);
                 let reply = post.carrier.as_mut().map_or(Reply::Closed, serve);
                 say(cx, peer, MailTalk::Answer(id, reply));
             }

@@ -62,10 +62,17 @@ pub struct Visit {
     /// The groups that have yet to be read for, once those are known; and to be written for.
     unread: Option<Vec<GroupId>>,
     unwritten: Vec<GroupId>,
-    /// The open request, and when it was made; and then its answer.
-    asked: Option<(u32, Instant)>,
+    /// The open request, and then its answer.
+    asked: Option<Asked>,
     reply: Option<Reply>,
     go_on_at: Instant,
+}
+
+struct Asked {
+    id: u32,
+    errand: Errand,
+    /// When it was first made, and last.
+    at: (Instant, Instant),
 }
 
 enum Stage {
@@ -109,7 +116,7 @@ impl Visit {
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
-        if self.asked.take_if(|it| it.0 == id).is_some() {
+        if self.asked.take_if(|it| it.id == id).is_some() {
             (self.reply, self.go_on_at, self.is_shown) = (Some(reply.clone()), now, true);
         }
     }
@@ -117,10 +124,16 @@ impl Visit {
     /// Does what is due, and says how the visit has ended if it has.
     pub fn go_on(&mut self, desk: &mut Desk, dealings: &mut Dealings) -> Option<CarrierState> {
         let (now, carrier) = (desk.cx.now, self.carrier);
-        if let Some((_, at)) = self.asked {
+        if let Some(Asked { id, ref errand, at: (at, ref mut last_at) }) = self.asked {
             let sign_at = desk.cx.view().heard_at(carrier).map_or(at, |it| it.max(at));
             let is_lost =
                 now - sign_at >= tuning::CARRIER_SILENCE || now - at >= tuning::CARRIER_PATIENCE;
+            // The link may have given up the request or its answer, and a busy carrier drops requests.
+            let fed_at = desk.cx.view().fed_at(carrier).map_or(*last_at, |it| it.max(*last_at));
+            if !is_lost && now - fed_at >= tuning::CARRIER_SILENCE {
+                *last_at = now;
+                say(desk.cx, carrier, MailTalk::Ask(id, errand.clone()));
+            }
             return is_lost.then_some(CarrierState::OutOfReach);
         }
         while self.asked.is_none() && self.go_on_at <= now {
@@ -133,7 +146,8 @@ impl Visit {
             };
             match step {
                 Step::Ask(errand) => {
-                    let (id, _) = *self.asked.insert((desk.cx.rng.random(), now));
+                    let id = desk.cx.rng.random();
+                    self.asked = Some(Asked { id, errand: errand.clone(), at: (now, now) });
                     say(desk.cx, carrier, MailTalk::Ask(id, errand));
                 }
                 Step::Wait(wait) => self.go_on_at = now + wait.max(tuning::MAIL_PAUSE),

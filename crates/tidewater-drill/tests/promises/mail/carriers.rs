@@ -203,3 +203,28 @@ fn an_exchange_that_the_user_asks_for_leaves_mail_for_someone_who_is_not_yet_fou
     mesh.partition([0..1, 1..3, 3..4]);
     assert_eq!(super::cross(&mut mesh, 3, 0).messages, 1);
 }
+
+#[test]
+fn a_visit_ends_in_half_a_minute_at_whichever_moment_its_link_fails_for_seven_seconds() {
+    for moment in 0..40 {
+        let (mut mesh, group) = team(start(3), 2);
+        appoint(&mut mesh, 2, 0..2);
+        // Their talk keeps the carrier from seeming silent.
+        let other = mesh.create_group([0, 2]);
+        wake(&mut mesh, 0);
+        mesh.run_for(secs(15));
+        mesh.send(0, group, "by mail");
+        mesh.run_for(ms(100));
+        mesh.call(0, |node, now| node.visit_carriers(now));
+        mesh.run_for(ms(10 * moment));
+        mesh.partition([0..2, 2..3]);
+        mesh.run_for(secs(7));
+        mesh.heal();
+        let has_ended = (0..30).any(|_| {
+            mesh.send(0, other, "still here");
+            mesh.run_for(secs(1));
+            mail(&mesh, 0).carriers[0].state == CarrierState::Visited
+        });
+        assert!(has_ended, "it hangs at moment {moment}");
+    }
+}
