@@ -44,7 +44,7 @@ pub struct Canvasses {
 struct Canvass {
     questions: BTreeMap<PersonId, Question>,
     due_at: Instant,
-    /// One for saving rests, and begins again. So does an audit that found too few with room.
+    /// One for saving rests, and begins again. So does an audit that found too few with room, or one at work.
     rest: Rest,
     is_resting: bool,
 }
@@ -201,9 +201,10 @@ impl Canvass {
             Aim::Evict | Aim::Leave if is_met => cx.vault.remove(id),
             Aim::Save | Aim::Evict | Aim::Leave => {}
         }
-        // Whoever refuses for want of room then makes some.
-        let may_gain = seats.len() + usize::from(is_keeper) < wanted
-            && self.questions.values().any(|it| matches!(it.word, Some((Holding::Refused, _))));
+        // Whoever refuses for want of room then makes some, and whoever is fetching may yet run out of it.
+        let may_gain = seats.contains(&Standing::Fetching)
+            || seats.len() + usize::from(is_keeper) < wanted
+                && self.questions.values().any(|it| matches!(it.word, Some((Holding::Refused, _))));
         self.rest.begin(cx.now);
         (self.is_resting, self.due_at) = (true, self.rest.until);
         let is_sooner = self.due_at < cx.now + tuning::AUDIT_INTERVAL;

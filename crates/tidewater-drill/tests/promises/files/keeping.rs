@@ -77,6 +77,28 @@ fn the_file_of_a_sender_who_has_since_been_removed_still_gets_new_keepers() {
     }
 }
 
+#[test_case::test_matrix(1..=8)]
+fn a_new_keeper_who_runs_out_of_room_in_mid_fetch_is_passed_over(seed: u64) {
+    let (mut mesh, group) = accepted_on(Script::start_with(seed, 12, quick_link()), 12);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    let mut holders = sent.holders(&mesh);
+    let remover = (0..12).find(|it| !holders.contains(it)).unwrap();
+    for holder in holders.drain(2..) {
+        mesh.remove(remover, group, holder);
+        mesh.inflict(holder, NodeFault::Destroy);
+    }
+    let fetcher = |mesh: &Script| {
+        let is_under_way = |it: FileProgress| it.held > 0 && it.state == FileState::Fetching;
+        (0..12).find(|&node| sent.progress(mesh, node).is_some_and(is_under_way))
+    };
+    for _ in 0..3 {
+        mesh.wait_for(secs(180), |mesh| fetcher(mesh).is_some());
+        let full = fetcher(&mesh).unwrap();
+        mesh.call(full, |node, _| node.set_spare_bytes(30 << 20));
+    }
+    mesh.wait_for(secs(180), |mesh| sent.holders(mesh).len() >= 3);
+}
+
 #[test]
 fn members_who_are_full_are_passed_over() {
     let (mut mesh, group) = accepted(12, 12);
