@@ -30,6 +30,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [handover](handover.md) | What does a joiner get of the past, with no key to the rest? |
 | | [map](map.md) | How does a position reach everyone without entering the history, or reaching someone removed? |
 | | [corrections](corrections.md) | Which version of a message holds, and which answer to an order, whatever the order of arrival? |
+| | [health](health.md) | How does a lead see who needs attention, at no cost to messages? |
 | | [files](files.md) | How does a photo reach everyone and last, without holding up text? |
 | | [mail](mail.md) | What may a node believe of a bundle that anyone could have kept, and what must it write? |
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |

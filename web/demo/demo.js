@@ -100,7 +100,10 @@ function Steps({ mesh }) {
       ${step("heal", "3. Heal the mesh", mesh.split, "One branch wins, with all the changes.")}
       ${step("carry", "Or carry the mail", mesh.split, "The same with no link: a file goes there and back.")}
     </ol>
-    <p class="hint">Then open "Log of the shift", below either app's groups, to print it all.</p>
+    <p class="hint">
+      Below either app's groups, "Health of the mesh" shows who is cut off, and "Log of the shift"
+      prints it all.
+    </p>
     ${error && html`<p class="problem" role="alert">${error}</p>`}
   `;
 }

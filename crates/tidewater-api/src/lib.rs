@@ -14,6 +14,7 @@ pub mod forwards;
 pub mod groups;
 pub mod handle;
 pub mod handover;
+mod health;
 pub mod host;
 pub mod log;
 pub mod logbook;
@@ -88,6 +89,7 @@ pub fn routes() -> Routes {
         .merge(handover::routes())
         .merge(forwards::routes())
         .merge(map::routes())
+        .merge(health::routes())
         .merge(events::routes())
         .merge(search::routes())
         .merge(log::routes())

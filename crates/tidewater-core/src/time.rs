@@ -36,6 +36,23 @@ pub struct Now {
     pub unix_s: u64,
 }
 
+impl Now {
+    /// How long ago something was stored, given the run and both clocks of that time, and this run and its start.
+    /// Across a restart only the wall clock can tell, and it may have been set back.
+    pub(crate) fn since<R: PartialEq>(
+        self,
+        (then, at, unix_s): (R, u64, u64),
+        (run, started_at): (R, Instant),
+    ) -> Duration {
+        match then == run {
+            true => self.instant - Instant(at),
+            false => {
+                Duration::from_secs(self.unix_s.abs_diff(unix_s)).max(self.instant - started_at)
+            }
+        }
+    }
+}
+
 /// A rate limit that allows a second's worth at once.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {

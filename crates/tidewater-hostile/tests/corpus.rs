@@ -71,6 +71,7 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
             | Frame::Profile(_)
             | Frame::Keepsake(..)
             | Frame::Mail(_)
+            | Frame::Health(..)
             | Frame::Clock(..) => {}
             Frame::Talk(_, talk) => {
                 talks.insert(codec::encode(&talk)[0]);

@@ -16,6 +16,7 @@ import { gist, preview } from "../words/entries.js";
 import { hasSeat } from "../words/network.js";
 import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
 import { isolated } from "../words/text.js";
+import { HealthRow } from "./health.js";
 import { inviterOf } from "./request.js";
 import { FirstSteps } from "./welcome.js";
 
@@ -55,6 +56,7 @@ export function GroupList() {
           : html`<div class="scroll">
               ${rows(acceptedGroups().sort(byAttention))}
               ${acceptedGroups().length > 0 && html`<button class="row" onClick=${openLog}><${Icon} name="log" />${t.log.title}</button>`}
+              ${acceptedGroups().some(hasSeat) && html`<${HealthRow} />`}
               <${MailRow} />
               ${
                 requests.length > 0 &&

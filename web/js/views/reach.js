@@ -9,6 +9,7 @@ import { Panel } from "../widgets/panel.js";
 import { Heard, PeopleList, PersonRow } from "../widgets/people-list.js";
 import { hasSeat, othersIn, reach } from "../words/network.js";
 import { presence } from "../words/reach.js";
+import { HealthRow } from "./health.js";
 
 export function ReachPanel({ group }) {
   const others = hasSeat(group) ? othersIn(group) : [];
@@ -35,6 +36,7 @@ export function ReachPanel({ group }) {
       </div>
       <${PeopleList} sections=${sections} />
       <div class="actions">
+        ${hasSeat(group) && html`<${HealthRow} group=${group} />`}
         <button class="row" onClick=${() => go({ group: group.id, panel: "network" })}>
           <${Icon} name="branches" />${t.technical.title}
         </button>

@@ -25,7 +25,7 @@ const namesOf = (people) =>
   (people.length > MOST_NAMED ? ` +${people.length - MOST_NAMED}` : "");
 
 /** @param {number} seconds */
-function roughly(seconds) {
+export function roughly(seconds) {
   const unit = [24 * 3600, 3600].find((size) => seconds >= 2 * size) ?? 60;
   return span(Math.round(seconds / unit) * unit);
 }

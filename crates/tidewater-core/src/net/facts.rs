@@ -179,9 +179,10 @@ impl<T: Clone> Net<T> {
         self.table.totals.backlog
     }
 
-    /// Whether more of [`Class::Bulk`] may be queued for a peer.
-    pub fn has_room_for_bulk(&self, person: PersonId) -> bool {
-        self.table.lines.bytes(self.lane(person), Class::Bulk) < super::tuning::BULK_QUEUES.0
+    /// Whether more of [`Class::Bulk`] may be queued for a peer. A large file keeps its room full, so what `is_small` has twice as much.
+    pub fn has_room_for_bulk(&self, person: PersonId, is_small: bool) -> bool {
+        let room = super::tuning::BULK_QUEUES.0 << u8::from(is_small);
+        self.table.lines.bytes(self.lane(person), Class::Bulk) < room
             && self.queued_bytes() < super::tuning::BULK_QUEUES.1
     }
 

@@ -26,6 +26,7 @@ impl Cargo {
             Frame::Talk(group, talk) => (kind_of(talk), Some(group.short())),
             Frame::Ping => (("ping", ""), None),
             Frame::Clock(..) => (("clock", ""), None),
+            Frame::Health(..) => (("health", ""), None),
             Frame::Keepsake(..) => (("keepsake", ""), None),
             Frame::Mail(talk) => (("mail", talk.kind()), None),
             Frame::Bulletin(_) => (("bulletin", ""), None),

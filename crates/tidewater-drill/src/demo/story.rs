@@ -79,11 +79,13 @@ fn node(call_sign: &str) -> NodeIndex {
 /// Names everyone and forms the groups. Returns the one that the page shows.
 pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
     for name in CALL_SIGNS {
+        let site = if stage.east().contains(node(name)) { "East" } else { "West" };
+        command(stage, name, Method::PUT, "/v1/me/place", json!({ "site": site })).await?;
         command(stage, name, Method::PUT, "/v1/me", json!({ "name": name })).await?;
     }
     let north: Vec<_> = CALL_SIGNS.into_iter().filter(|name| !SPARE.contains(name)).collect();
     let formed = async {
-        found(stage, "All hands", &CALL_SIGNS).await?;
+        hand_over(stage).await?;
         found(stage, "North sector", &north).await
     };
     let group = tokio::time::timeout(Duration::from_secs(120), formed)
@@ -104,6 +106,20 @@ pub async fn set_scene(stage: &Stage) -> Result<GroupId> {
     fill_the_map(stage, group).await?;
     correct_a_slip(stage, group).await?;
     Ok(group)
+}
+
+/// Forms the group of everyone. The east's app joins late, and is given what was said before.
+async fn hand_over(stage: &Stage) -> Result<()> {
+    let early = Vec::from_iter(CALL_SIGNS.into_iter().filter(|&name| name != "Medic 2"));
+    let group = found(stage, "All hands", &early).await?;
+    say(stage, group, &("Base", "The night shift takes over at 18:00.")).await?;
+    say(stage, group, &("Medic 1", "The insulin is in the school's kitchen.")).await?;
+    tokio::time::sleep(TIME_TO_HEAR).await;
+    admit(stage, group, &["Base", "Medic 2"]).await?;
+    let (base, path) = (stage.client(node("Base"))?, format!("/v1/groups/{group}/handovers"));
+    let hours = json!({ "to": [me(stage, "Medic 2").await?.id], "hours": 8 });
+    let mut plan: Value = base.call(Method::POST, &format!("{path}/plan"), Some(hours)).await?;
+    command(stage, "Base", Method::POST, &path, plan["handover"].take()).await
 }
 
 async fn fill_the_map(stage: &Stage, group: GroupId) -> Result<()> {
@@ -146,6 +162,11 @@ async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
 
     let (founder, name) = (stage.client(node(members[0]))?, json!({ "name": name }));
     let Founded { id } = founder.call(Method::POST, "/v1/groups", Some(name)).await?;
+    admit(stage, id, members).await.map(|()| id)
+}
+
+/// The first of `members` adds the others. Returns once all can write.
+async fn admit(stage: &Stage, id: GroupId, members: &[&str]) -> Result<()> {
     let mut cards = Vec::new();
     for member in &members[1..] {
         cards.push(me(stage, member).await?.card);
@@ -159,7 +180,7 @@ async fn found(stage: &Stage, name: &str, members: &[&str]) -> Result<GroupId> {
         }
         command(stage, member, Method::POST, &format!("/v1/groups/{id}/accept"), json!({})).await?;
     }
-    Ok(id)
+    Ok(())
 }
 
 /// Goes on while the page is open. An app opens at the first unread message, so whoever came late

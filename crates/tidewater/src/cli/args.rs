@@ -194,6 +194,8 @@ pub enum Remote {
     Nearby,
     /// Show or switch the search for people nearby
     Discovery { switch: Option<OnOff> },
+    /// Ask every member how their device is doing, and list who needs attention
+    Health(super::health::HealthArgs),
     /// List whom this node talks to, and whether they answer
     Peers,
     /// Show counts of datagrams and commits

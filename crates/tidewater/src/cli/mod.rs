@@ -11,6 +11,7 @@ mod files;
 mod groups;
 mod handout;
 mod handover;
+mod health;
 mod identity;
 mod log;
 mod lookup;

@@ -59,7 +59,7 @@ fn name(Named { id, name }: &Named) -> String {
     format!("{} ({})", one_line(name), short(id))
 }
 
-fn lead(ahead_s: i64) -> String {
+pub fn lead(ahead_s: i64) -> String {
     let seconds = ahead_s.unsigned_abs();
     let units = [("years", 365 * 24 * 3600), ("days", 24 * 3600), ("hours", 3600)];
     let (unit, size) = units.into_iter().find(|it| seconds >= 2 * it.1).unwrap_or(("minutes", 60));

@@ -103,19 +103,9 @@ impl Sightings {
         true
     }
 
-    /// For how long a fix has been here. Across a restart only the wall clock can tell, and it may have been set back.
-    fn kept(
-        &self,
-        cx: &Context,
-        now: Now,
-        &Row { taken: (run, at, unix_s), .. }: &Row,
-    ) -> Duration {
-        match run == cx.run {
-            true => now.instant - Instant(at),
-            false => {
-                Duration::from_secs(now.unix_s.abs_diff(unix_s)).max(now.instant - self.loaded_at)
-            }
-        }
+    /// For how long a fix has been here.
+    fn kept(&self, cx: &Context, now: Now, row: &Row) -> Duration {
+        now.since(row.taken, (cx.run, self.loaded_at))
     }
 }
 

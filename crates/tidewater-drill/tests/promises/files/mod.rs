@@ -36,7 +36,7 @@ fn accepted(nodes: NodeIndex, members: NodeIndex) -> (Script, GroupId) {
 }
 
 /// `FILE_SEED` gives every story another course.
-fn seed() -> u64 {
+pub fn seed() -> u64 {
     std::env::var("FILE_SEED").map_or(1, |it| it.parse().unwrap())
 }
 

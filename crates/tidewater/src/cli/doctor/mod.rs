@@ -1,7 +1,7 @@
 //! `tidewater doctor`: looks at the folder, the node and the network, and says what to do.
 //!
 //! It sends nothing to the mesh. The node is already trying its peers, and its counts tell
-//! silence from rejection.
+//! silence from rejection. What it knows of a peer may be old, so such a finding says how old.
 
 mod kit;
 mod network;
@@ -11,9 +11,12 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::ExitCode};
 use anyhow::{Result, ensure};
 use network::Network;
 use serde::Serialize;
-use tidewater_core::api::{Group, Shortage, Standing, WaitReason};
+use tidewater_core::api::{Group, LOW_DISK_MB, Shortage, Standing, WaitReason};
 
-use super::{groups::why_waiting, output::Output};
+use super::{
+    groups::why_waiting,
+    output::{Output, ago},
+};
 use crate::{
     api::node::{Disk, Me},
     client::Client,
@@ -21,9 +24,6 @@ use crate::{
     driver::free_bytes,
     folder::Folder,
 };
-
-/// Less free space than this, beyond the reserve, is worth a warning.
-const LOW_SPACE_MB: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +41,8 @@ struct Finding {
     /// A stable name, for scripts.
     check: &'static str,
     message: String,
+    /// How old its oldest evidence is, unless all of that was read just now.
+    age_s: Option<u64>,
 }
 
 #[derive(Default)]
@@ -65,7 +67,19 @@ pub fn run(folder: &Folder, out: Output) -> Result<ExitCode> {
 
 impl Findings {
     fn add(&mut self, level: Level, check: &'static str, message: impl Into<String>) {
-        self.0.push(Finding { level, check, message: message.into() });
+        self.0.push(Finding { level, check, message: message.into(), age_s: None });
+    }
+
+    /// One that rests on what was last heard so long ago.
+    fn add_dated(
+        &mut self,
+        level: Level,
+        check: &'static str,
+        mut message: String,
+        ms: Option<u64>,
+    ) {
+        message.extend(ms.map(|ms| format!(" (as of {})", ago(ms))));
+        self.0.push(Finding { level, check, message, age_s: ms.map(|ms| ms / 1000) });
     }
 
     fn examine_folder(&mut self, folder: &Folder) {
@@ -88,7 +102,7 @@ impl Findings {
 
     fn examine_disk(&mut self, path: &Path, reserve_mb: u64) {
         if let Some(free_mb) = free_bytes(path).map(|bytes| bytes / 1_000_000) {
-            if free_mb < reserve_mb + LOW_SPACE_MB {
+            if free_mb < reserve_mb + LOW_DISK_MB {
                 let advice =
                     format!("only {free_mb} MB are free, and messages stop at {reserve_mb}");
                 self.add(Level::Warning, "space", advice);

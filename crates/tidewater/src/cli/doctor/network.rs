@@ -18,6 +18,7 @@ use super::{Findings, Level};
 use crate::{
     addresses::{self, list},
     api::people::{Person, Switch},
+    cli::output::ago,
     client::Client,
     discovery::{self, Nearby},
     interfaces::source_for,
@@ -26,6 +27,8 @@ use crate::{
 
 /// The people who are named for one cause.
 const NAMES_SHOWN: usize = 3;
+/// A node does not try a peer to whom it has nothing to say, so older word is pointed out.
+const FRESH_S: u64 = 15;
 
 /// What a running node says of the network, beside what this machine has.
 pub struct Network {
@@ -37,6 +40,8 @@ pub struct Network {
     routes: BTreeMap<SocketAddr, IpAddr>,
     peers: Vec<Peer>,
     missing: Vec<Missing>,
+    /// The members to whom this node has had nothing to say. In a large group that is most.
+    untried: usize,
     /// Those whose silence is explained by their version.
     other_versions: Vec<PersonId>,
     is_discovering: bool,
@@ -50,6 +55,7 @@ struct Missing {
     /// What their card says, and any other address that is being tried.
     whereabouts: identity::Whereabouts,
     is_nearby: bool,
+    last_heard_ms_ago: Option<u64>,
 }
 
 /// Why someone is out of reach, as far as can be told from here.
@@ -80,13 +86,16 @@ impl Network {
             members.filter(|it| it.id != me && it.seat == SeatState::Standing && !it.in_reach);
         let silent = silent.filter(|it| !other_versions.contains(&it.id));
         let mut missing = Vec::new();
-        for (id, name) in BTreeMap::from_iter(silent.map(|it| (it.id, it.name.clone()))) {
+        let mut silent = BTreeMap::from_iter(silent.map(|it| (it.id, it)));
+        let untried = silent.extract_if(.., |id, _| peers.iter().all(|it| it.id != *id)).count();
+        for (id, member) in silent {
             let Person { card, .. } = client.get(&format!("/v1/people/{id}"))?;
             let mut whereabouts = Card::from_text(&card)?.profile.whereabouts.clone();
             let tried = peers.iter().find(|it| it.id == id).and_then(|it| it.address);
             whereabouts.addresses.extend(tried.filter(|it| !whereabouts.addresses.contains(it)));
             missing.push(Missing {
-                name,
+                name: member.name.clone(),
+                last_heard_ms_ago: member.last_heard_ms_ago,
                 whereabouts,
                 is_nearby: nearby.iter().any(|it| it.id == id),
             });
@@ -103,6 +112,7 @@ impl Network {
             radios: wifi::radios(),
             peers,
             missing,
+            untried,
             other_versions,
         })
     }
@@ -111,14 +121,15 @@ impl Network {
         self.peers.iter().filter(|peer| peer.in_reach && peer.last_heard_ms_ago.is_some())
     }
 
-    /// How many peers answer directly what is sent from this address, or from its /64.
-    fn users_of(&self, ip: IpAddr) -> usize {
-        let is_it = |source: &&IpAddr| match (**source, ip) {
+    /// The peers who answer directly what is sent from this address, or from its /64.
+    fn users_of(&self, ip: IpAddr) -> impl Iterator<Item = &Peer> {
+        let is_it = move |source: &IpAddr| match (*source, ip) {
             (IpAddr::V6(source), IpAddr::V6(ip)) => source.octets()[..8] == ip.octets()[..8],
             (source, _) => source == ip,
         };
         let direct = self.answering().filter(|peer| !peer.is_relayed);
-        direct.filter_map(|peer| self.routes.get(&peer.address?)).filter(is_it).count()
+        direct
+            .filter(move |peer| peer.address.and_then(|it| self.routes.get(&it)).is_some_and(is_it))
     }
 
     fn cause(&self, Missing { whereabouts, is_nearby, .. }: &Missing) -> Cause {
@@ -168,6 +179,11 @@ impl Network {
     }
 }
 
+/// How long ago the least recent of these was heard, in milliseconds.
+fn oldest<'a>(peers: impl Iterator<Item = &'a Peer>) -> Option<u64> {
+    peers.filter_map(|peer| peer.last_heard_ms_ago).max()
+}
+
 impl Findings {
     pub fn examine_network(&mut self, network: &Network) {
         // A mesh on one machine is fine for a trial, but it can't reach a peer anywhere else.
@@ -209,9 +225,9 @@ impl Findings {
                           only people on this network can find this node";
             self.add(Level::Warning, "address", advice);
         }
-        let is_any_used = own.addresses.iter().any(|it| network.users_of(it.ip()) > 0);
+        let is_any_used = own.addresses.iter().any(|it| network.users_of(it.ip()).count() > 0);
         for address in &own.addresses {
-            let (level, verdict) = match network.users_of(address.ip()) {
+            let (level, verdict) = match network.users_of(address.ip()).count() {
                 _ if address.ip().is_loopback() => {
                     (if_useless, "which is no use to others; start without --advertise".to_owned())
                 }
@@ -232,23 +248,24 @@ impl Findings {
                 }
                 users => (Level::Ok, format!("through which {users} peers answer")),
             };
-            self.add(level, "address", format!("the card says {address}, {verdict}"));
+            let age = oldest(network.users_of(address.ip())).filter(|_| level == Level::Ok);
+            self.add_dated(level, "address", format!("the card says {address}, {verdict}"), age);
         }
         if let Some(outside) = own.seen_at {
-            let relays = network.answering().filter(|peer| own.relays.contains(&peer.id)).count();
-            let (level, verdict) = match relays {
+            let relays = || network.answering().filter(|peer| own.relays.contains(&peer.id));
+            let (level, verdict) = match relays().count() {
                 0 => (
                     Level::Problem,
                     "none answers; `tidewater meet` the card of a node outside".to_owned(),
                 ),
-                _ => (Level::Note, format!("{relays} of them answer")),
+                count => (Level::Note, format!("{count} of them answer")),
             };
             let message = format!(
                 "this node is behind NAT, and is seen at {}; others reach it through the nodes \
                  that its card names, and {verdict}",
                 outside.ip()
             );
-            self.add(level, "nat", message);
+            self.add_dated(level, "nat", message, oldest(relays()));
         }
     }
 
@@ -259,12 +276,22 @@ impl Findings {
             .iter()
             .for_each(|it| by_cause.entry(network.cause(it)).or_default().push(it));
         for (cause, people) in by_cause {
-            let names =
-                Vec::from_iter(people.iter().take(NAMES_SHOWN).map(|it| &*it.name)).join(", ");
+            let name = |it: &&Missing| match it.last_heard_ms_ago {
+                Some(ms) => format!("{} (last heard {})", it.name, ago(ms)),
+                None => it.name.clone(),
+            };
+            let names = Vec::from_iter(people.iter().take(NAMES_SHOWN).map(name)).join(", ");
             let more = people.len().saturating_sub(NAMES_SHOWN);
             let more = if more > 0 { format!(" and {more} more") } else { String::new() };
             let message = format!("{names}{more}: {}", network.explain(cause, people[0]));
             self.add(Level::Warning, "missing", message);
+        }
+        if network.untried > 0 {
+            let advice = format!(
+                "{} members have not been tried; `tidewater health` asks them",
+                network.untried
+            );
+            self.add(Level::Note, "untried", advice);
         }
     }
 
@@ -283,10 +310,23 @@ impl Findings {
         if relayed > 0 {
             let message =
                 format!("{relayed} peers have no direct way here, and answer through another node");
-            self.add(Level::Note, "relayed", message);
+            let age = oldest(network.answering().filter(|peer| peer.is_relayed));
+            self.add_dated(Level::Note, "relayed", message, age);
         }
         if in_reach > 0 {
-            return self.add(Level::Ok, "peers", format!("{in_reach} of {all} peers answer"));
+            let age = oldest(network.answering());
+            self.add_dated(Level::Ok, "peers", format!("{in_reach} of {all} peers answer"), age);
+            let stale = network
+                .answering()
+                .filter(|it| it.last_heard_ms_ago > Some(FRESH_S * 1000))
+                .count();
+            if stale > 0 {
+                let advice = format!(
+                    "{stale} of them have not been heard in the last {FRESH_S} s; `tidewater health` asks every member now"
+                );
+                self.add(Level::Note, "stale", advice);
+            }
+            return;
         }
         let routed =
             peers.iter().filter_map(|it| it.address).find(|it| network.routes.contains_key(it));
@@ -339,6 +379,7 @@ mod tests {
             routes: [(there, here.ip())].into(),
             peers: vec![peer],
             missing: Vec::new(),
+            untried: 0,
             other_versions: Vec::new(),
             is_discovering: true,
             stats: Stats::default(),
@@ -357,6 +398,25 @@ mod tests {
     #[test]
     fn a_healthy_node_gets_no_complaint() {
         assert_eq!(complaints(|_| {}), "");
+    }
+
+    #[test]
+    fn what_is_said_of_peers_has_the_age_of_its_oldest_evidence() {
+        let (mut network, mut findings) = (healthy(), Findings::default());
+        network.peers.push(Peer { last_heard_ms_ago: Some(25_000), ..healthy().peers.remove(0) });
+        let (name, whereabouts) = ("Ana".into(), identity::Whereabouts::default());
+        network.missing.push(Missing {
+            name,
+            whereabouts,
+            is_nearby: false,
+            last_heard_ms_ago: Some(600_000),
+        });
+        findings.examine_network(&network);
+        let of = |check| findings.0.iter().find(|it| it.check == check).unwrap();
+        assert_eq!(of("peers").message, "2 of 2 peers answer (as of 25 s ago)");
+        assert_eq!([of("peers").age_s, of("address").age_s], [Some(25); 2]);
+        assert!(of("stale").message.starts_with("1 of them"));
+        assert!(of("missing").message.starts_with("Ana (last heard 10 min ago):"));
     }
 
     #[test]
@@ -400,7 +460,14 @@ mod tests {
             let relays = Vec::from_iter(has_relay.then(|| (PersonId::default(), at("192.0.2.9"))));
             let addresses = addresses.iter().map(|it| at(it)).collect();
             let whereabouts = identity::Whereabouts { addresses, relays, sleeps: false };
-            complaints(|n| n.missing.push(Missing { name: "Ana".into(), whereabouts, is_nearby }))
+            complaints(|n| {
+                n.missing.push(Missing {
+                    name: "Ana".into(),
+                    whereabouts,
+                    is_nearby,
+                    last_heard_ms_ago: None,
+                })
+            })
         };
         assert!(of(&["192.0.2.9"], false, true).starts_with("Ana: announced on this network"));
         assert!(of(&[], false, false).starts_with("Ana: no address is known"));
