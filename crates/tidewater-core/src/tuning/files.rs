@@ -37,7 +37,7 @@ pub const PIECES_AHEAD: u16 = 4;
 pub const FILE_FAN_OUT: usize = 3;
 /// Of each kind of source, how many one search tries.
 pub const SOURCES_TRIED: usize = 4;
-/// The files of one group that are fetched at once for one kind of reason. One sender has half.
+/// The files of one group that are fetched at once for one kind of reason and size. One sender has half.
 pub const FETCHES_AT_ONCE: usize = 4;
 /// The files of one group that wait their turn in memory. One sender has a quarter. A review finds the rest.
 pub const MOST_FETCHES: usize = 512;

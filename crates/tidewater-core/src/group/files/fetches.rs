@@ -6,7 +6,7 @@ use super::{ranks, rest::Rest, search::Search, serving};
 use crate::{
     api::FileState,
     context::Context,
-    files::{Excuse, FileTalk, Label, Piece, catalogue::Entry},
+    files::{Excuse, FileTalk, Label, Piece, catalogue::Entry, vault},
     group::common::Common,
     ids::{FileId, PersonId},
     seam::{Output, Reach, View},
@@ -14,7 +14,7 @@ use crate::{
     tuning,
 };
 
-/// Why a file is fetched, weakest first. Each has turns of its own, so none waits for another.
+/// Why a file is fetched, weakest first. Each has turns of its own, for small files and for large, so none waits for another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
     /// It is small.
@@ -162,14 +162,15 @@ impl Fetches {
         if self.due_at.take_if(|at| *at <= cx.now).is_none() {
             return Vec::new();
         }
-        let (mut ended, mut turns) = (Vec::new(), Vec::<(Reason, PersonId)>::new());
+        let (mut ended, mut turns) = (Vec::new(), Vec::<(_, PersonId)>::new());
         let mut all = Vec::from_iter(&mut self.all);
         // The newest goes first, since someone may be looking at it.
         all.sort_by_key(|(_, it)| (it.search.is_none(), std::cmp::Reverse(it.added_at)));
         for (&id, fetch) in all {
-            let turn @ (reason, _) = (fetch.reason, fetch.label.sender);
+            let reason = fetch.reason;
+            let turn = ((reason, vault::is_small(&fetch.label)), fetch.label.sender);
             let is_free = || {
-                turns.iter().filter(|it| it.0 == reason).count() < tuning::FETCHES_AT_ONCE
+                turns.iter().filter(|it| it.0 == turn.0).count() < tuning::FETCHES_AT_ONCE
                     && turns.iter().filter(|&&it| it == turn).count() < tuning::FETCHES_AT_ONCE / 2
             };
             if fetch.search.is_some() || is_free() {

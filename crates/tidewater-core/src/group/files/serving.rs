@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    files::{Excuse, FileTalk, Holding, Label, Piece, catalogue::Entry},
+    files::{Excuse, FileTalk, Holding, Label, Piece, catalogue::Entry, vault},
     group::{common::Common, post::has_left},
     ids::{FileId, GroupId, PersonId},
     seam::{Class, Demand, Output, View},
@@ -32,7 +32,8 @@ pub fn give(
 ) -> Result<(), (Piece, Excuse)> {
     let id = label.id();
     pieces.iter().try_for_each(|&piece| {
-        if !(cx.view().has_room(Demand::Pieces(peer)) && cx.vault.may_give(&cx.records)) {
+        let demand = if vault::is_small(label) { Demand::Small } else { Demand::Pieces };
+        if !(cx.view().has_room(demand(peer)) && cx.vault.may_give(&cx.records)) {
             let is_here = piece < cx.vault.held(id);
             return Err((piece, if is_here { Excuse::Busy } else { Excuse::Lacking }));
         }

@@ -17,6 +17,11 @@ const SITE: NodeIndex = 12;
 
 /// A base, and so many camps that each have a link of their own to it. All are in one group.
 fn sites(camps: NodeIndex, kbit_s: u32, loss: f64) -> (Script, GroupId) {
+    sites_with(camps, kbit_s, loss, "")
+}
+
+/// The same with `more` of a scenario.
+fn sites_with(camps: NodeIndex, kbit_s: u32, loss: f64, more: &str) -> (Script, GroupId) {
     let (nodes, seed) = (SITE * (1 + camps), seed());
     let air = "air = { kbit_s = 39000, packet_us = 130 }";
     let scenario = format!(
@@ -24,7 +29,7 @@ fn sites(camps: NodeIndex, kbit_s: u32, loss: f64) -> (Script, GroupId) {
         link = {{ delay_ms = 2, jitter_ms = 1, loss = {loss:?}, mtu = 1200 }}
         [[cells]]\nname = 'base'\nnodes = '0..{SITE}'\n{air}
         [[cells]]\nname = 'camp'\ncount = {camps}\nnodes = '{SITE}..{nodes}'\nparent = 'base'\n{air}
-        uplink = {{ kbit_s = {kbit_s}, delay_ms = 20 }}"
+        uplink = {{ kbit_s = {kbit_s}, delay_ms = 20 }}\n{more}"
     );
     let mesh = Script::on(Mesh::new(Layout::of(&scenario.parse().unwrap()), Hardware::FAST));
     let (mut mesh, group) = accepted_on(mesh, nodes);
@@ -117,14 +122,12 @@ fn ten_photos_of_ten_senders_on_both_sides_raise_the_p99_of_text_by_half_at_most
 }
 
 #[test]
-#[should_panic(expected = "text is slowed")]
-fn known_issue_ten_photos_of_ten_senders_raise_the_p99_of_text_by_half_at_most_with_no_loss() {
+fn ten_photos_of_ten_senders_raise_the_p99_of_text_by_half_at_most_with_no_loss() {
     ten_photos(0..2 * SITE, 0.0);
 }
 
 #[test]
-#[should_panic(expected = "text is slowed")]
-fn known_issue_a_photo_on_one_slow_cell_at_most_doubles_the_p99_of_text() {
+fn a_photo_on_one_slow_cell_at_most_doubles_the_p99_of_text() {
     let scenario = format!(
         "seed = {}\nnodes = 6\nduration_s = 1
         link = {{ delay_ms = 2, jitter_ms = 1, mtu = 1200 }}
@@ -240,4 +243,66 @@ fn everyone_at_four_sites_shares_where_they_are_and_the_p99_of_text_rises_by_hal
     println!("p99 {before} ms, and with fixes {after} ms");
     assert_eq!(node.map(now, group).unwrap().members.len(), 48);
     assert!(2 * after <= 3 * before);
+}
+
+/// The p99 of text among four sites: alone, and while these members keep the mesh's health open. That goes in the class of files.
+fn p99_beside_looks(kbit_s: u32, lookers: &[NodeIndex]) -> [u64; 2] {
+    let (mut mesh, group) = sites(3, kbit_s, 0.05);
+    let mut took = None;
+    let p99s = [&[], lookers].map(|lookers| {
+        let (mut waits, began) = (Vec::new(), mesh.now());
+        for _ in 0..150 {
+            let to_ask: usize =
+                lookers.iter().map(|&it| crate::health::glance(&mut mesh, it).to_ask).sum();
+            took = took
+                .or((!lookers.is_empty() && to_ask == 0).then(|| (mesh.now() - began) / 1_000_000));
+            waits.extend(chat(&mut mesh, group, 5, |_| false));
+        }
+        waits.sort_unstable();
+        waits[waits.len() * 99 / 100]
+    });
+    let took = took.expect("some were never asked");
+    println!(
+        "{} look at {kbit_s} kbit/s: p99 {p99s:?} ms; all were asked in {took} s",
+        lookers.len()
+    );
+    p99s
+}
+
+const A_DOZEN: [NodeIndex; 12] = [3, 4, 5, 15, 16, 17, 27, 28, 29, 39, 40, 41];
+
+#[test_case::test_case(24, &[3]; "from the base")]
+#[test_case::test_case(24, &[15]; "from a camp")]
+#[test_case::test_case(250, &A_DOZEN; "by a dozen")]
+fn a_look_at_the_health_of_four_sites_raises_the_p99_of_text_by_half_at_most(
+    kbit_s: u32,
+    lookers: &[NodeIndex],
+) {
+    let [before, after] = p99_beside_looks(kbit_s, lookers);
+    assert!(2 * after <= 3 * before);
+}
+
+#[test]
+fn a_dozen_looks_at_the_health_of_four_sites_jam_no_link_of_24_kbit_s() {
+    assert!(p99_beside_looks(24, &A_DOZEN)[1] < 2000);
+}
+
+#[test]
+fn a_file_crosses_a_jittery_link_between_calm_sites_in_a_minute() {
+    let (mut mesh, group) =
+        sites_with(1, 2000, 0.01, "[[between]]\na = '0..12'\nb = '12..24'\njitter_ms = 25");
+    let took = send(&mut mesh, 3, group, 1_000_000).open(&mut mesh, SITE);
+    println!("behind a jittery link it took {took:?}");
+    assert!(took < secs(60));
+}
+
+#[test]
+fn a_short_file_is_not_held_up_by_its_senders_long_ones() {
+    let (mut mesh, group) = accepted_on(Script::start_with(seed(), 4, crate::reference_link()), 4);
+    (0..3).for_each(|_| _ = send(&mut mesh, 0, group, 5_000_000));
+    mesh.run_for(secs(5));
+    let note = send(&mut mesh, 0, group, 8_000);
+    let took = mesh.wait_for(secs(600), |mesh| note.is_saved(mesh) && note.is_at(mesh, 0..4));
+    println!("behind long ones it took {took:?}");
+    assert!(took < secs(15));
 }
