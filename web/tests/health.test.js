@@ -49,7 +49,8 @@ testInEachBrowser(
     await nodes[4].joined(group);
     await nodes[4].api("POST", `/groups/${group}/accept`);
     await base.sees("Nobody needs attention.");
-    await base.lists("No site known", ["Relief"]);
+    // A site that was given by the API lasts until the next start.
+    await base.lists("No site known", ["Base (you)", "Relief"]);
   },
 );
 
