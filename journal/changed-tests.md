@@ -1039,3 +1039,4 @@ It now taps the pin first. Nobody has read this change a second time.
 | `readers::messages_under_epochs_whose_updates_never_come_…` | A liar could cost a sender 3 s in a minute, and nothing else. It may now cost 10 s and exactly one answer, which is [the price of the secret](readers.md#a-wait-that-ends-in-a-question). The lies, and the demand that all 120 messages arrive, are the same |
 | `forerunners::` | Each story also runs with the newest member as the removed one. The pins that race the ledger may be refused as `busy`. The three races that each story needs are still demanded |
 | `waiting::the_word_on_a_tap_is_true_…` | Stricter: the tap has to be applied and its guest in the epoch, where a guest on the list would do |
+| `turmoil::` | Stricter: the words on joins are judged too |

@@ -40,7 +40,7 @@ So a node has to tell the two apart, with no ledger and perhaps no link.
 | A count or a list of removals in each message | Not built. Every message would pay, and a count does not say whom |
 | Whether the sender was in reach when the person joined | Not built. A jam looks like reach |
 | **What the epoch's signers are known to have held:** the joins of those whom it lists, their own updates, their earlier epochs | Built. It needs nobody's word. It misses the newest member, if the sender has signed nothing since that join |
-| **The prover's word,** four bytes for each of up to 16 seats, once in an answer | Built. It comes with the key, so no message can be shown without it, and it covers that newest member. A liar can leave it out, and mail does not carry it |
+| **The prover's word,** four bytes for each of up to 16 seats, once in an answer | Built. It comes with the key, so no message can be shown without it, and it covers that newest member. Each letter has it too. A liar can leave it out |
 
 A joiner whom neither shows to be out costs the old wait of 3 s at most, and no question. Both sides of a split can invite one person, whose join then seems to vouch for earlier ones. That errs towards a wait, and was not seen.
 

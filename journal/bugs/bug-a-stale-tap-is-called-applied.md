@@ -20,3 +20,5 @@ If none leads from the distrusted person to that guest, its user would have said
 Any other held join gets the same question, or is refused if its starter's own join was held with it.
 
 Tests: `waiting::the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile`, `waiting::a_tap_for_the_guest_of_someone_who_is_removed_for_cause_meanwhile_waits_for_its_user`.
+
+`turmoil` now judges the word on every join, and has a walk of five splits in which guests are let in. Each of its two walks held on seeds 0 to 499.

@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::header::Epoch;
+use super::{
+    header::Epoch,
+    proof::{People, Proof},
+};
 use crate::{
     ids::PersonId,
     ledger::{book::Book, seats::Seat},
@@ -21,9 +24,10 @@ pub type SeatPrint = [u8; 4];
 pub(crate) struct Ousted(BTreeMap<PersonId, SeatPrint>);
 
 impl Ousted {
-    /// A proof has come with these.
-    pub fn hear(&mut self, book: &Book, prints: &[SeatPrint]) {
-        let prints = &prints[..prints.len().min(tuning::MOST_OUSTED_NAMED)];
+    /// A proof has come.
+    pub fn hear(&mut self, book: &Book, proof: &Proof) {
+        let People::Explained { out, .. } = &proof.roster.people else { return };
+        let prints = &out[..out.len().min(tuning::MOST_OUSTED_NAMED)];
         self.0.retain(|&person, _| book.seats().stands(person));
         let members = book.seats().standing().iter();
         let seats =

@@ -171,3 +171,25 @@ fn a_message_from_a_side_that_has_not_heard_of_a_joiner_raises_no_question() {
     }
     assert!(races >= 3, "the message came first only {races} times");
 }
+
+#[test]
+#[should_panic(expected = "the removed member reads")]
+fn known_issue_the_removal_of_the_newest_member_holds_for_an_answer_behind_sixteen_later_ones() {
+    for seed in 0..12 {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 21, thin_link()), OUT);
+        mesh.add(2, group, OUT);
+        mesh.converge(group, 0..5);
+        let cards = Vec::from_iter((5..21).map(|it| mesh.card(it)));
+        (5..21).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        let race = race(&mut mesh, group, |mesh| {
+            mesh.refresh(2, group);
+            mesh.command(0, |node, now| node.add(now, group, &cards));
+            (OUT..21).for_each(|it| _ = mesh.remove(0, group, it));
+        });
+        let Some(reader) = race else { continue };
+        split_again(&mut mesh, reader);
+        mesh.send(reader, group, "understood");
+        mesh.run_for(secs(30));
+        assert!(!has(&mesh, OUT, group, "understood"), "the removed member reads");
+    }
+}

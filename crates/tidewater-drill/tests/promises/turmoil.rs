@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use rayon::prelude::*;
 use tidewater_core::{
-    GroupId, UpdateId,
-    api::{Happening, SeatState, Standing, UpdateState},
+    GroupId, PersonId, UpdateId,
+    api::{self, Happening, Refusal, SeatState, Standing, UpdateState},
 };
 use tidewater_drill::{
     NodeIndex,
@@ -38,6 +38,8 @@ struct Walk {
     group: GroupId,
     rng: Rng,
     removals: Vec<Removal>,
+    /// Each with its starter and its guest.
+    joins: Vec<(NodeIndex, PersonId, UpdateId)>,
     story: Vec<String>,
 }
 
@@ -50,7 +52,7 @@ impl Walk {
         mesh.change_links(&LinkFault::EndSetUp);
         let (mut mesh, group) = settled_on(Script::on(mesh), 5);
         mesh.partition([0, 1].map(|side| NodeSet::from_iter((side..NODES).step_by(2))));
-        Walk { mesh, group, rng, removals: Vec::new(), story }
+        Walk { mesh, group, rng, removals: Vec::new(), joins: Vec::new(), story }
     }
 
     fn step(&mut self) -> Option<()> {
@@ -66,12 +68,24 @@ impl Walk {
             self.removals.push(Removal { by, whom, generation: member.generation, id: id?.ok()? });
             if is_for_cause { "distrusts" } else { "removes" }
         } else {
-            self.mesh.call(by, |it, now| it.add(now, group, &[card]))?.ok()?;
+            let ids = self.mesh.call(by, |it, now| it.add(now, group, &[card]))?.ok()?;
+            self.joins.push((by, person, ids[0]));
             self.removals.retain(|it| it.whom != whom);
             "adds"
         };
         self.story.push(format!("n{by} {deed} {whom}"));
         self.mesh.run_for(ms(self.rng.u64(..2000)));
+        Some(())
+    }
+
+    fn let_in(&mut self) -> Option<()> {
+        let (group, by) = (self.group, self.rng.u32(..NODES));
+        let guest = self.rng.choice(self.mesh.group(by, group)?.waiting_list)?;
+        let ids = self.mesh.call(by, |it, now| it.let_in(now, group, &[guest]))?.ok()?;
+        let whom = (0..NODES).find(|&it| self.mesh.person(it) == guest)?;
+        self.joins.push((by, guest, ids[0]));
+        self.removals.retain(|it| it.whom != whom);
+        self.story.push(format!("n{by} lets in {whom}"));
         Some(())
     }
 
@@ -102,7 +116,8 @@ impl Walk {
         else {
             return Ok(());
         };
-        let seats = mesh.group(member, *group).unwrap().members;
+        let api::Group { members: seats, former, .. } = mesh.group(member, *group).unwrap();
+        self.joins.iter().try_for_each(|&join| self.check_join(join, &former))?;
         for &Removal { by, whom, generation, id } in &self.removals {
             let stands =
                 seats.iter().any(|it| it.id == mesh.person(whom) && it.generation <= generation);
@@ -111,6 +126,33 @@ impl Walk {
             }
         }
         Ok(())
+    }
+
+    fn check_join(
+        &self,
+        (by, guest, id): (NodeIndex, PersonId, UpdateId),
+        former: &[api::Member],
+    ) -> Result<(), String> {
+        let (mesh, group) = (&self.mesh, self.group);
+        let was_told = |node, person, is_meant: fn(SeatState) -> bool| {
+            let tells =
+                |it| matches!(it, Happening::Seat(it) if it.person == person && is_meant(it.state));
+            mesh.events(node, group).into_iter().any(tells)
+        };
+        let word = mesh.update(by, group, id);
+        let is_true = match word {
+            UpdateState::Applied => {
+                former.iter().all(|it| it.id != guest)
+                    || (0..NODES).any(|node| was_told(node, guest, |it| it == SeatState::Removed))
+            }
+            UpdateState::Pending => mesh.group(by, group).unwrap().waiting_singly.contains(&guest),
+            UpdateState::Refused(Refusal::StarterLostSeat) => {
+                was_told(by, mesh.person(by), |it| it != SeatState::Standing)
+            }
+            UpdateState::Refused(why) => why == Refusal::AlreadyDone,
+        };
+        let whom = (0..NODES).find(|&it| mesh.person(it) == guest);
+        is_true.then_some(()).ok_or(format!("n{by} calls its join of {whom:?} {word:?}"))
     }
 
     fn check_node(&self, node: NodeIndex) -> Result<(), String> {
@@ -130,10 +172,28 @@ impl Walk {
         }
     }
 
-    fn run(&mut self) -> Result<(), String> {
+    fn long_split(&mut self) -> Result<(), String> {
         (0..self.rng.u32(20..150)).for_each(|_| _ = self.step());
+        self.heal(20)
+    }
+
+    /// In each, people let in those whom the last has left waiting.
+    fn short_splits(&mut self) -> Result<(), String> {
+        for _ in 0..5 {
+            for _ in 0..self.rng.u32(4..16) {
+                _ = (self.step(), self.let_in());
+            }
+            self.heal(8)?;
+            let (left, right): (Vec<_>, Vec<_>) = (0..NODES).partition(|_| self.rng.bool());
+            self.story.push(format!("{left:?} are cut off"));
+            self.mesh.partition([left, right].map(NodeSet::from_iter));
+        }
+        Ok(())
+    }
+
+    fn heal(&mut self, rounds: u32) -> Result<(), String> {
         self.mesh.heal();
-        for _ in 0..20 {
+        for _ in 0..rounds {
             self.mesh.run_for(secs(5));
             (0..NODES).try_for_each(|node| self.answer(node).map(drop))?;
         }
@@ -142,13 +202,24 @@ impl Walk {
     }
 }
 
-#[test]
-fn what_a_node_tells_its_client_is_true_after_a_split_with_removals_for_cause() {
-    let seeds: NodeSet = std::env::var("TURMOIL_SEEDS").unwrap_or(SEEDS.into()).parse().unwrap();
+fn walk_all(seeds: &str, run: fn(&mut Walk) -> Result<(), String>) {
+    let seeds: NodeSet = std::env::var("TURMOIL_SEEDS").unwrap_or(seeds.into()).parse().unwrap();
     let walk = |seed| {
         let mut walk = Walk::start(seed);
-        walk.run().err().map(|it| format!("seed {seed}: {it}, after:\n  {}", walk.story.join("; ")))
+        run(&mut walk)
+            .err()
+            .map(|it| format!("seed {seed}: {it}, after:\n  {}", walk.story.join("; ")))
     };
     let wrong: Vec<_> = Vec::from_iter(seeds.iter()).into_par_iter().filter_map(walk).collect();
     assert!(wrong.is_empty(), "{} seeds go wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+fn what_a_node_tells_its_client_is_true_after_a_split_with_removals_for_cause() {
+    walk_all(SEEDS, Walk::long_split);
+}
+
+#[test]
+fn what_a_node_tells_its_client_is_true_after_several_splits_in_which_guests_are_let_in() {
+    walk_all("0..40", Walk::short_splits);
 }

@@ -206,10 +206,12 @@ impl Goods {
                 }
                 #[cfg(feature = "forensics")]
                 admitted.iter().for_each(|&person| crate::epochs::handovers::note(person, key));
-                let roster = RosterCode::explicit(
-                    &known.epoch,
-                    base.replace(known.epoch.clone()).as_deref(),
-                );
+                let (keys, last) = (&common.keys, base.replace(known.epoch.clone()));
+                let mut roster = RosterCode::explicit(&known.epoch, last.as_deref());
+                if last.is_none() {
+                    // The bundle that has the ledger may be lost, or left behind by the very person.
+                    roster = roster.explained(keys.ousted.tell(&keys.book, None));
+                }
                 let proof = Proof {
                     header: known.epoch.header.clone(),
                     roster,

@@ -120,3 +120,27 @@ fn a_courier_who_drops_its_own_removal_from_a_stick_is_copied_no_brief() {
     let pins = |at| mesh.node(at).unwrap().0.brief(group).unwrap().pins.len();
     assert_eq!([3, 4, 5].map(pins), [1, 1, 0]);
 }
+
+/// The same, but node 5 is the newest member, and nothing that node 0 has signed shows that it knew of them.
+#[test]
+fn a_courier_who_drops_its_own_removal_from_a_stick_reads_no_answer() {
+    let (mut mesh, group) = team(start(6), 5);
+    mesh.add(3, group, 5);
+    mesh.run_for(secs(20));
+    mesh.partition([0..3, 3..6]);
+    mesh.commit(0, group, 2);
+    mesh.remove(0, group, 5);
+    for step in 0..30 {
+        mesh.command(0, |node, now| node.rename(now, group, &numbered(step, 80)));
+        mesh.run_for(secs(1));
+    }
+    mesh.send(0, group, "they are out");
+    mesh.run_for(secs(120));
+    let bundles = forensics::bundles_in(&write(&mut mesh, 0));
+    super::load(&mut mesh, 3, &super::file_of(&bundles[1..]));
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group) == ["they are out"]);
+    mesh.send(3, group, "understood");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(5, group), [""; 0]);
+    assert_eq!(mesh.group(3, group).unwrap().questions, [mesh.person(5)]);
+}
