@@ -11,6 +11,7 @@ pub mod corrections;
 mod events;
 pub mod files;
 pub mod forwards;
+pub mod gate;
 pub mod groups;
 pub mod handle;
 pub mod handover;

@@ -3,7 +3,7 @@
 pub mod device;
 mod guard;
 mod metrics;
-mod page;
+pub mod page;
 mod pass;
 pub mod phones;
 mod tiles;
