@@ -23,7 +23,7 @@ test("the app uses every string, and none that is missing", () => {
   assert.deepEqual([...used, "languageName"].sort(), Object.keys(LANGUAGES.en).sort());
 });
 
-const HANDOUT = new URL("../../crates/tidewater/src/cli/handout/", import.meta.url);
+const HANDOUT = new URL("../../crates/tidewater/src/handout/", import.meta.url);
 const pagesIn = (code) =>
   readdirSync(new URL(code, HANDOUT)).map((name) => [
     name,

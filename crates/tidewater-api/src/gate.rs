@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_core::{IpNet, SiteLabel};
+use tidewater_core::{IpNet, Node, Now, SiteLabel, Surroundings, identity::Card};
 
 /// Each side sends a `beat` this often, and hangs up when the other has missed three.
 pub const HEARTBEAT: Duration = Duration::from_secs(4);
@@ -50,12 +50,43 @@ impl Datagram<'_> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToGuest {
-    /// It comes first, and again whenever it changes.
+    /// It follows the first `Clock`, and comes again whenever it changes.
     Lease(Lease),
-    /// Beacons that the gate has heard: all that hold after the first lease, and then each as it comes.
+    /// Some of those near the gate. Each is told of again when they change, and before their time is up.
     Heard(Vec<Heard>),
     /// The line is still there.
     Beat,
+    /// It comes first. A browser's steady clock may stop in a sleep, and this one does not.
+    Clock {
+        /// Differs at each start of the gate's node.
+        run: u32,
+        /// The time since then.
+        steady_s: u64,
+    },
+    /// The card of the gate's own node, which holds mail.
+    Carrier(String),
+}
+
+impl ToGuest {
+    /// Tells the guest's node. A gate can forge no card, so the worst that it can do by this is to cost time.
+    pub fn apply(&self, node: &mut Node, now: Now) {
+        match self {
+            ToGuest::Lease(Lease { addresses, subnets, site, label }) => {
+                node.set_site(site.clone());
+                node.set_surroundings(now, Surroundings { subnets: subnets.clone(), site: *label });
+                node.set_addresses(now, addresses);
+            }
+            ToGuest::Heard(all) => {
+                for Heard { card, from, .. } in all.iter().filter(|it| it.life_s > 0) {
+                    if let Ok(card) = Card::from_text(card) {
+                        node.on_nearby(now, &card, *from);
+                    }
+                }
+            }
+            ToGuest::Carrier(card) => _ = node.meet_carrier(now, card),
+            ToGuest::Beat | ToGuest::Clock { .. } => {}
+        }
+    }
 }
 
 /// The port that a guest has, and the place that it is in.

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use tidewater_core::{GroupId, IpNet, PersonId};
+use tidewater_core::{GroupId, IpNet, PersonId, identity::Card};
 use utoipa::ToSchema;
 
 use crate::{Problem, app::IndexWork, handle::CallError};
@@ -49,6 +49,13 @@ pub struct Nearby {
     pub name: String,
     /// Their contact card.
     pub card: String,
+}
+
+impl Nearby {
+    /// The owner of a card.
+    pub fn of(card: &Card) -> Nearby {
+        Nearby { id: card.profile.person, name: card.profile.name.clone(), card: card.to_text() }
+    }
 }
 
 /// A damaged store that was moved out of the way.

@@ -6,6 +6,7 @@
 #[macro_use]
 mod routes;
 
+pub mod admission;
 pub mod app;
 pub mod corrections;
 mod events;
@@ -82,6 +83,7 @@ pub type Api = axum::extract::State<Arc<Context>>;
 pub fn routes() -> Routes {
     Routes::new()
         .merge(node::routes())
+        .merge(admission::routes())
         .merge(groups::routes())
         .merge(messages::routes())
         .merge(files::routes())

@@ -45,7 +45,7 @@ pub struct Me {
 }
 
 impl Me {
-    fn of(node: &Node) -> Me {
+    pub(crate) fn of(node: &Node) -> Me {
         let name = node.name().map(str::to_owned);
         Me { id: node.id(), name, card: node.card(), cursor: node.cursor() }
     }

@@ -25,6 +25,7 @@ use crate::{
     discovery::Discovery,
     driver::{DiskNews, Driver, NodeHandle, Recipe, rest},
     folder::{Claim, Endpoint, Folder},
+    gate::Gate,
     identity::{self, IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
@@ -96,7 +97,9 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
     tokio::spawn(api::app::tending::follow(node.clone(), index.clone()));
-    let device = Device { node, identity, folder, interfaces, discovery, index };
+    let gate =
+        Gate::start((folder.clone(), identity.clone()), node.clone(), discovery.clone(), listen);
+    let device = Device { node, identity, folder, interfaces, discovery, gate, index };
     let router =
         server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
     tokio::spawn(phones.server(router.clone()));

@@ -2,7 +2,8 @@
 //!
 //! The protocol is in [`tidewater_core`]. This crate gives it a socket, a clock and a disk
 //! ([`driver`]), puts a [`server`] for the [`api`] in front of it, and is started by [`daemon`]. The [`cli`] is a
-//! [`client`] of that API like any other, and so are its owner's [`phones`].
+//! [`client`] of that API like any other, and so are its owner's [`phones`]. Its [`gate`] serves phones that
+//! have nodes of their own.
 
 pub mod addresses;
 pub mod cli;
@@ -12,12 +13,16 @@ pub mod daemon;
 pub mod discovery;
 pub mod driver;
 pub mod folder;
+pub mod gate;
+mod handout;
 pub mod identity;
 pub mod interfaces;
 pub mod kit;
 mod log;
 pub mod phones;
 pub mod random;
+mod roster;
+mod sealed;
 pub mod server;
 pub mod ticket;
 mod tiles;

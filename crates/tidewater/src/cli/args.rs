@@ -15,8 +15,8 @@ use tidewater_core::{
 use tidewater_store::FORMAT_VERSION;
 
 use super::disk::KeepTime;
-use super::{handout, phones};
-use crate::config::Settings;
+use super::phones;
+use crate::{config::Settings, handout, roster::sheet::encoding};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let program = env!("CARGO_PKG_VERSION");
@@ -98,6 +98,18 @@ pub enum Remote {
     Phones,
     /// Lock out a phone, given by its name or the start of its ID
     Unpair { phone: String },
+    // Both are closed until a command opens them, since they listen on the Wi-Fi. They gain members who
+    // have no computer. Open a gate on each camp's box, and a desk on one trusted node. See `journal/gate.md`.
+    /// Enrol people who have only a phone (experimental). Alone, it shows the desk
+    Desk {
+        #[command(subcommand)]
+        command: Option<super::gate::DeskCommand>,
+    },
+    /// Put those phones on the mesh, in this camp. Alone, it shows the gate
+    Gate {
+        #[command(subcommand)]
+        command: Option<super::gate::GateCommand>,
+    },
     /// Stop the node cleanly
     Stop,
     /// Choose the name on your card
@@ -376,11 +388,6 @@ pub struct ProvisionArgs {
     /// A file with that folder's passphrase [default: ask at the terminal]
     #[arg(long, value_name = "FILE", requires = "charter")]
     pub passphrase_file: Option<PathBuf>,
-}
-
-fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label_no_replacement(label.as_bytes())
-        .ok_or("no code page has that name; try one like windows-1252, shift_jis or utf-16le")
 }
 
 #[derive(Args)]

@@ -8,25 +8,22 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use data_encoding::{BASE64, HEXUPPER};
+use data_encoding::BASE64;
 use serde_json::json;
-use sha2::{Digest, Sha256};
 
-use super::{
-    handout::{self, File},
-    output::{Output, lines, short},
-};
+use super::output::{Output, lines, short};
 use crate::{
     api::node::{Address, Name},
     client::Client,
     driver::unsleeping_now,
-    phones::{CODE_LIFETIME, Listener, Phone},
+    handout,
+    phones::{CODE_LIFETIME, Listener, Phone, certificate::fingerprint},
     server::phones::{Paired, PairingLink},
 };
 
 /// The TCP port for phones, unless the address has another.
 pub const PORT: u16 = 4749;
-const LOOK_PAUSE: Duration = Duration::from_millis(250);
+pub const LOOK_PAUSE: Duration = Duration::from_millis(250);
 
 pub fn pair(name: String, address: Option<SocketAddr>, client: &Client, out: Output) -> Result<()> {
     let before: Paired = client.get("/v1/phones")?;
@@ -35,16 +32,12 @@ pub fn pair(name: String, address: Option<SocketAddr>, client: &Client, out: Out
         None => (handout::only_address()?, PORT).into(),
     };
     let listener: Listener = client.put("/v1/phone-listener", Address { address })?;
-    offer_certificate(&listener, out)?;
+    let der = BASE64.decode(listener.certificate.as_bytes())?;
+    let link = handout::serve(listener.address.ip(), handout::of_certificate(der.clone()))?;
+    show_certificate(&link, &fingerprint(&der), out)?;
 
     let PairingLink { link } = client.post("/v1/phones", Name { name })?;
-    let words = format!(
-        "2. Scan this with the phone. If its browser warns you, do not go on: step 1 has failed.\n   \
-         Let nobody else see it. It works once, within {} minutes.\n\n{}\n",
-        CODE_LIFETIME.as_secs() / 60,
-        handout::code(&link)
-    );
-    out.line(&if out.json { json!({ "link": link }).to_string() } else { words })?;
+    show_secret(&link, out)?;
 
     let until = unsleeping_now() + CODE_LIFETIME;
     while unsleeping_now() < until {
@@ -62,20 +55,16 @@ pub fn pair(name: String, address: Option<SocketAddr>, client: &Client, out: Out
 }
 
 /// The page comes in the clear and could be anyone's, so the advice that matters is given here.
-fn offer_certificate(listener: &Listener, out: Output) -> Result<()> {
-    let der = BASE64.decode(listener.certificate.as_bytes())?;
-    let bytes: Vec<String> = Sha256::digest(&der).iter().map(|&b| HEXUPPER.encode(&[b])).collect();
-    let content_type = "application/x-x509-ca-cert";
-    let file = File { name: "tidewater.crt".into(), content_type, bytes: der.into() };
-    let link = handout::serve(listener.address.ip(), |pages| pages.trust.to_owned(), vec![file])?;
+pub fn show_certificate(link: &str, fingerprint: &str, out: Output) -> Result<()> {
     if out.json {
-        return out.line(&json!({ "link": link, "fingerprint": bytes.join(":") }).to_string());
+        return out.line(&json!({ "link": link, "fingerprint": fingerprint }).to_string());
     }
+    let bytes = Vec::from_iter(fingerprint.split(':'));
     out.line(&format!(
         "1. Scan this with the phone, and install the certificate.\n\n{}\n\n   \
          In the phone's settings, not on that page, its SHA-256 fingerprint must be:\n\n      \
          {}\n      {}\n\n   If it is not, someone is in between. Remove it from the phone.\n",
-        handout::code(&link),
+        handout::code(link),
         bytes[..16].join(":"),
         bytes[16..].join(":"),
     ))?;
@@ -86,15 +75,29 @@ fn offer_certificate(listener: &Listener, out: Output) -> Result<()> {
     Ok(())
 }
 
+pub fn show_secret(link: &str, out: Output) -> Result<()> {
+    let words = format!(
+        "2. Scan this with the phone. If its browser warns you, do not go on: step 1 has failed.\n   \
+         Let nobody else see it. It works once, within {} minutes.\n\n{}\n",
+        CODE_LIFETIME.as_secs() / 60,
+        handout::code(link)
+    );
+    out.line(&if out.json { json!({ "link": link }).to_string() } else { words })
+}
+
 pub fn list(client: &Client, out: Output) -> Result<()> {
     out.show(client.get("/v1/phones")?, |Paired { listener, phones }| match listener {
         Some(Listener { address, expires_unix_s, .. }) if !phones.is_empty() => format!(
-            "{}\nThe app is at https://{address}/, and its certificate lasts until {:.10}.",
+            "{}\nThe app is at https://{address}/, and its certificate lasts until {}.",
             lines(phones, |phone| format!("{}  {}", short(&phone.id), phone.name)),
-            jiff::Timestamp::from_second(*expires_unix_s).unwrap_or_default().to_string(),
+            date(*expires_unix_s),
         ),
         _ => "No phone is paired; `tidewater pair` pairs one.".to_owned(),
     })
+}
+
+pub fn date(unix_s: i64) -> String {
+    format!("{:.10}", jiff::Timestamp::from_second(unix_s).unwrap_or_default().to_string())
 }
 
 pub fn unpair(wanted: &str, client: &Client, out: Output) -> Result<()> {

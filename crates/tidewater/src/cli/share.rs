@@ -13,10 +13,8 @@ use data_encoding::HEXLOWER;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
-use super::{
-    handout::{self, File},
-    output::{Output, lines},
-};
+use super::output::{Output, lines};
+use crate::handout::{self, File};
 
 const PACKAGE: &str = "tidewater";
 
@@ -36,7 +34,8 @@ pub fn run(address: Option<IpAddr>, others: &[PathBuf], out: Output) -> Result<(
     let sums = lines(&files, |file| format!("{}  {}", digest(file), file.name));
     let links =
         lines(&files, |File { name, .. }| format!("<a href=\"{name}\" download>{name}</a>"));
-    let link = handout::serve(ip, |pages| pages.share.replace("{links}", &links), files)?;
+    let link =
+        handout::serve(ip, handout::site(|pages| pages.share.replace("{links}", &links), files))?;
     let words = format!(
         "Open this on the newcomer's device.\n\n{}\n\nBefore they run what they got, `sha256sum` \
          must give what is here:\n\n{sums}\n\nCtrl-C ends the offer.",

@@ -1,4 +1,4 @@
-//! The sockets that beacons go out and come in by.
+//! The sockets that beacons and names go out and come in by.
 
 use std::{
     io,
@@ -13,8 +13,22 @@ use crate::interfaces::Link;
 /// The UDP port of beacons.
 pub const PORT: u16 = 4746;
 /// The groups that RFC 4727 leaves to private use. No router passes them on.
-const GROUP_V4: Ipv4Addr = Ipv4Addr::new(224, 0, 0, 254);
-const GROUP_V6: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0x114);
+pub const BEACONS: Group = Group {
+    v4: Ipv4Addr::new(224, 0, 0, 254),
+    v6: Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 0x114),
+    port: PORT,
+    hops: 1,
+};
+
+/// Where the hosts of one link meet for some purpose.
+#[derive(Clone, Copy)]
+pub struct Group {
+    pub v4: Ipv4Addr,
+    pub v6: Ipv6Addr,
+    pub port: u16,
+    /// The TTL that its protocol asks for.
+    pub hops: u32,
+}
 
 /// The group on one interface, in one family.
 pub struct Channel {
@@ -25,20 +39,20 @@ pub struct Channel {
 
 impl Channel {
     /// Joins the group on each of these links that can take multicast.
-    pub fn join_all(links: &[Link]) -> Vec<Channel> {
+    pub fn join_all(links: &[Link], group: Group) -> Vec<Channel> {
         let mut links = links.to_vec();
         links.dedup_by_key(|link| (link.index, link.ip.is_ipv4()));
         let join = |link| {
             let failed = |error: &_| tracing::debug!(%error, ?link, "can't look for people here");
-            Channel::join(link).inspect_err(failed).ok()
+            Channel::join(link, group).inspect_err(failed).ok()
         };
         links.into_iter().filter_map(join).collect()
     }
 
-    fn join(link: Link) -> io::Result<Channel> {
+    fn join(link: Link, Group { v4, v6, port, hops }: Group) -> io::Result<Channel> {
         let group: SocketAddr = match link.ip {
-            IpAddr::V4(_) => (GROUP_V4, PORT).into(),
-            IpAddr::V6(_) => SocketAddrV6::new(GROUP_V6, PORT, 0, link.index).into(),
+            IpAddr::V4(_) => (v4, port).into(),
+            IpAddr::V6(_) => SocketAddrV6::new(v6, port, 0, link.index).into(),
         };
         let socket = Socket::new(Domain::for_address(group), Type::DGRAM, None)?;
         // Other nodes on this machine listen too.
@@ -47,15 +61,24 @@ impl Channel {
         // Bound to the group, it hears nothing that was sent to this machine from further away.
         socket.bind(&group.into())?;
         match link.ip {
-            IpAddr::V4(ip) => join_v4(&socket, ip, link.index)?,
-            IpAddr::V6(_) => socket.join_multicast_v6(&GROUP_V6, link.index)?,
+            IpAddr::V4(ip) => {
+                join_v4(&socket, v4, ip, link.index).and(socket.set_multicast_ttl_v4(hops))?
+            }
+            IpAddr::V6(_) => {
+                socket.join_multicast_v6(&v6, link.index).and(socket.set_multicast_hops_v6(hops))?
+            }
         }
         Ok(Channel { link, socket: UdpSocket::from_std(socket.into())?, group })
     }
 
     /// Sends without waiting. A beacon that is lost is followed by another.
     pub fn send(&self, datagram: &[u8]) {
-        if let Err(error) = SockRef::from(&self.socket).send_to(datagram, &self.group.into()) {
+        self.send_to(datagram, self.group);
+    }
+
+    /// The same, to one host or to the group.
+    pub fn send_to(&self, datagram: &[u8], to: SocketAddr) {
+        if let Err(error) = SockRef::from(&self.socket).send_to(datagram, &to.into()) {
             tracing::debug!(%error, link = ?self.link, "could not send a beacon");
         }
     }
@@ -63,8 +86,8 @@ impl Channel {
 
 /// A mesh router has one address on all its radios, so on Linux the interface goes by its number.
 #[cfg(target_os = "linux")]
-fn join_v4(socket: &Socket, ip: Ipv4Addr, index: u32) -> io::Result<()> {
-    socket.join_multicast_v4_n(&GROUP_V4, &socket2::InterfaceIndexOrAddress::Index(index))?;
+fn join_v4(socket: &Socket, group: Ipv4Addr, ip: Ipv4Addr, index: u32) -> io::Result<()> {
+    socket.join_multicast_v4_n(&group, &socket2::InterfaceIndexOrAddress::Index(index))?;
     socket.set_multicast_all_v4(false)?;
     // Kernels before 5.7 keep the first of these for root.
     socket
@@ -74,8 +97,8 @@ fn join_v4(socket: &Socket, ip: Ipv4Addr, index: u32) -> io::Result<()> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn join_v4(socket: &Socket, ip: Ipv4Addr, _: u32) -> io::Result<()> {
-    socket.join_multicast_v4(&GROUP_V4, &ip)?;
+fn join_v4(socket: &Socket, group: Ipv4Addr, ip: Ipv4Addr, _: u32) -> io::Result<()> {
+    socket.join_multicast_v4(&group, &ip)?;
     socket.set_multicast_if_v4(&ip)
 }
 

@@ -241,6 +241,11 @@ pub fn source_for(to: SocketAddr) -> Option<IpAddr> {
     Some(socket.local_addr().ok()?.ip())
 }
 
+/// All of this machine's links, whichever the node's socket is on.
+pub fn all_links() -> Vec<Link> {
+    links_of(netwatcher::list_interfaces().unwrap_or_default(), (Ipv6Addr::UNSPECIFIED, 0).into())
+}
+
 /// Loopback counts only where there is nothing else, for nodes that share a machine.
 fn links_of(interfaces: HashMap<u32, Interface>, listen: SocketAddr) -> Vec<Link> {
     let is_heard = |link: &Link| match listen.ip() {

@@ -5,8 +5,8 @@
 //! See `journal/phone.md`.
 
 pub(crate) mod certificate;
-mod pairings;
-mod server;
+pub(crate) mod pairings;
+pub(crate) mod server;
 
 use std::{
     fs, io,
@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// A small computer has no clock battery. One that says an earlier year has not been set.
-const EARLIEST_YEAR: i32 = 2026;
+pub(crate) const EARLIEST_YEAR: i32 = 2026;
 
 /// Why something was not done.
 #[derive(Debug, thiserror::Error)]
@@ -140,7 +140,7 @@ impl Phones {
 
     /// The server, which answers phones with `router` until it is dropped.
     pub fn server(&self, router: Router) -> impl Future<Output = ()> + use<> {
-        server::run(self.site.subscribe(), router)
+        server::run(self.site.subscribe(), move || router.clone())
     }
 
     /// Where phones were last served, and those that are paired.
@@ -220,7 +220,7 @@ impl Phones {
     }
 
     fn serve_if(&self, is_wanted: bool, saved: &Saved) -> anyhow::Result<()> {
-        let site = Site { address: saved.address, tls: saved.certificates.server_config()? };
+        let site = Site { address: saved.address, tls: Some(saved.certificates.server_config()?) };
         self.site.send_replace(is_wanted.then_some(site));
         Ok(())
     }

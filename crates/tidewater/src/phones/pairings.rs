@@ -64,12 +64,12 @@ impl Pairings {
     }
 }
 
-fn secret() -> String {
+pub fn secret() -> String {
     BASE64URL_NOPAD.encode(&*random_bytes::<24>())
 }
 
 /// Only digests are compared, so the time that a comparison takes says nothing of a secret.
-fn digest(secret: &str) -> String {
+pub fn digest(secret: &str) -> String {
     HEXLOWER.encode(&Sha256::digest(secret))
 }
 

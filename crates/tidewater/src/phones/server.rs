@@ -21,6 +21,7 @@ use hyper_util::{
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{AbortHandle, JoinSet},
@@ -39,8 +40,10 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Marks a request that came through this server, and so from a phone or a stranger.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct OverTheAir {
+    /// The caller's address.
+    pub from: IpAddr,
     is_admitted: Arc<AtomicBool>,
 }
 
@@ -59,25 +62,26 @@ struct Caller {
 
 /// Where to listen, and with which certificate.
 #[derive(Clone)]
-pub(super) struct Site {
+pub(crate) struct Site {
     pub address: SocketAddr,
-    pub tls: Arc<ServerConfig>,
+    /// None for what is public, or stays on this machine.
+    pub tls: Option<Arc<ServerConfig>>,
 }
 
 /// Serves the latest site. Each change ends every connection, an unpaired phone's event stream
 /// among them; the other phones connect again by themselves.
-pub(super) async fn run(mut sites: watch::Receiver<Option<Site>>, router: Router) {
+pub(crate) async fn run(mut sites: watch::Receiver<Option<Site>>, router: impl Fn() -> Router) {
     loop {
         let site = sites.borrow_and_update().clone();
         tokio::select! {
             biased;
             changed = sites.changed() => if changed.is_err() { return },
-            () = serve(site, &router) => {}
+            () = serve(site, router()) => {}
         }
     }
 }
 
-async fn serve(site: Option<Site>, router: &Router) {
+async fn serve(site: Option<Site>, router: Router) {
     let Some(Site { address, tls }) = site else { return pending().await };
     let listener = bind(address).await;
     let mut connections = JoinSet::new();
@@ -92,7 +96,7 @@ async fn serve(site: Option<Site>, router: &Router) {
         let address = from.ip();
         let from_there = callers.iter().filter(|caller| caller.address == address).count();
         if from_there < MAX_CONNECTIONS_EACH && make_room(&mut callers) {
-            let air = OverTheAir::default();
+            let air = OverTheAir { from: address, is_admitted: Arc::default() };
             let task =
                 connections.spawn(converse(stream, tls.clone(), router.clone(), air.clone()));
             callers.push(Caller { address, air, task });
@@ -130,13 +134,22 @@ async fn bind(address: SocketAddr) -> TcpListener {
 
 async fn converse(
     stream: TcpStream,
-    tls: Arc<ServerConfig>,
+    tls: Option<Arc<ServerConfig>>,
     router: Router,
     air: OverTheAir,
 ) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(PATIENCE)).ok()?;
+    let Some(tls) = tls else { return answer(stream, router, air).await };
     let stream = timeout(PATIENCE, TlsAcceptor::from(tls).accept(stream)).await.ok()?.ok()?;
+    answer(stream, router, air).await
+}
+
+async fn answer(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    air: OverTheAir,
+) -> Option<()> {
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
@@ -144,6 +157,7 @@ async fn converse(
             TokioIo::new(stream),
             TowerToHyperService::new(Extension(air).layer(router)),
         )
+        .with_upgrades()
         .await
         .ok()
 }

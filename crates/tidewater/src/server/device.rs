@@ -1,6 +1,6 @@
 //! This computer, as the API sees it.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use futures_util::future::BoxFuture;
 use tidewater_api::{
@@ -11,7 +11,7 @@ use tidewater_api::{
 };
 use tidewater_core::{Identity, IpNet};
 
-use crate::{discovery::Discovery, folder::Folder, interfaces::Interfaces, kit};
+use crate::{discovery::Discovery, folder::Folder, gate::Gate, interfaces::Interfaces, kit};
 
 /// The parts of the program that stand beside the node.
 pub struct Device {
@@ -25,13 +25,21 @@ pub struct Device {
     pub interfaces: Interfaces,
     /// The search for people nearby.
     pub discovery: Discovery,
+    /// Its gate for phones.
+    pub gate: Arc<Gate>,
     /// The app's index.
     pub index: IndexKeeper,
 }
 
 impl Host for Device {
     fn nearby(&self) -> Vec<Nearby> {
-        self.discovery.nearby()
+        let heard = self.discovery.neighbours().into_iter().map(|it| it.listing);
+        let all = std::collections::BTreeMap::from_iter(
+            heard.chain(self.gate.nearby()).map(|it| (it.id, it)),
+        );
+        let mut nearby = Vec::from_iter(all.into_values());
+        nearby.sort_by(|a, b| a.name.cmp(&b.name));
+        nearby
     }
 
     fn is_findable(&self) -> bool {

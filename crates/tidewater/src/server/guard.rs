@@ -57,8 +57,8 @@ pub(super) async fn require_token(
     Ok(next.run(request).await)
 }
 
-/// For the one route that reads a body from someone without a token.
-pub(super) async fn hurry(request: Request, next: Next) -> Result<Response, Problem> {
+/// For the routes that read a body from someone without a token.
+pub(crate) async fn hurry(request: Request, next: Next) -> Result<Response, Problem> {
     tokio::time::timeout(BODY_PATIENCE, next.run(request)).await.map_err(|_| {
         Problem::new(StatusCode::REQUEST_TIMEOUT, "bad_body", "the body did not come; try again")
     })
@@ -67,10 +67,14 @@ pub(super) async fn hurry(request: Request, next: Next) -> Result<Response, Prob
 /// Turns away what another web page made the browser send, and hardens every response.
 pub(super) async fn refuse_other_pages(request: Request, next: Next) -> Response {
     let scheme = request.extensions().get().map_or("http://", |OverTheAir { .. }| "https://");
-    let mut response = match check_source(request.headers(), scheme) {
+    harden(match check_source(request.headers(), scheme) {
         Ok(()) => next.run(request).await,
         Err(problem) => problem.into_response(),
-    };
+    })
+}
+
+/// Gives a response the [`HEADERS`].
+pub(crate) fn harden(mut response: Response) -> Response {
     for (name, value) in HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }

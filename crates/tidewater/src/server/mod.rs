@@ -1,7 +1,8 @@
 //! The API as this program serves it: behind tokens, and with the app's page, pairing and metrics.
 
 pub mod device;
-mod guard;
+pub mod gate;
+pub(crate) mod guard;
 mod metrics;
 pub mod page;
 mod pass;
@@ -29,7 +30,11 @@ const MAX_CODE_BYTES: usize = 1024;
 
 /// All that its OpenAPI document describes.
 pub fn routes() -> Routes {
-    api::routes().merge(phones::routes()).merge(metrics::routes()).merge(tiles::routes())
+    api::routes()
+        .merge(phones::routes())
+        .merge(gate::routes())
+        .merge(metrics::routes())
+        .merge(tiles::routes())
 }
 
 /// The whole server: the routes behind the token of the node at this port, and the page for every other path.
@@ -50,6 +55,7 @@ pub fn router(
         .layer((
             middleware::from_fn(guard::refuse_other_pages),
             Extension(phones),
+            Extension(device.gate.clone()),
             Extension(health),
             Extension(tiles::MapFile(crate::tiles::path_in(device.folder.path()).into())),
         ))

@@ -105,9 +105,9 @@ pub(super) async fn redeem(
     Ok(Json(Token { token: own.redeem(&code)? }))
 }
 
-async fn refuse_phones(request: Request, next: Next) -> Result<Response, Problem> {
+pub(super) async fn refuse_phones(request: Request, next: Next) -> Result<Response, Problem> {
     if request.extensions().get::<OverTheAir>().is_some() {
-        let advice = "phones are paired and unpaired at the node's own command line";
+        let advice = "phones are paired, unpaired and enrolled at the node's own command line";
         return Err(Problem::new(StatusCode::FORBIDDEN, "not_from_a_phone", advice));
     }
     Ok(next.run(request).await)

@@ -133,6 +133,27 @@ pub fn knock(to: PersonId, index: Index, length: usize) -> Vec<u8> {
     padded([&head, &opening_mac(to, &head)[..KNOCK_TAG_BYTES]].concat(), length)
 }
 
+/// Shows whether there is a node at an address, whosever it is: a sealed datagram of no session draws an *unknown*.
+#[derive(Clone, Copy, Debug)]
+pub struct Challenge(Index);
+
+impl Challenge {
+    /// From three random bytes.
+    pub fn new([a, b, c]: [u8; 3]) -> Challenge {
+        Challenge(Index([a.max(16), b, c]))
+    }
+
+    /// What to send.
+    pub fn datagram(self) -> Vec<u8> {
+        padded(self.0.0.to_vec(), OVERHEAD_BYTES)
+    }
+
+    /// Whether this is what a node answers.
+    pub fn is_met_by(self, reply: &[u8]) -> bool {
+        matches!(take_held(reply).0, [3 | 0x0b, index @ ..] if index == self.0.0)
+    }
+}
+
 /// A knock with no padding.
 pub const KNOCK_BYTES: usize = 4 + KNOCK_TAG_BYTES;
 /// A knock of this length has room for a site in its echo.

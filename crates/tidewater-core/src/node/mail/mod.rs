@@ -119,11 +119,23 @@ impl Node {
 
     /// Has this node leave its mail with the owner of this card, and fetch it there.
     pub fn use_carrier(&mut self, now: Now, card: &str) -> Result<PersonId, Error> {
+        self.take_carrier(now, card, true)
+    }
+
+    /// The same for one that the device has come upon, as a phone does at a gate. It gives way to later ones.
+    pub fn meet_carrier(&mut self, now: Now, card: &str) -> Result<(), Error> {
+        let person = Card::from_text(card)?.profile.person;
+        if !self.consent.blocked().contains(&person) && !self.cx.organisation.is_revoked(person) {
+            self.take_carrier(now, card, false)?;
+        }
+        Ok(())
+    }
+
+    fn take_carrier(&mut self, now: Now, card: &str, is_named: bool) -> Result<PersonId, Error> {
         self.cx.set_time(now);
         let card = Card::from_text(card)?;
         (card.profile.person != self.cx.me).then_some(()).ok_or(Error::OwnCarrier)?;
-        self.post
-            .meet(&mut self.cx, Acquaintance { profile: card.profile.clone(), is_named: true })?;
+        self.post.meet(&mut self.cx, Acquaintance { profile: card.profile.clone(), is_named })?;
         self.cx.emit(Output::Card(&card));
         Ok(card.profile.person)
     }

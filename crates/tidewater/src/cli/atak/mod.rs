@@ -17,8 +17,8 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{handout, lookup, map, output::Output};
-use crate::{api::map::spots::Spot, client::Client, folder::Folder};
+use super::{lookup, map, output::Output};
+use crate::{api::map::spots::Spot, client::Client, folder::Folder, handout};
 
 /// TAK's own for TLS.
 const PORT: u16 = 8089;

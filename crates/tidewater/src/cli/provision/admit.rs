@@ -8,13 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tidewater_core::{
-    GroupId, PersonId,
+    PersonId,
     api::{Group, Standing},
 };
 
-use super::{plan::Plan, roster::key, some_of};
+use super::plan::Plan;
 use crate::{
     api::{
         groups::{Cards, Created, Newcomers},
@@ -25,21 +25,10 @@ use crate::{
         register::{Register, read_csv, write_csv},
     },
     client::Client,
+    roster::{Join, key, some_of},
 };
 
 pub const FILE: &str = "joins.csv";
-
-/// One person whom one group is to gain.
-#[derive(Serialize, Deserialize)]
-struct Join {
-    group: String,
-    /// If the register has it.
-    group_id: Option<GroupId>,
-    /// Whether they are the first in a new group of which nobody is a newcomer, and so found it.
-    founds: bool,
-    name: String,
-    card: String,
-}
 
 /// What became of one group's joins.
 #[derive(Default, Serialize)]

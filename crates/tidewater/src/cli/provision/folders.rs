@@ -20,10 +20,7 @@ use tidewater_core::{
     organisation::notice::{Enrolment, Signatory},
 };
 
-use super::{
-    plan::Plan,
-    roster::{Person, key},
-};
+use super::plan::Plan;
 use crate::{
     cli::{
         charter,
@@ -33,6 +30,7 @@ use crate::{
     folder::{Folder, write_private},
     identity::Secret,
     kit::{self, KitGroup},
+    roster::{Person, key},
 };
 
 /// As many contacts as a node keeps.
@@ -98,7 +96,7 @@ pub fn make(
 
 /// Makes someone's folder, identity and card.
 fn begin(path: &Path, person: &Person, signatory: Option<&Signatory>) -> Result<(Recipe, Entry)> {
-    let Person { name, role, is_officer, address, site, groups } = person.clone();
+    let Person { name, role, is_officer, address, site, groups, .. } = person.clone();
     let (folder, secret) = (Folder::at(path), Secret::generate());
     secret.save(&folder.identity(), None)?;
     let keys = [("advertise", address.map(|it| it.to_string())), ("site", site)];

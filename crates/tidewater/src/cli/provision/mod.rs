@@ -1,27 +1,22 @@
 //! `tidewater provision`: a data folder for each person on a roster, ready to copy to a device.
 //!
-//! [`sheet`] reads the cells, [`headings`] and [`roster`] what they mean, [`plan`] what of that is new,
+//! [`plan`] says what of the [`Roster`] is new,
 //! and [`folders`] makes it. With an organisation's [charter](super::charter), each is enrolled too.
 //! A later kit extends the earlier ones, and leaves to [`admit`] what only a member can do.
 
 pub mod admit;
 mod folders;
-mod headings;
-mod hidden;
 mod plan;
-mod roster;
-mod sheet;
 
 use std::{
     collections::BTreeMap,
-    fmt::{Display, Write},
+    fmt::Write,
     fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use plan::Plan;
-use roster::{Person, Roster};
 use serde::Serialize;
 use tidewater_core::{PersonId, organisation::notice::Signatory};
 
@@ -31,10 +26,11 @@ use super::{
     output::Output,
     register::{Founded, Register, write_csv},
 };
-use crate::{folder::create_private_dir, identity::Passphrase};
-
-/// How many a sentence names.
-const MOST_NAMED: usize = 12;
+use crate::{
+    folder::create_private_dir,
+    identity::Passphrase,
+    roster::{Person, Roster, sheet, some_of},
+};
 
 /// What was made, or in a preview would be.
 #[derive(Serialize)]
@@ -66,7 +62,7 @@ struct PlannedGroup {
 pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     let read = || {
         let tables = sheet::read(&fs::read(&args.roster)?, args.encoding)?;
-        Roster::read(&tables, args.sheet.as_deref())
+        Roster::read(&tables, args.sheet.as_deref()).map(Roster::without_phones)
     };
     let roster =
         read().with_context(|| format!("nothing was made from {}", args.roster.display()))?;
@@ -171,7 +167,7 @@ fn preview(plan: &Plan, register: &Register, out: Output) -> Result<()> {
     Outcome::of(plan, register, plan.newcomers.clone(), groups.collect()).show(out, |planned| {
         let mut text =
             format!("Nothing is written. This would make {} data folders:", planned.people.len());
-        for Person { name, address, site, role, is_officer, groups } in &planned.people {
+        for Person { name, address, site, role, is_officer, groups, .. } in &planned.people {
             let office = is_officer.then(|| "OFFICER".to_owned());
             let more = [office, Some(role.clone()), site.clone(), address.map(|it| it.to_string())];
             let more = more.into_iter().flatten().filter(|it| !it.is_empty());
@@ -256,15 +252,5 @@ impl<P: Serialize, G: Serialize> Outcome<P, G> {
         out.show(self, words)?;
         notes.iter().for_each(|note| out.note(note));
         Ok(())
-    }
-}
-
-/// The first few, and how many more there are.
-fn some_of<T: Display>(all: impl IntoIterator<Item = T>) -> String {
-    let mut all = all.into_iter();
-    let named = Vec::from_iter(all.by_ref().take(MOST_NAMED).map(|it| it.to_string())).join(", ");
-    match all.count() {
-        0 => named,
-        more => format!("{named} and {more} more"),
     }
 }

@@ -4,13 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, ensure};
 
-use super::{
-    roster::{Person, Roster, key},
-    some_of,
-};
 use crate::{
     cli::register::{Entry, Register},
     names::likeness,
+    roster::{Person, Roster, key, some_of},
 };
 
 #[derive(Default)]

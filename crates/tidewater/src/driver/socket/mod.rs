@@ -70,6 +70,12 @@ impl Socket {
         })
     }
 
+    /// Gives it less room than a node's own has, in each direction.
+    pub fn shrink_to(&self, bytes: usize) -> io::Result<()> {
+        let socket = SockRef::from(&self.inner);
+        socket.set_recv_buffer_size(bytes).and(socket.set_send_buffer_size(bytes))
+    }
+
     /// Goes by these links from now on.
     pub fn follow(&mut self, links: watch::Receiver<Vec<Link>>) {
         self.links = links;

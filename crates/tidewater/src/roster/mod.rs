@@ -1,20 +1,29 @@
 //! Who is on a roster, and in which groups. It finds every mistake at once, each by its row.
+//!
+//! [`sheet`] reads the cells, and [`headings`] says what each column is for.
+
+mod headings;
+mod hidden;
+pub mod sheet;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    fmt::Display,
     net::SocketAddr,
 };
 
 use anyhow::{Result, bail, ensure};
-use serde::Serialize;
-use tidewater_core::api::{self, MAX_MEMBERS, MAX_NAME_CHARACTERS};
+use headings::{Headings, Kind};
+use serde::{Deserialize, Serialize};
+use sheet::{Row, Table};
+use tidewater_core::{
+    GroupId,
+    api::{self, MAX_MEMBERS, MAX_NAME_CHARACTERS},
+};
 use unicode_normalization::UnicodeNormalization;
 
-use super::{
-    headings::{Headings, Kind},
-    sheet::{Row, Table},
-    some_of,
-};
+/// How many a sentence names.
+const MOST_NAMED: usize = 12;
 
 const SWALLOWED: &str = "a quotation mark is not closed, and hides the rows after it; if that is \
                          one cell of several lines, put it on one, or give the workbook itself";
@@ -32,6 +41,9 @@ pub struct Person {
     pub site: Option<String>,
     pub role: String,
     pub is_officer: bool,
+    /// Whether they are enrolled at a desk, and get no folder.
+    #[serde(skip)]
+    pub has_only_phone: bool,
     /// Each as it was first spelled.
     pub groups: BTreeSet<String>,
 }
@@ -42,6 +54,18 @@ pub struct Roster {
     pub people: Vec<Person>,
     /// What was not read as it stands, or may not be meant.
     pub notes: Vec<String>,
+}
+
+/// One person whom one group is to gain.
+#[derive(Serialize, Deserialize)]
+pub struct Join {
+    pub group: String,
+    /// If the register has it.
+    pub group_id: Option<GroupId>,
+    /// Whether they are the first in a new group of which nobody is a newcomer, and so found it.
+    pub founds: bool,
+    pub name: String,
+    pub card: String,
 }
 
 /// The same for names that differ only in capitals, in spaces, or in characters that can't be seen.
@@ -62,6 +86,16 @@ impl Roster {
         rows.iter().for_each(|row| reader.take(row));
         reader.roster.notes.extend(table.may_hide_rows.then(|| MAY_HIDE_ROWS.to_owned()));
         reader.finish()
+    }
+
+    /// Only those who get a folder.
+    pub fn without_phones(mut self) -> Roster {
+        let names = some_of(self.people.extract_if(.., |it| it.has_only_phone).map(|it| it.name));
+        if !names.is_empty() {
+            self.notes
+                .push(format!("With only a phone, so left to `tidewater desk enrol`: {names}."));
+        }
+        self
     }
 }
 
@@ -163,6 +197,9 @@ impl<'a> Reader<'a> {
         let person = self.person(row);
         let address = person.address;
         let place = self.enter(row, person);
+        if let Person { is_officer: true, has_only_phone: true, .. } = self.roster.people[place] {
+            self.mistake(row, "a desk can't make an officer; write no for Officer, and once they have enrolled use `tidewater charter DIR certify`");
+        }
         if let Some(address) = address
             && let (first, owner) = *self.addresses.entry(address).or_insert((row.number, place))
             && owner != place
@@ -187,7 +224,12 @@ impl<'a> Reader<'a> {
         Person {
             name,
             role,
-            is_officer: self.checked(row, read_yes(headings.cell(row, Kind::Officer))),
+            is_officer: self
+                .checked(row, read_yes(headings.cell(row, Kind::Officer), "this is an officer")),
+            has_only_phone: self.checked(
+                row,
+                read_yes(headings.cell(row, Kind::PhoneOnly), "they have only a phone"),
+            ),
             address: self.checked(row, cell(Kind::Address).map(read_address).transpose()),
             site: cell(Kind::Site).map(str::to_owned),
             groups: BTreeSet::new(),
@@ -234,6 +276,7 @@ impl<'a> Reader<'a> {
         known.address = known.address.or(person.address);
         known.site = known.site.take().or(person.site);
         known.is_officer |= person.is_officer;
+        known.has_only_phone |= person.has_only_phone;
         if known.role.is_empty() {
             known.role = person.role;
         }
@@ -291,11 +334,11 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn read_yes(text: &str) -> Result<bool, String> {
+fn read_yes(text: &str, matter: &str) -> Result<bool, String> {
     match &*text.to_lowercase() {
         "yes" | "y" | "sí" | "si" | "true" | "x" | "1" => Ok(true),
         "no" | "n" | "false" | "0" | "" => Ok(false),
-        _ => Err(format!("{text:?} does not say whether this is an officer; write yes or no")),
+        _ => Err(format!("{text:?} does not say whether {matter}; write yes or no")),
     }
 }
 
@@ -319,6 +362,22 @@ fn check_name(name: &str) -> Result<(), String> {
         format!("{name:?} is no name; one needs 1 to {MAX_NAME_CHARACTERS} characters, on one line")
     };
     fits.then_some(()).ok_or_else(mistake)
+}
+
+/// The first few, and how many more there are.
+pub fn some_of<T: Display>(all: impl IntoIterator<Item = T>) -> String {
+    let mut all = all.into_iter();
+    let named = Vec::from_iter(all.by_ref().take(MOST_NAMED).map(|it| it.to_string())).join(", ");
+    match all.count() {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
+
+pub fn to_csv<T: Serialize>(rows: impl IntoIterator<Item = T>) -> Result<Vec<u8>> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    rows.into_iter().try_for_each(|row| writer.serialize(row))?;
+    Ok(writer.into_inner()?)
 }
 
 #[cfg(test)]

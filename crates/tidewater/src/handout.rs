@@ -1,5 +1,5 @@
 //! Hands public files to a device that has no reason to trust this one yet, over plain HTTP and
-//! only while a command runs. The device checks what it got against a digest on this screen.
+//! only while a command runs or a desk is open. The device checks what it got against a digest on this screen.
 
 use std::{
     net::{IpAddr, SocketAddr, TcpListener},
@@ -49,14 +49,8 @@ pub struct File {
     pub bytes: Bytes,
 }
 
-/// Serves `body` as a page in the browser's language, and the files beside it, until the process
-/// ends. Gives the link.
-pub fn serve(ip: IpAddr, body: impl Fn(&Pages) -> String, files: Vec<File>) -> Result<String> {
-    let listener = TcpListener::bind((ip, PORT)).or_else(|_| TcpListener::bind((ip, 0)));
-    let listener = listener.with_context(|| format!("{ip} is not an address of this machine"))?;
-    listener.set_nonblocking(true)?;
-    let link = format!("http://{}/", listener.local_addr()?);
-
+/// `body` as a page in the browser's language, and the files beside it.
+pub fn site(body: impl Fn(&Pages) -> String, files: Vec<File>) -> Router {
     let frame = include_str!("handout/frame.html");
     let pages =
         LANGUAGES.map(|it| frame.replace("{language}", it.language).replace("{body}", &body(&it)));
@@ -70,6 +64,23 @@ pub fn serve(ip: IpAddr, body: impl Fn(&Pages) -> String, files: Vec<File>) -> R
         let file = ([(header::CONTENT_TYPE, content_type)], bytes);
         router = router.route(&format!("/{name}"), get(file));
     }
+    router
+}
+
+/// The site from which a phone installs an authority's certificate.
+pub fn of_certificate(der: Vec<u8>) -> Router {
+    let content_type = "application/x-x509-ca-cert";
+    let file = File { name: "tidewater.crt".into(), content_type, bytes: der.into() };
+    site(|pages| pages.trust.to_owned(), vec![file])
+}
+
+/// Serves a site until the process ends. Gives the link.
+pub fn serve(ip: IpAddr, router: Router) -> Result<String> {
+    let listener = TcpListener::bind((ip, PORT)).or_else(|_| TcpListener::bind((ip, 0)));
+    let listener = listener.with_context(|| format!("{ip} is not an address of this machine"))?;
+    listener.set_nonblocking(true)?;
+    let link = format!("http://{}/", listener.local_addr()?);
+
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let server = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await };
     thread::spawn(move || runtime.block_on(server));

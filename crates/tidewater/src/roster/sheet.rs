@@ -67,6 +67,12 @@ pub fn read(bytes: &[u8], encoding: Option<&'static Encoding>) -> Result<Vec<Tab
     Ok(DELIMITERS.map(table).into())
 }
 
+/// The code page of this name.
+pub fn encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("no code page has that name; try one like windows-1252, shift_jis or utf-16le")
+}
+
 /// A byte order mark overrules `encoding`. Nothing is guessed, since a wrong name would be signed.
 fn decode(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
     let (text, encoding, is_malformed) = encoding.decode(bytes);

@@ -10,6 +10,7 @@ pub enum Kind {
     Site,
     Role,
     Officer,
+    PhoneOnly,
 }
 
 pub struct Headings {
@@ -53,7 +54,9 @@ impl Headings {
             );
             texts.push(if is_blank { upper.cell(at) } else { lower.cell(at) }.to_owned());
         }
-        for kind in [Kind::Name, Kind::Address, Kind::Site, Kind::Role, Kind::Officer] {
+        for kind in
+            [Kind::Name, Kind::Address, Kind::Site, Kind::Role, Kind::Officer, Kind::PhoneOnly]
+        {
             // "Name" goes before "Name (next of kin)", wherever they are.
             let columns = Vec::from_iter((0..kinds.len()).filter(|&at| kinds[at] == Some(kind)));
             let best = columns.iter().min_by_key(|&&at| texts[at].contains(['(', '[']));
@@ -117,6 +120,7 @@ fn kind_of(heading: &str) -> Option<Kind> {
         "site" => Kind::Site,
         "role" => Kind::Role,
         "officer" => Kind::Officer,
+        "phone only" | "phone-only" => Kind::PhoneOnly,
         _ => {
             let numbered = word.trim_end_matches(|c: char| c.is_ascii_digit());
             let stem =

@@ -1,10 +1,9 @@
 use encoding_rs::{Encoding, WINDOWS_1252};
 
 use super::*;
-use crate::cli::provision::sheet;
 
-const WORKBOOK: &[u8] = include_bytes!("../../../../tests/rosters/team.xlsx");
-const SHIFTS: &[u8] = include_bytes!("../../../../tests/rosters/shifts.ods");
+const WORKBOOK: &[u8] = include_bytes!("../../tests/rosters/team.xlsx");
+const SHIFTS: &[u8] = include_bytes!("../../tests/rosters/shifts.ods");
 
 fn read_as(
     file: &[u8],
@@ -131,8 +130,8 @@ fn a_workbook_is_read_with_its_titles_merged_cells_and_other_sheets() {
 
 #[test]
 fn a_hidden_row_of_a_workbook_is_passed_over_with_a_note() {
-    let xlsx = read(include_bytes!("../../../../tests/rosters/hidden-row.xlsx"));
-    let ods = read(include_bytes!("../../../../tests/rosters/hidden-rows.ods"));
+    let xlsx = read(include_bytes!("../../tests/rosters/hidden-row.xlsx"));
+    let ods = read(include_bytes!("../../tests/rosters/hidden-rows.ods"));
     for (roster, rows) in [(xlsx, "row 3"), (ods, "rows 4, 6")] {
         assert_eq!(listed(&roster), ["Ana: All"]);
         assert_eq!(roster.notes, [format!("Passed over, as hidden or filtered out: {rows}.")]);

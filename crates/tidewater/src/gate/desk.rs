@@ -1,0 +1,329 @@
+//! Enrolment. Whoever runs the desk says who is next, and shows them a code. Their phone comes with it three times:
+//! to show its owner what it is for, with its card to be certified, and with its new card to be added.
+//!
+//! Each step is safe to repeat. The desk never has a phone's secret key.
+
+use std::{collections::VecDeque, time::Instant};
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tidewater_api::{Problem, admission::Admission};
+use tidewater_core::{
+    GroupId, Node, Now, PersonId,
+    api::{self, Error, Standing},
+    read_card,
+};
+use utoipa::ToSchema;
+
+use super::Gate;
+use crate::{
+    driver::unsleeping_now,
+    phones::{
+        CODE_LIFETIME,
+        pairings::{digest, secret},
+    },
+    roster::{Join, Roster, key},
+};
+
+const FILE: &str = "desk";
+/// The codes that are good at one time: a queue of people, each of whom takes some minutes.
+const MOST_OFFERS: usize = 64;
+
+/// Someone to enrol.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Recruit {
+    /// Their name.
+    pub name: String,
+    /// What they do. Only an organisation shows it.
+    #[serde(default)]
+    pub role: String,
+    /// Their groups, each by its name or its ID.
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// Those of them that the desk is to found, unless it has done so before.
+    #[serde(default)]
+    pub founds: Vec<String>,
+    /// The revoked key that their phone replaces. Its groups then confirm the new one.
+    #[serde(default)]
+    pub replaces: Option<PersonId>,
+    /// Whether to go on although a device has that name already.
+    #[serde(default)]
+    pub again: bool,
+}
+
+/// One of a recruit's groups.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Placing {
+    /// Its name.
+    pub name: String,
+    /// Its ID, if the desk's node is in it.
+    pub id: Option<GroupId>,
+    /// Whether the desk can't add to it, so that a member has to.
+    pub is_left: bool,
+}
+
+/// A code for one phone.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Offered {
+    /// What the enrolment will be listed with.
+    pub offer: String,
+    /// It works for one phone, within ten minutes. Whoever uses it gets this name and these groups.
+    pub link: String,
+    /// Those groups.
+    pub groups: Vec<Placing>,
+}
+
+/// A phone that this desk has enrolled.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Enrolled {
+    /// Which code it came with.
+    pub offer: String,
+    /// Its key.
+    pub id: PersonId,
+    /// Its owner.
+    pub name: String,
+    /// Its card.
+    pub card: String,
+    /// Its groups.
+    pub groups: Vec<Placing>,
+    /// Whether it has come back to be added. Until then it has only its name.
+    pub is_done: bool,
+}
+
+/// What a phone sends.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Application {
+    code: String,
+    card: Option<String>,
+    /// Whether it has taken its admission, so that this card is the one for its groups.
+    #[serde(default)]
+    is_admitted: bool,
+}
+
+/// What it gets.
+#[derive(Serialize)]
+pub(super) struct Welcome {
+    name: String,
+    organisation: Option<String>,
+    groups: Vec<Placing>,
+    /// Once it has shown a card.
+    admission: Option<Admission>,
+}
+
+pub(super) type Offers = VecDeque<Offer>;
+
+pub(super) struct Offer {
+    digest: String,
+    until: Instant,
+    recruit: Recruit,
+    groups: Vec<Placing>,
+    /// The one phone that has used it.
+    taken: Option<(PersonId, Admission)>,
+}
+
+impl Recruit {
+    /// Those on a roster who have only a phone. No kit founds a group that has only such people.
+    pub(crate) fn all_on(roster: &Roster) -> Vec<Recruit> {
+        let in_kits = roster.people.iter().filter(|it| !it.has_only_phone);
+        let in_kits = std::collections::BTreeSet::from_iter(in_kits.flat_map(|it| &it.groups));
+        let people = roster.people.iter().filter(|it| it.has_only_phone);
+        Vec::from_iter(people.map(|it| Recruit {
+            name: it.name.clone(),
+            role: it.role.clone(),
+            groups: it.groups.iter().cloned().collect(),
+            founds: it.groups.iter().filter(|it| !in_kits.contains(it)).cloned().collect(),
+            ..Recruit::default()
+        }))
+    }
+}
+
+impl Gate {
+    /// Those whom this desk has enrolled, the latest last.
+    pub fn enrolled(&self) -> Result<Vec<Enrolled>, Problem> {
+        let read = crate::sealed::load(&self.path(FILE), &self.identity, FILE);
+        Ok(read.map_err(super::Refusal::Failed)?.unwrap_or_default())
+    }
+
+    /// The seats that it has left to members of those groups.
+    pub(crate) fn joins(&self) -> Result<Vec<Join>, Problem> {
+        let mut joins = Vec::new();
+        for Enrolled { name, card, groups, .. } in self.enrolled()?.iter().filter(|it| it.is_done) {
+            joins.extend(groups.iter().filter(|it| it.is_left).map(|group| Join {
+                group: group.name.clone(),
+                group_id: group.id,
+                founds: false,
+                name: name.clone(),
+                card: card.clone(),
+            }));
+        }
+        Ok(joins)
+    }
+
+    /// Makes the code for one person's phone.
+    pub async fn offer(&self, recruit: Recruit) -> Result<Offered, Problem> {
+        let closed = || conflict("desk_closed", "the desk is closed; use `tidewater desk open`");
+        let desk = self.status().desk.ok_or_else(closed)?;
+        api::check_name(&recruit.name)?;
+        let role = Some(&recruit.role).filter(|it| !it.is_empty());
+        recruit.groups.iter().chain(role).try_for_each(|it| api::check_name(it))?;
+        let (enrolled, asked) = (self.enrolled()?, recruit.clone());
+        let plan = move |node: &Node, now| {
+            Ok(check(node, &asked, &enrolled).and_then(|()| place(node, now, &asked, &enrolled)))
+        };
+        let groups = self.camp.node.read(plan).await??;
+
+        let (code, until) = (secret(), unsleeping_now() + CODE_LIFETIME);
+        let mut offers = self.offers.lock().await;
+        // An earlier code for them may have been seen by someone else.
+        offers.retain(|it| key(&it.recruit.name) != key(&recruit.name));
+        offers.push_front(Offer {
+            digest: digest(&code),
+            until,
+            recruit,
+            groups: groups.clone(),
+            taken: None,
+        });
+        offers.truncate(MOST_OFFERS);
+        Ok(Offered { offer: digest(&code), link: format!("{}#enrol={code}", desk.link), groups })
+    }
+
+    pub(super) async fn on_application(
+        &self,
+        application: Application,
+    ) -> Result<Welcome, Problem> {
+        let (mut offers, code) = (self.offers.lock().await, digest(&application.code));
+        let Some(offer) =
+            offers.iter_mut().find(|it| it.digest == code && unsleeping_now() < it.until)
+        else {
+            let advice = "this code is too old, or is another desk's; ask the desk for a new one";
+            return Err(Problem::new(StatusCode::FORBIDDEN, "bad_desk_code", advice));
+        };
+        let mut admission = None;
+        if let Some(card) = application.card {
+            let (id, is_done) = (read_card(&card)?.id, application.is_admitted);
+            if offer.taken.is_none() {
+                offer.taken = Some((id, self.admit(offer, card.clone()).await?));
+            }
+            let Some((_, given)) = offer.taken.clone().filter(|it| it.0 == id) else {
+                let advice = "another phone has used this code; tell the desk at once";
+                return Err(Problem::new(StatusCode::FORBIDDEN, "desk_code_taken", advice));
+            };
+            admission = Some(given);
+            if is_done {
+                offer.groups = self.add(offer.groups.clone(), card.clone()).await?;
+            }
+            let (name, groups, mut all) =
+                (offer.recruit.name.clone(), offer.groups.clone(), self.enrolled()?);
+            all.retain(|it| it.offer != code);
+            all.push(Enrolled { offer: code, id, name, card, groups, is_done });
+            self.write(FILE, &all)?;
+        }
+        let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
+        let (name, groups) = (offer.recruit.name.clone(), offer.groups.clone());
+        Ok(Welcome { name, organisation: organisation.map(|it| it.name), groups, admission })
+    }
+
+    /// Certifies a card, and founds the groups that are new. Someone ahead in the queue may have founded them.
+    async fn admit(&self, offer: &mut Offer, card: String) -> Result<Admission, Problem> {
+        let (recruit, enrolled) = (offer.recruit.clone(), self.enrolled()?);
+        let act = move |node: &mut Node, now| {
+            let mut groups = place(node, now, &recruit, &enrolled)?;
+            let Recruit { name, role, replaces, .. } = recruit;
+            let enrolment =
+                node.organisation().map(|_| node.certify(now, &card, (&name, &role), replaces));
+            let enrolment = enrolment.transpose()?;
+            for new in groups.iter_mut().filter(|it| it.id.is_none() && !it.is_left) {
+                new.id = Some(node.create_group(now, &new.name)?);
+            }
+            let ids = groups.iter().filter_map(|it| it.id).collect();
+            Ok::<_, Problem>((Admission { name, enrolment, groups: ids }, groups))
+        };
+        let admission;
+        (admission, offer.groups) =
+            self.camp.node.command(|node, now| Ok(act(node, now))).await??;
+        Ok(admission)
+    }
+
+    async fn add(&self, mut groups: Vec<Placing>, card: String) -> Result<Vec<Placing>, Problem> {
+        let act = move |node: &mut Node, now| {
+            let (person, cards) = (read_card(&card)?.id, [card]);
+            for group in &mut groups {
+                let Some(id) = group.id else { continue };
+                let after = node.admit(now, id, &cards).and_then(|_| node.group(now, id));
+                group.is_left = !after.is_ok_and(|it| it.members.iter().any(|it| it.id == person));
+            }
+            Ok(groups)
+        };
+        Ok(self.camp.node.command(act).await?)
+    }
+}
+
+/// What would fail once the phone has come is refused before it is shown a code.
+fn check(node: &Node, recruit: &Recruit, enrolled: &[Enrolled]) -> Result<(), Problem> {
+    let organisation = node.organisation();
+    if organisation.as_ref().is_some_and(|it| it.verified.as_ref().is_none_or(|it| !it.is_officer))
+    {
+        return Err(Error::NotAnOfficer.into());
+    }
+    let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
+    if recruit.replaces.is_some_and(|it| !is_lost(it)) {
+        return Err(Error::NotLost.into());
+    }
+    let (colleagues, name) = (node.colleagues(), key(&recruit.name));
+    let known = colleagues.iter().map(|it| (it.id, &it.name));
+    let mut known = known.chain(enrolled.iter().map(|it| (it.id, &it.name)));
+    match known.find(|it| !recruit.again && key(it.1) == name && !is_lost(it.0)) {
+        Some((id, name)) => Err(conflict(
+            "name_taken",
+            format!(
+                "the device {:.8} is called {name} already. If it is lost, report that first; \
+                 for another person choose another name; to go on all the same, give --again",
+                id.to_string()
+            ),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Finds a recruit's groups among the node's. A request is never meant, since anyone can give one any name.
+fn place(
+    node: &Node,
+    now: Now,
+    recruit: &Recruit,
+    enrolled: &[Enrolled],
+) -> Result<Vec<Placing>, Problem> {
+    let own = node.groups().into_iter().filter_map(|id| node.group(now, id).ok());
+    let own = Vec::from_iter(own.filter(|it| !it.is_request && it.standing != Standing::Out));
+    let find = |typed: &String| {
+        let is_meant =
+            |it: &&api::Group| typed.parse().ok() == Some(it.id) || key(&it.name) == key(typed);
+        match Vec::from_iter(own.iter().filter(is_meant))[..] {
+            [group] => {
+                let admins = &group.authority.admins;
+                let is_left = !admins.is_empty() && !admins.contains(&node.id());
+                Ok(Placing { name: group.name.clone(), id: Some(group.id), is_left })
+            }
+            [] if typed.parse::<GroupId>().is_ok() => Err(Error::UnknownGroup.into()),
+            [] => {
+                // The desk may have left a group that it founded.
+                let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
+                let id = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
+                let is_left = id.is_some() || !recruit.founds.contains(typed);
+                Ok(Placing { name: typed.clone(), id, is_left })
+            }
+            _ => Err(conflict(
+                "ambiguous_group",
+                format!(
+                    "this node is in several groups called {typed}; rename one, or give its ID"
+                ),
+            )),
+        }
+    };
+    recruit.groups.iter().map(find).collect()
+}
+
+fn conflict(code: &str, advice: impl ToString) -> Problem {
+    Problem::new(StatusCode::CONFLICT, code, advice)
+}

@@ -1,0 +1,44 @@
+//! Small files in the data folder that are sealed under the identity, as the store is.
+
+use std::{fs, io::ErrorKind, path::Path};
+
+use anyhow::{Context, Result};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce, aead::Aead};
+use serde::{Serialize, de::DeserializeOwned};
+use tidewater_core::Identity;
+use zeroize::Zeroizing;
+
+use crate::{folder::write_private, random::random_bytes};
+
+const NONCE_BYTES: usize = 24;
+
+/// Writes one, under a key for this `purpose` alone.
+pub fn save(path: &Path, identity: &Identity, purpose: &str, value: &impl Serialize) -> Result<()> {
+    let (nonce, plain) =
+        (random_bytes::<NONCE_BYTES>(), Zeroizing::new(serde_json::to_vec(value)?));
+    let sealed = cipher(identity, purpose).encrypt(&XNonce::from(*nonce), &plain[..]);
+    write_private(path, &[&nonce[..], &sealed.ok().context("too much to seal")?].concat())
+}
+
+/// Reads one, if it is there.
+pub fn load<T: DeserializeOwned>(
+    path: &Path,
+    identity: &Identity,
+    purpose: &str,
+) -> Result<Option<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        read => read.with_context(|| format!("can't read {}", path.display()))?,
+    };
+    let open = || {
+        let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
+        let plain = cipher(identity, purpose).decrypt(&XNonce::from(*nonce), sealed).ok()?;
+        serde_json::from_slice(&plain).ok()
+    };
+    open()
+        .with_context(|| format!("{} is damaged, or another identity's; delete it", path.display()))
+}
+
+fn cipher(identity: &Identity, purpose: &str) -> XChaCha20Poly1305 {
+    XChaCha20Poly1305::new(&(*identity.derive_key(purpose)).into())
+}

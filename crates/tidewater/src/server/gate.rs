@@ -1,0 +1,192 @@
+//! Routes that open and close the gate and the desk, and enrol people there. No paired phone may use them.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use axum::{
+    Extension,
+    body::Bytes,
+    extract::{DefaultBodyLimit, rejection::BytesRejection},
+    http::{StatusCode, header},
+    middleware,
+    response::IntoResponse,
+};
+use serde::{Deserialize, Serialize};
+use tidewater_api::{files::Binary, route};
+use tokio::task::spawn_blocking;
+use utoipa::{IntoParams, ToSchema};
+
+use super::phones::refuse_phones;
+use crate::{
+    api::{Json, Problem, Query, Reply, Routes},
+    driver::CallError,
+    gate::{
+        Gate, GateStatus,
+        desk::{Enrolled, Offered, Recruit},
+    },
+    roster::{self, Roster, sheet},
+};
+
+/// A workbook of 12,000 people, with many columns and a logo.
+const MOST_ROSTER_BYTES: usize = 32 << 20;
+
+type Own = Extension<Arc<Gate>>;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .with(route!(read_roster))
+        .map(|handlers| handlers.layer(DefaultBodyLimit::max(MOST_ROSTER_BYTES)))
+        .with(route!(gate_status, open_gate, close_gate))
+        .with(route!(gate_key))
+        .with(route!(open_desk, close_desk))
+        .with(route!(renew_desk))
+        .with(route!(list_enrolled, offer_enrolment))
+        .with(route!(left_joins))
+        .map(|handlers| handlers.route_layer(middleware::from_fn(refuse_phones)))
+}
+
+/// How to open a gate.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct GateSettings {
+    /// From a desk's `GET /v1/gate/key`. Without it, the one that this node has.
+    pub key: Option<String>,
+    /// Where to listen. Without it, as before, or at the desk's port on every IPv4 address.
+    #[schema(value_type = Option<String>)]
+    pub address: Option<SocketAddr>,
+}
+
+/// How to open a desk.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DeskSettings {
+    /// Where to listen. Without it, as before, or at port 4751 on every IPv4 address.
+    #[schema(value_type = Option<String>)]
+    pub address: Option<SocketAddr>,
+    /// Without TLS, for a trial in this machine's own browser. It needs a loopback address.
+    pub plain: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct KeyKind {
+    /// With the desk's own key too. Whoever has that can replace the app on every phone.
+    #[serde(default)]
+    desk: bool,
+}
+
+/// What makes another node a gate for the same phones.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct GateKey {
+    /// `tidewater-gate:` and a few thousand characters.
+    pub key: String,
+}
+
+/// How to read a roster.
+#[derive(Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct RosterOptions {
+    /// The workbook's sheet, if several have the headings.
+    pub sheet: Option<String>,
+    /// The code page of a CSV file that is not UTF-8.
+    pub encoding: Option<String>,
+}
+
+/// The people on a roster who have only a phone.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Recruits {
+    /// Each as `POST /v1/desk/enrolments` takes them.
+    pub people: Vec<Recruit>,
+    /// What was not read as it stands, or may not be meant.
+    pub notes: Vec<String>,
+}
+
+/// Whether this node is a gate or a desk.
+#[utoipa::path(get, path = "/v1/gate", tag = "gate", responses((status = OK, body = GateStatus)))]
+async fn gate_status(own: Own) -> Json<GateStatus> {
+    Json(own.status())
+}
+
+/// Lends phones a port on the mesh, and holds their mail.
+#[utoipa::path(put, path = "/v1/gate", tag = "gate", responses((status = OK, body = GateStatus)))]
+async fn open_gate(own: Own, Json(body): Json<GateSettings>) -> Reply<GateStatus> {
+    own.open(body.key.as_deref(), body.address).await?;
+    Ok(Json(own.status()))
+}
+
+/// Closes the gate and the desk. The keys and the mail are kept.
+#[utoipa::path(delete, path = "/v1/gate", tag = "gate", responses((status = OK, body = GateStatus)))]
+async fn close_gate(own: Own) -> Reply<GateStatus> {
+    own.close(true).map(|()| Json(own.status()))
+}
+
+/// The key for other boxes.
+#[utoipa::path(get, path = "/v1/gate/key", tag = "gate", params(KeyKind),
+    responses((status = OK, body = GateKey)))]
+async fn gate_key(own: Own, Query(KeyKind { desk }): Query<KeyKind>) -> Reply<GateKey> {
+    Ok(Json(GateKey { key: own.key(desk)? }))
+}
+
+/// Serves the app to phones that have nodes of their own, and opens the gate.
+#[utoipa::path(put, path = "/v1/desk", tag = "gate", responses((status = OK, body = GateStatus)))]
+async fn open_desk(own: Own, Json(body): Json<DeskSettings>) -> Reply<GateStatus> {
+    own.open_desk(body.address, body.plain).await?;
+    Ok(Json(own.status()))
+}
+
+/// Closes the desk, and leaves the gate open.
+#[utoipa::path(delete, path = "/v1/desk", tag = "gate", responses((status = OK, body = GateStatus)))]
+async fn close_desk(own: Own) -> Reply<GateStatus> {
+    own.close(false).map(|()| Json(own.status()))
+}
+
+/// Makes a new authority for the same app. Boxes need the new key, and each phone has to install it.
+#[utoipa::path(post, path = "/v1/desk/renewal", tag = "gate",
+    responses((status = OK, body = GateStatus)))]
+async fn renew_desk(own: Own) -> Reply<GateStatus> {
+    own.renew().map(|()| Json(own.status()))
+}
+
+/// The phones that this desk has enrolled, the latest last.
+#[utoipa::path(get, path = "/v1/desk/enrolments", tag = "gate",
+    responses((status = OK, body = [Enrolled])))]
+async fn list_enrolled(own: Own) -> Reply<Vec<Enrolled>> {
+    Ok(Json(own.enrolled()?))
+}
+
+/// Makes the link that enrols one person's phone. An earlier one for that name is void.
+#[utoipa::path(post, path = "/v1/desk/enrolments", tag = "gate",
+    responses((status = OK, body = Offered)))]
+async fn offer_enrolment(own: Own, Json(recruit): Json<Recruit>) -> Reply<Offered> {
+    Ok(Json(own.offer(recruit).await?))
+}
+
+/// The seats that the desk could not give, as a file for `tidewater group admit`.
+#[utoipa::path(get, path = "/v1/desk/joins", tag = "gate",
+    responses((status = OK, body = String, content_type = "text/csv")))]
+async fn left_joins(own: Own) -> Result<impl IntoResponse, Problem> {
+    let rows = roster::to_csv(own.joins()?).expect("each row has the same plain fields");
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], rows))
+}
+
+/// Reads a roster, as a workbook or CSV, and keeps nothing of it.
+#[utoipa::path(post, path = "/v1/desk/roster", tag = "gate", params(RosterOptions),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = Recruits)))]
+async fn read_roster(
+    Query(options): Query<RosterOptions>,
+    bytes: Result<Bytes, BytesRejection>,
+) -> Reply<Recruits> {
+    let read = move || {
+        let encoding = options.encoding.as_deref().map(sheet::encoding).transpose();
+        let tables = sheet::read(&bytes?, encoding.map_err(anyhow::Error::msg)?)?;
+        let roster = Roster::read(&tables, options.sheet.as_deref())?;
+        let people = Recruit::all_on(&roster);
+        anyhow::ensure!(
+            !people.is_empty(),
+            "nobody on this roster has only a phone; write yes for them in a column Phone only"
+        );
+        Ok(Json(Recruits { people, notes: roster.notes }))
+    };
+    let read = spawn_blocking(read).await.map_err(|_| CallError::Stopping)?;
+    read.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, "bad_roster", format!("{error:#}")))
+}
