@@ -23,7 +23,7 @@ install_missing() {
         exit 2
     fi
     echo "Installing ${missing[*]}" >&2
-    apt_get update && apt_get install "${missing[@]}" || return
+    apt_get update && apt_get install "$@" "${missing[@]}" || return
     missing=()
 }
 
@@ -59,6 +59,58 @@ install_rust() {
         install_missing || return
     fi
     rustup toolchain install "$1" --profile minimal -c clippy -c rustfmt && export RUSTUP_TOOLCHAIN=$1
+}
+
+# What builds the phone's program. It changes PATH, so call it in a shell of its own.
+install_phone_tools() {
+    install_phone_packages
+    if ! has_wasm_library && command -v rustup >/dev/null; then
+        rustup target add wasm32-unknown-unknown 2>/dev/null || true
+    fi
+    if has_wasm_library; then
+        :
+    elif is_debians_rust; then
+        # Debian's ready library is for an older compiler, so this one builds its own.
+        export RUSTC_BOOTSTRAP=1 CARGO_UNSTABLE_BUILD_STD=std,panic_abort CARGO_UNSTABLE_BUILD_STD_FEATURES=optimize_for_size
+        export CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_LINKER=wasm-ld-$(rusts_llvm)
+    elif command -v micromamba >/dev/null; then
+        [ -d "$target/phone/rust/lib/rustlib/wasm32-unknown-unknown" ] ||
+            micromamba create --quiet --yes --prefix "$target/phone/rust" --override-channels --channel conda-forge \
+                rust=1.96.0 rust-std-wasm32-unknown-unknown=1.96.0
+        PATH=$target/phone/rust/bin:$PATH
+    else
+        echo "The phone's program needs Rust's library for browsers: rustup target add wasm32-unknown-unknown" >&2
+        exit 2
+    fi
+    CC_wasm32_unknown_unknown=$(find_clang)
+    AR_wasm32_unknown_unknown=$("$CC_wasm32_unknown_unknown" -print-prog-name=llvm-ar)
+    export CC_wasm32_unknown_unknown AR_wasm32_unknown_unknown
+}
+
+# The system's part of that. Clang builds SQLite, and Debian 12's usual one is too old.
+install_phone_packages() {
+    if ! has_clang; then
+        if grep -qs bookworm /etc/os-release; then missing+=(clang-19 llvm-19); else missing+=(clang llvm); fi
+    fi
+    if ! has_wasm_library && is_debians_rust; then
+        need "rust-web-src lld-$(rusts_llvm)" dpkg --status rust-web-src "lld-$(rusts_llvm)"
+    fi
+    install_missing --no-install-recommends
+}
+
+find_clang() { command -v clang-19 || command -v clang; }
+has_clang() { find_clang >/dev/null && command -v "$("$(find_clang)" -print-prog-name=llvm-ar)" >/dev/null; }
+has_wasm_library() { [ -d "$(rustc --print sysroot)/lib/rustlib/wasm32-unknown-unknown" ]; }
+is_debians_rust() { [ "$(rustc --print sysroot)" = /usr ] && dpkg --status rustc-web &>/dev/null; }
+rusts_llvm() { rustc --version --verbose | sed -n 's/^LLVM version: \([0-9]*\).*/\1/p'; }
+
+# The program that writes the JavaScript around the phone's. It must be of just the version in Cargo.lock.
+install_wasm_bindgen() {
+    local version
+    version=$(sed -n '/^name = "wasm-bindgen"$/ { n; s/version = "\(.*\)"/\1/p }' "$root/Cargo.lock")
+    [ "$("$target/phone/tools/bin/wasm-bindgen" --version 2>/dev/null)" = "wasm-bindgen $version" ] ||
+        env -u CARGO_TARGET_DIR CARGO_PROFILE_DEV_DEBUG=false cargo install --locked --quiet --debug \
+            --root "$target/phone/tools" --bin wasm-bindgen "wasm-bindgen-cli@$version"
 }
 
 apt_candidate() { LC_ALL=C apt-cache policy "$1" | sed -n 's/^ *Candidate: \([0-9]\)/\1/p'; }

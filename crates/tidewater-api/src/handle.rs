@@ -1,10 +1,13 @@
 //! How everything else reaches the node, which one task owns: its driver.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    Node, Now,
+    Instant, Node, Now, SyncNeed,
     api::{self, Event},
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -16,6 +19,27 @@ use crate::stamps::Stamps;
 const CALL_QUEUE: usize = 256;
 /// Events kept in memory for listeners. One that falls further behind reads from the disk.
 const FEED_QUEUE: usize = 128;
+/// How long writes that nobody waits for may stay unsynced. Most ride along with an urgent one.
+const LAZY_WAIT: Duration = Duration::from_secs(3);
+
+/// When a driver syncs, if no command waits for that. It begins anew at each sync.
+#[derive(Default)]
+pub struct SyncRule {
+    lazy_deadline: Option<Instant>,
+}
+
+impl SyncRule {
+    /// Whether a node with this need is to be synced now.
+    pub fn is_due(&mut self, need: Option<SyncNeed>, now: Instant) -> bool {
+        self.lazy_deadline = need.and(self.lazy_deadline.or(Some(now + LAZY_WAIT)));
+        need == Some(SyncNeed::Now) || self.lazy_deadline.is_some_and(|at| at <= now)
+    }
+
+    /// When to ask again at the latest.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.lazy_deadline
+    }
+}
 
 /// Why a call gave no result.
 #[derive(Clone, Debug, thiserror::Error)]

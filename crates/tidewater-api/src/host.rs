@@ -9,6 +9,9 @@ use utoipa::ToSchema;
 
 use crate::{Problem, app::IndexWork, handle::CallError};
 
+/// How often a device compares the node's papers with those that it keeps with the identity.
+pub const PAPERS_INTERVAL: Duration = Duration::from_secs(10);
+
 /// A device's files, links, timers and threads. An error that is text is shown to the user.
 pub trait Host: Send + Sync {
     /// Those who have been found on the local network.
@@ -38,6 +41,11 @@ pub trait Host: Send + Sync {
     /// Runs `work` on an index that has every event which the node had when this was called. If that
     /// fails it may be run again, on an index that is built anew.
     fn with_index(&self, work: IndexWork) -> BoxFuture<'_, Result<(), Problem>>;
+}
+
+/// Technicians who agree on a site's name need not agree on its capitals.
+pub fn site_name(typed: Option<&str>) -> Option<String> {
+    typed.map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty())
 }
 
 /// Someone whose node is on the local network.

@@ -11,6 +11,7 @@ pub mod app;
 pub mod corrections;
 mod events;
 pub mod files;
+pub mod forecast;
 pub mod forwards;
 pub mod gate;
 pub mod groups;
@@ -70,10 +71,18 @@ impl Context {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, CallError> {
-        let (reply, answer) = oneshot::channel();
-        self.host.run_aside(Box::new(move || drop(reply.send(work()))));
-        answer.await.map_err(|_| CallError::Stopping)
+        aside(|it| self.host.run_aside(it), work).await
     }
+}
+
+/// Hands `work` to `run`, and waits for what it gives.
+async fn aside<T: Send + 'static>(
+    run: impl FnOnce(Box<dyn FnOnce() + Send>),
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, CallError> {
+    let (reply, answer) = oneshot::channel();
+    run(Box::new(move || drop(reply.send(work()))));
+    answer.await.map_err(|_| CallError::Stopping)
 }
 
 /// The extractor that gives a handler its [`Context`].

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use itertools::{EitherOrBoth, Itertools};
+use tidewater_core::Row;
 use zeroize::Zeroizing;
 
 /// What has become of a key. Values are wiped when dropped, since some are secrets.
@@ -63,6 +65,22 @@ impl Changes {
     /// Those with `from <= key < to`, in ascending order.
     pub fn range(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = (&Vec<u8>, &Change)> {
         self.by_key.range::<[u8], _>((Bound::Included(from), Bound::Excluded(to.max(from))))
+    }
+
+    /// The `rows` between `from` and `to`, as these have changed them.
+    pub fn over<'a>(
+        &'a self,
+        rows: impl Iterator<Item = Row> + 'a,
+        from: &'a [u8],
+        to: &'a [u8],
+    ) -> impl Iterator<Item = Row> + 'a {
+        let merged = rows.merge_join_by(self.range(from, to), |row, new| row.0.cmp(new.0));
+        merged.filter_map(|pair| match pair {
+            EitherOrBoth::Left(row) => Some(row),
+            EitherOrBoth::Right((key, change)) | EitherOrBoth::Both(_, (key, change)) => {
+                change.value().map(|value| (key.clone(), value.to_vec()))
+            }
+        })
     }
 
     /// For each key: a tag, the key and the value, the last two after their lengths.

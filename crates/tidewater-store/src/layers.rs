@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use itertools::{EitherOrBoth, Itertools};
 use tidewater_core::Row;
 use zeroize::Zeroizing;
 
@@ -78,15 +77,9 @@ impl Layers {
         to: &'a [u8],
     ) -> impl Iterator<Item = Row> + 'a {
         let rows: Box<dyn Iterator<Item = Row>> = Box::new(rows);
-        self.oldest_first().into_iter().fold(rows, |below, layer| {
-            let merged = below.merge_join_by(layer.range(from, to), |row, new| row.0.cmp(new.0));
-            Box::new(merged.filter_map(|pair| match pair {
-                EitherOrBoth::Left(row) => Some(row),
-                EitherOrBoth::Right((key, change)) | EitherOrBoth::Both(_, (key, change)) => {
-                    change.value().map(|value| (key.clone(), value.to_vec()))
-                }
-            }))
-        })
+        self.oldest_first()
+            .into_iter()
+            .fold(rows, |below, layer| Box::new(layer.over(below, from, to)))
     }
 
     fn oldest_first(&self) -> [&Changes; 4] {

@@ -23,6 +23,8 @@
 //! or frozen is therefore a good backup. One of a running node may mix two states, so any copy is
 //! read in full when it is first opened.
 //!
+//! A browser has neither threads nor SQLCipher, so it has [`plain`]: the same tables, and nothing else.
+//!
 //! ```
 //! # let dir = tempfile::tempdir()?;
 //! let store = tidewater_store::Store::open(dir.path(), &[7; 32])?;
@@ -33,33 +35,59 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#[cfg(unix)]
 mod alarm;
+#[cfg(unix)]
 mod blobs;
 mod block;
+#[cfg_attr(not(unix), allow(dead_code))]
 mod changes;
+#[cfg(unix)]
 mod cipher;
+#[cfg(unix)]
 mod database;
+#[cfg(unix)]
 mod direct;
+#[cfg(unix)]
 mod engine;
+#[cfg(unix)]
 mod error;
+#[cfg(unix)]
 mod folder;
+#[cfg(unix)]
 mod header;
+#[cfg(unix)]
 mod journal;
+#[cfg(unix)]
 mod keys;
+#[cfg(unix)]
 mod layers;
+#[cfg(unix)]
 mod origin;
+pub mod plain;
 mod recent;
+#[cfg(unix)]
 mod recovery;
+#[cfg(unix)]
 mod store;
 mod tables;
+#[cfg(unix)]
 mod tally;
+#[cfg_attr(not(unix), allow(dead_code))]
 mod tuning;
+#[cfg(unix)]
 mod view;
 
+#[cfg(unix)]
 pub use cipher::{open_encrypted, read_into_memory};
+#[cfg(unix)]
 pub use error::{Error, read_through, take_failed_read};
+#[cfg(unix)]
 pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
+#[cfg(unix)]
 pub use header::FORMAT_VERSION;
 pub use rusqlite;
+#[cfg(unix)]
 pub use store::{Flush, Store};
+#[cfg(unix)]
 pub use view::View;

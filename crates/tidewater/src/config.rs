@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+pub use tidewater_api::host::site_name;
 use tidewater_core::IpNet;
 
 use crate::folder::Folder;
@@ -141,11 +142,6 @@ impl Settings {
         }
         config
     }
-}
-
-/// Technicians who agree on a site's name need not agree on its capitals.
-pub fn site_name(typed: Option<&str>) -> Option<String> {
-    typed.map(|it| it.trim().to_lowercase()).filter(|it| !it.is_empty())
 }
 
 #[cfg(test)]

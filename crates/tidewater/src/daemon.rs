@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     addresses,
-    api::{self, app::keeper::IndexKeeper},
+    api::{self, app::keeper::IndexKeeper, host::PAPERS_INTERVAL},
     config::Settings,
     discovery::Discovery,
     driver::{DiskNews, Driver, NodeHandle, Recipe, rest},
@@ -35,8 +35,6 @@ use crate::{
 
 /// How long a stop waits for the last answers to reach their clients.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
-/// How often the node's papers are compared with those in its identity file.
-const PAPERS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs a node in `folder`.
 pub fn run(folder: Folder, flags: Settings) -> Result<()> {

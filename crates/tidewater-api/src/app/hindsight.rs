@@ -3,23 +3,13 @@
 //! Nothing says which of them were seen, so they are neither pinned as new nor dropped: the app lists
 //! them apart. `journal/bugs/the-apps-wrong-answers.md` has the other ways that were weighed.
 
-use std::sync::Arc;
-
 use tidewater_core::{Node, api::Event};
-use tokio::runtime::Handle;
-
-use super::index::Hindsight;
-use crate::handle::NodeHandle;
 
 /// For how long after a loss a sender's clock is believed when it says that a message is older than
 /// that. One that is slow would else have its new alarms pass for old.
 const COMING_BACK_S: u64 = 3600;
 
-pub(super) fn of(node: NodeHandle, runtime: Handle) -> Hindsight {
-    Arc::new(move |cursor| runtime.block_on(node.read(move |node, _| Ok(is_earlier(node, cursor)))))
-}
-
-fn is_earlier(node: &Node, cursor: u64) -> bool {
+pub(super) fn is_earlier(node: &Node, cursor: u64) -> bool {
     let Some(Some(Event { group, what, at_unix_s, .. })) = node.events_at(&[cursor]).pop() else {
         return false;
     };

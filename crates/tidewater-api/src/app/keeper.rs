@@ -1,20 +1,21 @@
 //! Opens the index and brings it up to date, when the app asks something or the log is [far ahead](super::tending).
-//! That is never on the node's thread.
+//! That never holds up the node for long: it is done on another thread, or else in slices.
 
 use std::{
-    fs, io,
-    path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    path::PathBuf,
+    sync::{Arc, OnceLock, mpsc},
 };
 
 use axum::http::StatusCode;
+use futures_util::future::BoxFuture;
+use rusqlite::Connection;
 use tidewater_core::{
-    Identity, PersonId,
+    Node, PersonId,
     api::{self, Event},
 };
-use tidewater_store::{open_encrypted, read_into_memory, read_through, take_failed_read};
-use tokio::{runtime::Handle, sync::Mutex, task::spawn_blocking};
-use zeroize::Zeroizing;
+#[cfg(unix)]
+use tidewater_store::take_failed_read;
+use tokio::sync::Mutex;
 
 use super::{
     IndexWork, hindsight,
@@ -28,10 +29,35 @@ use crate::{
 /// Events indexed in one transaction. It bounds the memory, and the work that a stop loses.
 const EVENTS_PER_COMMIT: usize = 2048;
 
+/// Where work on the index is done.
+pub trait Workshop: Send + Sync {
+    /// Runs `work` later, where it may call [`Workshop::look`].
+    fn run(&self, work: Box<dyn FnOnce() + Send>);
+    /// Looks at the node, and returns when that is done.
+    fn look(&self, at: Box<dyn FnOnce(&Node) + Send>) -> Result<(), CallError>;
+    /// Starts a task on the node's thread.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// How many events to index at a time, if the node has to wait meanwhile.
+    fn slice(&self) -> Option<usize>;
+}
+
+/// Where the index is kept.
+pub trait Shelter: Send {
+    /// Opens the file, or makes it.
+    fn open(&self) -> Result<Connection, Failure>;
+    /// Copies it into memory.
+    fn copy(&self) -> Result<Connection, Failure>;
+    /// Deletes it, unless it is the disk that fails.
+    fn delete(&self) -> Result<(), Failure>;
+    /// Where its log is, if these are files that a user can copy.
+    fn log_path(&self) -> Option<PathBuf>;
+}
+
 /// Owns the index of one node.
 #[derive(Clone)]
 pub struct IndexKeeper {
     node: NodeHandle,
+    workshop: Arc<dyn Workshop>,
     file: Arc<Mutex<IndexFile>>,
     /// Set once a client has asked anything in this run.
     used: Arc<OnceLock<()>>,
@@ -39,27 +65,28 @@ pub struct IndexKeeper {
 
 impl IndexKeeper {
     /// Touches no file yet.
-    pub fn new(
+    pub fn with(
         node: &NodeHandle,
-        folder: &Path,
-        identity: &Identity,
+        workshop: Arc<dyn Workshop>,
+        shelter: Box<dyn Shelter>,
+        me: PersonId,
         disk_mark: [u8; 16],
     ) -> IndexKeeper {
-        let path = folder.join("conversations.db");
-        let key = identity.derive_key("conversation index");
-        let me = identity.id();
-        let file = IndexFile {
-            path,
-            key,
-            me,
-            disk_mark,
-            index: None,
-            stand_in: None,
-            is_suspect: false,
-            hindsight: None,
-            fates: None,
-        };
-        IndexKeeper { node: node.clone(), file: Arc::new(Mutex::new(file)), used: Arc::default() }
+        let mut file = IndexFile::new(shelter, me, disk_mark);
+        file.slice = workshop.slice();
+        let (one, other) = (workshop.clone(), workshop.clone());
+        file.hindsight = Some(Arc::new(move |cursor| {
+            look(&*one, move |node| Ok(hindsight::is_earlier(node, cursor)))
+        }));
+        file.fates = Some(Arc::new(move |all| {
+            look(&*other, move |node| Ok(all.iter().map(|&it| node.fate(it)).collect()))
+        }));
+        IndexKeeper {
+            node: node.clone(),
+            workshop,
+            file: Arc::new(Mutex::new(file)),
+            used: Arc::default(),
+        }
     }
 
     /// Runs `work` on an index that has every event which the node had when this was called.
@@ -67,7 +94,7 @@ impl IndexKeeper {
         let is_first = self.used.set(()).is_ok();
         let answer = self.run(work).await;
         if is_first {
-            Handle::current().spawn(super::tending::prepare_search(self.clone()));
+            self.workshop.spawn(Box::pin(super::tending::prepare_search(self.clone())));
         }
         answer
     }
@@ -77,7 +104,7 @@ impl IndexKeeper {
         let answer = self.run(Box::new(|_| Ok(()))).await;
         let mut file = self.file.clone().lock_owned().await;
         if self.used.get().is_none() {
-            spawn_blocking(move || (file.index, file.stand_in) = (None, None)).await.ok();
+            self.aside(move || (file.index, file.stand_in) = (None, None)).await.ok();
         }
         answer
     }
@@ -94,35 +121,46 @@ impl IndexKeeper {
             marks.clone().map(|it| index.recall(it));
             index.forget(&deletions).and_then(|()| work(index))
         };
-        file.hindsight.get_or_insert_with(|| hindsight::of(self.node.clone(), Handle::current()));
-        file.fates.get_or_insert_with(|| fates_at(self.node.clone(), Handle::current()));
-        let (node, runtime) = (self.node.clone(), Handle::current());
-        let log = move |cursor| {
-            runtime.block_on(node.read(move |node, _| node.events_after(cursor, EVENTS_PER_CALL)))
-        };
-        let (node, runtime) = (self.node.clone(), Handle::current());
+        let workshop = self.workshop.clone();
+        let log =
+            move |cursor| look(&*workshop, move |node| node.events_after(cursor, EVENTS_PER_CALL));
+        let workshop = self.workshop.clone();
         let lookup = move || -> Lookup {
-            let (node, runtime) = (node.clone(), runtime.clone());
+            let workshop = workshop.clone();
             Box::new(move |cursors| {
                 let cursors = cursors.to_vec();
-                runtime.block_on(node.read(move |node, _| Ok(node.events_at(&cursors))))
+                look(&*workshop, move |node| Ok(node.events_at(&cursors)))
             })
         };
-        let answer = spawn_blocking(move || file.ask(log, lookup, work)).await;
-        Ok(answer.map_err(|_| CallError::Stopping)??)
+        let mut step = move || file.ask(&log, &lookup, &work);
+        loop {
+            match self.aside(move || (step(), step)).await? {
+                (Err(Failure::Unfinished), again) => step = again,
+                (answer, _) => return Ok(answer?),
+            }
+        }
+    }
+
+    async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        crate::aside(|it| self.workshop.run(it), work).await
     }
 }
 
-fn fates_at(node: NodeHandle, runtime: Handle) -> Fates {
-    Arc::new(move |all| {
-        runtime
-            .block_on(node.read(move |node, _| Ok(all.iter().map(|&it| node.fate(it)).collect())))
-    })
+fn look<T: Send + 'static>(
+    workshop: &dyn Workshop,
+    at: impl FnOnce(&Node) -> Result<T, api::Error> + Send + 'static,
+) -> Result<T, CallError> {
+    let (reply, answer) = mpsc::sync_channel(1);
+    workshop.look(Box::new(move |node| drop(reply.send(at(node)))))?;
+    Ok(answer.try_recv().map_err(|_| CallError::Stopping)??)
 }
 
 struct IndexFile {
-    path: PathBuf,
-    key: Zeroizing<[u8; 32]>,
+    shelter: Box<dyn Shelter>,
+    slice: Option<usize>,
     me: PersonId,
     disk_mark: [u8; 16],
     index: Option<Index>,
@@ -135,6 +173,11 @@ struct IndexFile {
 }
 
 impl IndexFile {
+    fn new(shelter: Box<dyn Shelter>, me: PersonId, disk_mark: [u8; 16]) -> IndexFile {
+        let (slice, index, stand_in, is_suspect, hindsight, fates) = Default::default();
+        IndexFile { shelter, slice, me, disk_mark, index, stand_in, is_suspect, hindsight, fates }
+    }
+
     /// All that the index holds but read marks and drafts comes from the log, so the cure for one that
     /// is damaged, or of another layout or another life of the disk, is to build it again.
     fn ask<T>(
@@ -156,9 +199,8 @@ impl IndexFile {
         };
         let answer = match answer {
             Err(Failure::Unusable(reason)) => {
-                read_through(&self.path)?;
+                self.shelter.delete()?;
                 tracing::warn!(reason, "building the conversation index again");
-                self.delete()?;
                 attempt(self)
             }
             answer => answer,
@@ -182,9 +224,9 @@ impl IndexFile {
     ) -> Result<T, Failure> {
         let mut index = match stand_in {
             Some(index) => index,
-            None => self.take_up(read_into_memory(&self.path, &self.key)?, &log, lookup)?,
+            None => self.take_up(self.shelter.copy()?, &log, lookup)?,
         };
-        catch_up(&mut index, log)?;
+        catch_up(&mut index, log, None)?;
         Ok(self.stand_in.insert(index).read_only(work)?)
     }
 
@@ -195,13 +237,12 @@ impl IndexFile {
     ) -> Result<&mut Index, Failure> {
         if self.index.is_none() {
             // One that was left open may be a copy of a running node's, with pages of two states.
-            self.is_suspect |= self.path.with_extension("db-wal").exists();
-            self.index =
-                Some(self.take_up(open_encrypted(&self.path, &self.key)?, &log, lookup)?);
+            self.is_suspect |= self.shelter.log_path().is_some_and(|it| it.exists());
+            self.index = Some(self.take_up(self.shelter.open()?, &log, lookup)?);
             self.is_suspect = false;
         }
         let index = self.index.as_mut().expect("it has just been opened");
-        catch_up(index, log).map(|()| index)
+        catch_up(index, log, self.slice).map(|()| index)
     }
 
     fn take_up(
@@ -212,7 +253,10 @@ impl IndexFile {
     ) -> Result<Index, Failure> {
         let index = Index::open(db, self.me, lookup())?;
         let mut index = index.ok_or_else(|| Failure::Unusable("another layout".into()))?;
-        index.log_path = self.path.with_extension("db-wal");
+        match self.shelter.log_path() {
+            Some(path) => index.log_path = path,
+            None => index.leave_log_to_sqlite()?,
+        }
         index.hindsight.clone_from(&self.hindsight);
         index.fates.clone_from(&self.fates);
         let is_copy = !index.is_of(self.disk_mark)?;
@@ -226,24 +270,12 @@ impl IndexFile {
         }
         Ok(index)
     }
-
-    fn delete(&mut self) -> Result<(), Failure> {
-        self.index = None;
-        for extension in ["db-wal", "db-shm", "db"] {
-            match fs::remove_file(self.path.with_extension(extension)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    return Err(Failure::Disk(error.to_string()));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
 }
 
 fn catch_up(
     index: &mut Index,
     log: impl Fn(u64) -> Result<Vec<Event>, CallError>,
+    slice: Option<usize>,
 ) -> Result<(), Failure> {
     let mut cursor = index.cursor()?;
     let mut batch = Vec::new();
@@ -252,21 +284,28 @@ fn catch_up(
         let is_last = events.is_empty();
         cursor = events.last().map_or(cursor, |event| event.cursor);
         batch.extend(events);
-        if is_last || batch.len() >= EVENTS_PER_COMMIT {
-            index.record(&std::mem::take(&mut batch))?;
-        }
         if is_last {
+            index.record(&batch)?;
             return Ok(index.catch_up()?);
+        }
+        if batch.len() >= slice.unwrap_or(EVENTS_PER_COMMIT) {
+            index.record(&std::mem::take(&mut batch))?;
+            slice.map_or(Ok(()), |_| Err(Failure::Unfinished))?;
         }
     }
 }
 
+/// Why the index gave no answer.
 #[derive(Debug)]
-enum Failure {
+pub enum Failure {
     /// The file is no index of this node's log.
     Unusable(String),
+    /// Its disk fails.
     Disk(String),
+    /// The node does not answer.
     Node(CallError),
+    /// A slice of the log has been taken in, and there is more.
+    Unfinished,
 }
 
 impl From<CallError> for Failure {
@@ -276,15 +315,6 @@ impl From<CallError> for Failure {
                 Failure::Unusable("another log".into())
             }
             error => Failure::Node(error),
-        }
-    }
-}
-
-impl From<tidewater_store::Error> for Failure {
-    fn from(error: tidewater_store::Error) -> Failure {
-        match error {
-            tidewater_store::Error::Damaged { detail, .. } => Failure::Unusable(detail),
-            error => Failure::Disk(error.to_string()),
         }
     }
 }
@@ -303,10 +333,16 @@ impl From<rusqlite::Error> for Failure {
     }
 }
 
+#[cfg(not(unix))]
+fn take_failed_read() -> Option<std::io::Error> {
+    None
+}
+
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Problem {
         match failure {
             Failure::Node(error) => error.into(),
+            Failure::Unfinished => unreachable!("the next slice follows"),
             Failure::Unusable(reason) | Failure::Disk(reason) => {
                 let advice = format!("conversations can't be indexed ({reason}); check the disk");
                 Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", advice)
@@ -320,10 +356,14 @@ mod tests {
     use std::{
         cell::Cell,
         ffi::OsStr,
+        fs,
         os::unix::{ffi::OsStrExt, fs::MetadataExt},
     };
 
+    use tidewater_store::open_encrypted;
+
     use super::*;
+    use crate::app::computer::Encrypted;
     use crate::app::index::tests::{GROUP, ME, lookup_in, message, shown};
 
     /// A log whose cursors start at `first`, and a count of the events that were read from it.
@@ -352,21 +392,16 @@ mod tests {
         }
     }
 
+    const KEY: [u8; 32] = [7; 32];
+
+    fn path_in(folder: &tempfile::TempDir) -> PathBuf {
+        folder.path().join("conversations.db")
+    }
+
     fn file_in(folder: &tempfile::TempDir) -> IndexFile {
-        let path = folder.path().join("conversations.db");
         let disk_mark = folder.path().metadata().unwrap().ino().to_le_bytes().repeat(2);
-        let disk_mark = disk_mark.try_into().unwrap();
-        IndexFile {
-            path,
-            key: Zeroizing::new([7; 32]),
-            me: ME,
-            disk_mark,
-            index: None,
-            stand_in: None,
-            is_suspect: false,
-            hindsight: None,
-            fates: None,
-        }
+        let shelter = Encrypted { path: path_in(folder), key: KEY.into() };
+        IndexFile::new(Box::new(shelter), ME, disk_mark.try_into().unwrap())
     }
 
     fn ask<T>(
@@ -390,6 +425,19 @@ mod tests {
         let longer = Log::new(u64::MAX - 9000, 5003);
         assert_eq!(unread(&folder, &longer), 5003);
         assert_eq!(longer.reads.get(), 3);
+    }
+
+    #[test]
+    fn an_index_that_is_built_in_slices_reads_each_event_once_and_lacks_none() {
+        let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 1100));
+        let mut file = IndexFile { slice: Some(512), ..file_in(&folder) };
+        for read in [512, 1024] {
+            let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+            let step = file.ask(|cursor| log.after(cursor), lookup, |_| Ok(()));
+            assert!(matches!(step, Err(Failure::Unfinished)) && log.reads.get() == read);
+        }
+        let unread = ask(&mut file, &log, |index| index.conversation(GROUP)).unread;
+        assert_eq!((unread, log.reads.get()), (1100, 1100));
     }
 
     #[test]
@@ -487,7 +535,7 @@ mod tests {
             it.dismiss(GROUP, dismissed)?;
             it.keep_draft(GROUP, &draft)
         });
-        fs::copy(file_in(&folder).path, file_in(&copy).path).unwrap();
+        fs::copy(path_in(&folder), path_in(&copy)).unwrap();
 
         let cut_off = |cursor| match cursor {
             3000..4000 => Err(CallError::Stopping),
@@ -521,7 +569,7 @@ mod tests {
         let unread = ask(&mut file, &log, |it| it.conversation(GROUP)).unread;
         file.index = None;
         let old = "DROP TABLE forebear; CREATE TABLE forebear (id BLOB); PRAGMA user_version = 10";
-        open_encrypted(&file.path, &file.key).unwrap().execute_batch(old).unwrap();
+        open_encrypted(&path_in(&folder), &KEY).unwrap().execute_batch(old).unwrap();
         let it = ask(&mut file, &log, |it| it.conversation(GROUP));
         assert_eq!((it.unread, it.draft.map(|it| it.content)), (unread, Some(draft)));
     }

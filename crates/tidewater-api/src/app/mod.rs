@@ -4,12 +4,12 @@
 //! causal order, with unread counts and search, so an index of the log is kept for it.
 
 mod card;
+#[cfg(unix)]
+mod computer;
 mod conversations;
 mod export;
-#[cfg(unix)]
 mod hindsight;
 mod index;
-#[cfg(unix)]
 pub mod keeper;
 pub mod tending;
 

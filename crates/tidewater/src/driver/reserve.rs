@@ -1,5 +1,5 @@
 //! Keeps the last of the disk from messages, since a disk that is really full stops the node, and
-//! keeps the [forecast](super::forecast) of when that will be.
+//! keeps the [`Forecast`] of when that will be.
 
 use std::{
     fs,
@@ -9,11 +9,11 @@ use std::{
     time::Duration,
 };
 
+use tidewater_api::forecast::{Forecast, SAMPLE_EVERY};
 use tidewater_core::Instant;
 use tokio::sync::watch;
 
 use super::Space;
-use super::forecast::{Forecast, SAMPLE_EVERY};
 
 /// The forecast's samples, so that a node which is restarted every day still knows a day's use.
 const SAMPLES_FILE: &str = "space.json";

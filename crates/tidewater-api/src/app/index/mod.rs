@@ -297,6 +297,11 @@ impl Index {
         self.db.query_one("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(()))
     }
 
+    /// For a file that is never copied while it is open, and whose log can't be measured.
+    pub fn leave_log_to_sqlite(&self) -> Result<()> {
+        self.db.pragma_update(None, "wal_autocheckpoint", MOST_LOG_BYTES as i64 / 4096)
+    }
+
     fn is_log_full(&self) -> bool {
         self.log_path.metadata().is_ok_and(|log| log.len() >= MOST_LOG_BYTES)
     }

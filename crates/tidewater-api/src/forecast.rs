@@ -7,10 +7,11 @@
 use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tidewater_api::handle::Space;
+
+use crate::handle::Space;
 
 /// The running time between samples.
-pub(super) const SAMPLE_EVERY: Duration = Duration::from_secs(3600 / SAMPLES_AN_HOUR);
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(3600 / SAMPLES_AN_HOUR);
 const SAMPLES_AN_HOUR: u64 = 6;
 /// A day's worth, so that a busy hour or a morning's backlog is not taken for the rule.
 const MOST_SAMPLES: usize = 24 * SAMPLES_AN_HOUR as usize + 1;
@@ -19,13 +20,15 @@ const WARNING_HOURS: u64 = 7 * 24;
 
 /// The spare bytes at each of the latest samples, oldest first.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Forecast(VecDeque<u64>);
+pub struct Forecast(VecDeque<u64>);
 
 impl Forecast {
+    /// Whether it has no sample yet.
     pub fn is_blank(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// Adds one, as is due every [`SAMPLE_EVERY`].
     pub fn sample(&mut self, spare_bytes: u64) {
         self.0.push_back(spare_bytes);
         self.0.drain(..self.0.len().saturating_sub(MOST_SAMPLES));
