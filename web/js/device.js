@@ -1,6 +1,8 @@
 // What the app asks of the device around it: to be kept, to notify, and to stay awake.
 
+import { hasOwnNode } from "./node/api.js";
 import { hasTicket } from "./node/pass.js";
+import { startOwnNode } from "./own/node.js";
 import { change, go } from "./state.js";
 
 const WORKER = "/worker.js";
@@ -9,11 +11,15 @@ const WORKER = "/worker.js";
 const workers = top === self && !hasTicket ? navigator.serviceWorker : undefined;
 
 export function startWorker() {
+  // The page's one way to name a script. It is given only the paths of the two workers.
+  const policy =
+    (workers || hasOwnNode) &&
+    globalThis.trustedTypes?.createPolicy("worker", { createScriptURL: String });
+  const trust = (path) => (policy ? policy.createScriptURL(path) : path);
+  if (hasOwnNode) startOwnNode(trust);
   if (!workers) return;
-  // The page's one way to name a script, and it names only this one.
-  const policy = globalThis.trustedTypes?.createPolicy("worker", { createScriptURL: () => WORKER });
   // Where that is refused, as in some private windows, the app works but is not kept.
-  workers.register(policy?.createScriptURL("") ?? WORKER).catch(() => {});
+  workers.register(trust(WORKER)).catch(() => {});
   workers.onmessage = ({ data: { group } }) => go({ group });
   // The node has been upgraded. Drafts and unsent messages outlive the page.
   if (workers.controller) workers.oncontrollerchange = () => location.reload();

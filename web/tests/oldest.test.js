@@ -17,7 +17,7 @@ const SCRIPTS = ["worker.js", ...filesIn("js", ".js"), ...filesIn("vendor", ".js
 /** The app looks for each of these before it uses it. */
 const LOOKED_FOR = [
   ..."createPolicy createScriptURL Notification requestPermission showNotification".split(" "),
-  ..."wakeLock audioSession userActivation vibrate".split(" "),
+  ..."wakeLock audioSession userActivation vibrate estimate".split(" "),
 ];
 /** The QR reader looks for these too, or has its own by the name. */
 const IN_READER = ["yield", "resize", "scan", "OffscreenCanvas", "toBase64"];

@@ -121,8 +121,8 @@ fn open_node(identity: &Identity, store: &PlainStore, now: Now) -> Result<Node> 
 }
 
 /// Answers calls, sends, and syncs if that is due. Gives the milliseconds until the next turn.
-#[wasm_bindgen]
-pub fn turn() -> Result<f64, JsError> {
+#[wasm_bindgen(js_name = takeTurn)]
+pub fn take_turn() -> Result<f64, JsError> {
     let wait = with(Driver::turn).map_err(|it| JsError::new(&format!("{it:#}")))?;
     Ok(wait.as_secs_f64() * 1e3)
 }

@@ -5,14 +5,14 @@ import { api, request } from "../node/api.js";
 import { saveFile } from "../node/commands.js";
 import { useCommand } from "../node/hooks.js";
 import { t } from "../strings/index.js";
-import { html, useRef, useState } from "../ui.js";
+import { html, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
+import { FileButton } from "../widgets/file-button.js";
 import { Icon } from "../widgets/icon.js";
 
 export function ByFile() {
   const { run, busy, error } = useCommand();
   const [report, setReport] = useState([]);
-  const picker = useRef();
 
   /** @param {() => Promise<string[]>} work */
   const tell = (work) =>
@@ -28,22 +28,15 @@ export function ByFile() {
     return [t.mail.written];
   }
 
-  /** @param {{ target: HTMLInputElement }} event */
-  function load({ target }) {
-    const file = target.files?.[0];
-    target.value = "";
-    if (file) tell(async () => outcome(await api.post("/mail/load", file)));
-  }
+  /** @param {File} file */
+  const load = (file) => tell(async () => outcome(await api.post("/mail/load", file)));
 
   return html`
     <h3>${t.mail.byFile}</h3>
     <button disabled=${busy} onClick=${() => tell(write)}>
       <${Icon} name="download" />${t.mail.write}
     </button>
-    <button disabled=${busy} onClick=${() => picker.current.click()}>
-      <${Icon} name="up" />${t.mail.load}
-    </button>
-    <input ref=${picker} type="file" hidden onChange=${load} />
+    <${FileButton} label=${t.mail.load} disabled=${busy} onFile=${load} />
     <p role="status">${busy ? t.mail.working : report.join(" ")}</p>
     <${Problem} error=${error} />
   `;

@@ -1,8 +1,9 @@
 // @ts-check
 // The drawing of a map: the device's offline tiles or else a grid, and the spots on that. It is loaded when first shown.
 
-import { request } from "../node/api.js";
-import { language } from "../strings/index.js";
+import { hasOwnNode, request } from "../node/api.js";
+import { keepMap, keptMap } from "../own/map-file.js";
+import { language, t } from "../strings/index.js";
 
 /** @type {any} */
 const page = globalThis;
@@ -35,6 +36,31 @@ const degrees = ({ lat_e7, lon_e7 }, near) => [
   lon_e7 / 1e7 + 360 * Math.round((near - lon_e7 / 1e7) / 360),
 ];
 
+/** @param {Blob | null} blob A map's file, unless the node has it. */
+function tilesIn(blob) {
+  /** @type {(offset: number, length: number) => Promise<{ data: ArrayBuffer }>} */
+  async function getBytes(offset, length) {
+    const part =
+      blob?.slice(offset, offset + length) ??
+      (await request("GET", `/map/bytes?offset=${offset}&length=${length}`));
+    return { data: await part.arrayBuffer() };
+  }
+  return new pmtiles.PMTiles({ getBytes, getKey: () => "map" });
+}
+
+/**
+ * Makes a file this phone's map, if it is a whole one.
+ * @param {Blob} file
+ */
+export async function loadMap(file) {
+  const header = await tilesIn(file)
+    .getHeader()
+    .catch(() => ({}));
+  if (!(header.tileDataOffset + header.tileDataLength <= file.size))
+    throw new Error(t.map.notTiles);
+  await keepMap(file).catch(() => Promise.reject(new Error(t.errors.disk_full)));
+}
+
 export class Chart {
   /** @type {Map<string, any>} */
   pins = new Map();
@@ -64,13 +90,7 @@ export class Chart {
 
   /** Adds the offline map, if there is one, and resolves to whom it credits. */
   async addTiles() {
-    /** @type {(offset: number, length: number) => Promise<{ data: ArrayBuffer }>} */
-    const getBytes = async (offset, length) => ({
-      data: await (
-        await request("GET", `/map/bytes?offset=${offset}&length=${length}`)
-      ).arrayBuffer(),
-    });
-    const file = new pmtiles.PMTiles({ getBytes, getKey: () => "map" });
+    const file = tilesIn(hasOwnNode ? await keptMap() : null);
     const [header, { attribution = "" }] = await Promise.all([
       file.getHeader(),
       file.getMetadata(),

@@ -2,13 +2,14 @@
 // A group's map: where its members last were and its markers, drawn and as lists.
 
 import { openTypedPosition } from "../dialogs/position.js";
-import { request } from "../node/api.js";
+import { hasOwnNode, request } from "../node/api.js";
 import { saveFile } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
+import { FileButton } from "../widgets/file-button.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
 import { placeName } from "../words/entries.js";
@@ -51,8 +52,8 @@ function rowsOf(group, { members, markers }) {
   return [people.sort((a, b) => a.name.localeCompare(b.name)), places.reverse()];
 }
 
-/** @param {{ current: HTMLElement }} box */
-function useChart(box) {
+/** @type {(box: { current: HTMLElement }, mapsLoaded: number) => { chart: any, credit: string }} */
+function useChart(box, mapsLoaded) {
   const [[chart, setChart], [credit, setCredit]] = [useState(null), useState("")];
   useEffect(() => {
     const element = box.current;
@@ -67,7 +68,7 @@ function useChart(box) {
       return chart;
     });
     return () => made.then((it) => it.remove());
-  }, []);
+  }, [mapsLoaded]);
   useEffect(() => void (state.route.spot && chart?.aim([state.route.spot])), [chart, state.route]);
   return { chart, credit };
 }
@@ -79,9 +80,10 @@ export function MapPanel({ group, onPick }) {
     const timer = setInterval(() => setTick(performance.now()), LOOK_EVERY_MS);
     return () => clearInterval(timer);
   }, []);
+  const [mapsLoaded, setMapsLoaded] = useState(0);
   const map = useAnswer(`/groups/${group.id}/map`, tick);
   const [{ chart, credit }, [people, places]] = [
-    useChart(box),
+    useChart(box, mapsLoaded),
     rowsOf(group, map ?? { members: [], markers: [] }),
   ];
   useEffect(() => chart?.show([...people, ...places]), [chart, map]);
@@ -89,6 +91,12 @@ export function MapPanel({ group, onPick }) {
     const { lat, lng } = chart.map.getCenter().wrap();
     openMarker(group, fromDegrees(lat, lng));
   }
+  /** @param {File} file */
+  const load = (file) =>
+    run(async () => {
+      await (await import("./chart.js")).loadMap(file);
+      setMapsLoaded(mapsLoaded + 1);
+    });
   /** @param {string} format */
   async function save(format) {
     const response = await request("GET", `/groups/${group.id}/map/export?format=${format}`);
@@ -128,6 +136,7 @@ export function MapPanel({ group, onPick }) {
     </div>
     <div class="stack padded">
       <p class="hint">${credit}</p>
+      ${hasOwnNode && html`<${FileButton} label=${t.map.loadTiles} onFile=${load} />`}
       ${mayWrite(group) && html`<button disabled=${!chart} onClick=${mark}><${Icon} name="pin" />${t.map.mark}</button><${Sharing} group=${group} />`}
     </div>
     ${list(t.map.members, people)} ${list(t.map.markers, places)}

@@ -1,7 +1,9 @@
 // Calls the node's HTTP API.
 
+import { fetchOwn } from "../own/node.js";
 import { change } from "../state.js";
 import { t } from "../strings/index.js";
+import { gate } from "./gate.js";
 import { forgetPort, hasTicket, isOverheard, passFor } from "./pass.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
@@ -25,8 +27,11 @@ class Unproven extends ApiError {
   }
 }
 
+/** Whether the node is inside this page. */
+export const hasOwnNode = gate !== null;
+
 /** Whether the node is another device than the one that shows this page. */
-export const onPhone = location.protocol === "https:";
+export const onPhone = location.protocol === "https:" && !hasOwnNode;
 
 /** The code in a link that `tidewater pair` made. Another node's is not sent to this one. */
 export const codeIn = (link) => link.startsWith(`${origin}/#pair=`) && link.split("=")[1];
@@ -92,7 +97,7 @@ async function getPass(signal) {
 
 /** A phone knows its node by its certificate. */
 async function credential() {
-  if (onPhone) return token;
+  if (onPhone || hasOwnNode) return token;
   const asked = (pass ??= getPass(line.signal));
   const proven = await asked.catch(() => undefined);
   if (proven && !isOverheard()) return proven;
@@ -107,7 +112,7 @@ async function send(method, path, body) {
   if (body) headers["content-type"] = isFile ? "application/octet-stream" : "application/json";
   let response;
   try {
-    response = await fetch(path, {
+    response = await (hasOwnNode ? fetchOwn : fetch)(path, {
       method,
       headers,
       signal: line.signal,

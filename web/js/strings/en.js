@@ -58,6 +58,26 @@ export default {
   unsentHere: (count) => `Messages of yours that have not been sent yet: ${count}`,
   connecting: "Connecting…",
   notConnected: "Not connected",
+  own: {
+    otherTab: "Tidewater is open in another tab",
+    otherTabNote: "It runs in one tab at a time.",
+    closeOtherTab: "If nothing happens, the other tab is asleep. Close it.",
+    useHere: "Use it here",
+    failed: "Tidewater can't start on this phone",
+    failedNote:
+      "It needs free storage, a window that is not private, and on an iPhone iOS 17 or later. It keeps trying. Don't clear this site's data: your keys are in it.",
+    gate: {
+      away: "No camp's box is in reach, so what you write waits on this phone. Get on a camp's Wi-Fi.",
+      full: "This camp's box has no room for another phone, so what you write waits here. Trying again…",
+    },
+    eviction: "The browser may erase Tidewater's data.",
+    evictionAdvice: {
+      why: "Your keys and messages are in this browser, which has not promised to keep them. It may erase them when storage runs short, or after a week without use.",
+      install:
+        "On Android, choose “Install” or “Add to Home screen” in the browser's menu, and allow notifications. On an iPhone, use only the app on the home screen. That has storage of its own, so enrol there.",
+      lost: "If they are erased, tell an officer: it counts as a lost device.",
+    },
+  },
 
   // The list of groups.
   groups: "Groups",
@@ -197,6 +217,8 @@ export default {
     zoomIn: "Zoom in",
     zoomOut: "Zoom out",
     noTiles: "This device has no offline map, so this is a plain grid.",
+    loadTiles: "Load an offline map",
+    notTiles: "That is not a whole PMTiles file. Ask your technician for one.",
     badTiles: "This device's offline map can't be read.",
     members: "Members",
     markers: "Markers",

@@ -60,6 +60,26 @@ export default {
   unsentHere: (count) => `Mensajes tuyos que aún no se han enviado: ${count}`,
   connecting: "Conectando…",
   notConnected: "Sin conexión",
+  own: {
+    otherTab: "Tidewater está abierto en otra pestaña",
+    otherTabNote: "Funciona en una sola pestaña a la vez.",
+    closeOtherTab: "Si no pasa nada, la otra pestaña está dormida. Ciérrala.",
+    useHere: "Usarlo aquí",
+    failed: "Tidewater no puede arrancar en este teléfono",
+    failedNote:
+      "Necesita espacio libre, una ventana que no sea privada y, en un iPhone, iOS 17 o posterior. Lo sigue intentando. No borres los datos de este sitio: ahí están tus claves.",
+    gate: {
+      away: "No hay ningún equipo de campamento al alcance, así que lo que escribas espera en este teléfono. Conéctate al wifi de un campamento.",
+      full: "El equipo de este campamento no admite más teléfonos, así que lo que escribas espera aquí. Reintentando…",
+    },
+    eviction: "El navegador puede borrar los datos de Tidewater.",
+    evictionAdvice: {
+      why: "Tus claves y mensajes están en este navegador, que no se ha comprometido a conservarlos. Puede borrarlos si falta espacio, o tras una semana sin uso.",
+      install:
+        "En Android, elige «Instalar» o «Añadir a pantalla de inicio» en el menú del navegador, y permite las notificaciones. En un iPhone, usa solo la aplicación de la pantalla de inicio. Tiene su propio almacenamiento, así que inscríbete ahí.",
+      lost: "Si se borran, avisa a un responsable: cuenta como un equipo perdido.",
+    },
+  },
 
   // The list of groups.
   groups: "Grupos",
@@ -200,6 +220,8 @@ export default {
     zoomIn: "Acercar",
     zoomOut: "Alejar",
     noTiles: "Este equipo no tiene mapa sin conexión, así que esto es una cuadrícula.",
+    loadTiles: "Cargar un mapa sin conexión",
+    notTiles: "Eso no es un archivo PMTiles completo. Pide uno a tu técnico.",
     badTiles: "No se puede leer el mapa sin conexión de este equipo.",
     members: "Miembros",
     markers: "Marcas",

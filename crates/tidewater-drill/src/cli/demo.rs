@@ -11,6 +11,9 @@ pub struct Demo {
     /// Starts this many nodes with no names, groups or chatter, as the app's tests need.
     #[arg(long, value_name = "NODES")]
     bare: Option<NodeIndex>,
+    /// Starts none of those, and makes a place for a browser in the stead of each.
+    #[arg(long, requires = "bare")]
+    browsers: bool,
 }
 
 impl Demo {
@@ -19,6 +22,6 @@ impl Demo {
         let interrupter = sender.clone();
         ctrlc::set_handler(move || drop(interrupter.send(Heard::GiveUp("interrupted".into()))))?;
         let show_link = |link: &str| println!("Open {link} (Ctrl-C ends the demo)");
-        demo::run(self.bare, (sender, heard), show_link).map(|()| true)
+        demo::run((self.bare, self.browsers), (sender, heard), show_link).map(|()| true)
     }
 }

@@ -3,6 +3,7 @@
 //! The page (`web/demo`) shows two nodes' own apps side by side. The app's browser tests steer
 //! their nodes through the same controls.
 
+mod browser;
 mod control;
 mod stage;
 mod story;
@@ -27,13 +28,18 @@ use crate::{
 
 /// Runs the demo until the channel brings a [`Heard::GiveUp`], and leaves no process or file.
 ///
-/// With `bare`, it starts that many nodes with no names, groups or chatter instead.
+/// With `bare`, it starts that many nodes with no names, groups or chatter instead. With
+/// `are_browsers` too, it only makes places for them.
 pub fn run(
-    bare: Option<NodeIndex>,
+    (bare, are_browsers): (Option<NodeIndex>, bool),
     (sender, heard): (mpsc::Sender<Heard>, mpsc::Receiver<Heard>),
     show_link: impl FnOnce(&str),
 ) -> Result<()> {
-    let nodes = bare.unwrap_or(story::NODES);
+    let browsers = match bare {
+        None => story::NODES..story::NODES + 1,
+        Some(count) if are_browsers => 0..count,
+        Some(count) => count..count,
+    };
     let folder = tempfile::Builder::new().prefix("tidewater-demo-").tempdir()?;
     // A fair Wi-Fi mesh.
     let link = LinkKeys {
@@ -42,9 +48,13 @@ pub fn run(
         loss: Some(0.02),
         ..LinkKeys::default()
     };
-    let layout = Layout::flat(0, nodes, link);
-    let setup = Setup { steady_api_ports: true, ..Setup::new(layout, folder.path().into()) };
-    let stage = Arc::new(Stage::new(Fleet::start(setup, &sender)?, nodes));
+    let layout = Layout::flat(0, browsers.end, link);
+    let setup = Setup {
+        steady_api_ports: true,
+        vacant: browsers.clone().into(),
+        ..Setup::new(layout, folder.path().into())
+    };
+    let stage = Arc::new(Stage::new(Fleet::start(setup, &sender)?, browsers));
 
     let (ended, end) = oneshot::channel();
     thread::spawn(move || ended.send(until_the_end(&heard)));
@@ -79,6 +89,13 @@ async fn perform(stage: &Arc<Stage>, with_story: bool, show_link: impl FnOnce(&s
     let group = if with_story { Some(story::set_scene(stage).await?) } else { None };
     if let Some(group) = group {
         tokio::spawn(story::chatter(stage.clone(), group));
+    }
+    match (stage.admit_browsers().await, group) {
+        (Ok(cards), Some(group)) => drop(tokio::spawn(story::welcome(stage.clone(), group, cards))),
+        (Err(error), Some(_)) => {
+            eprintln!("The demo has no member who is only a browser: {error:#}")
+        }
+        (cards, None) => drop(cards?),
     }
     // The controls hand out the nodes' tokens, so they need one of their own.
     let mut secret = [0; 32];

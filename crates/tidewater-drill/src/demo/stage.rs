@@ -1,6 +1,6 @@
 //! The demo's nodes and links, and how they look from outside.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use tidewater_core::{
     GroupId, PersonId,
     api::{EpochId, Group, Standing, TreeEpoch},
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::{
     NodeIndex,
@@ -26,6 +26,9 @@ pub const POLL: Duration = Duration::from_millis(20);
 pub struct Stage {
     fleet: Mutex<Fleet>,
     nodes: NodeIndex,
+    /// The places for browsers, which come after those nodes.
+    browsers: Range<NodeIndex>,
+    links: Mutex<Vec<String>>,
     is_split: Mutex<bool>,
     looks: Notify,
 }
@@ -45,6 +48,8 @@ pub struct Picture {
     group: Option<GroupId>,
     /// Those that answer.
     nodes: Vec<NodePicture>,
+    /// For each member who is only a browser, where that opens its app.
+    browsers: Vec<String>,
     /// The epoch trees of all of them together.
     epochs: Vec<TreeEpoch>,
 }
@@ -62,8 +67,20 @@ struct NodePicture {
 }
 
 impl Stage {
-    pub fn new(fleet: Fleet, nodes: NodeIndex) -> Stage {
-        Stage { fleet: Mutex::new(fleet), nodes, is_split: Mutex::new(false), looks: Notify::new() }
+    pub fn new(fleet: Fleet, browsers: Range<NodeIndex>) -> Stage {
+        let (nodes, (links, is_split, looks)) = (browsers.start, Default::default());
+        Stage { fleet: Mutex::new(fleet), nodes, browsers, links, is_split, looks }
+    }
+
+    /// Opens the places for browsers, and gives the card of the latest to come.
+    pub async fn admit_browsers(&self) -> Result<watch::Receiver<String>> {
+        let (card, cards) = watch::channel(String::new());
+        for node in self.browsers.clone() {
+            let place = self.fleet.lock().lend(node)?;
+            let link = super::browser::serve(place, card.clone()).await?;
+            self.links.lock().push(link);
+        }
+        Ok(cards)
     }
 
     /// Once all have started, the links begin to lose datagrams.
@@ -85,7 +102,7 @@ impl Stage {
 
     /// Splits the mesh between these nodes and all others.
     pub fn cut_off(&self, side: NodeSet) {
-        let others = (0..self.nodes).filter(|node| !side.contains(*node)).collect();
+        let others = (0..self.browsers.end).filter(|node| !side.contains(*node)).collect();
         let sides = vec![side, others];
         self.fleet.lock().change_links(&LinkFault::Partition { sides, one_way: false });
         *self.is_split.lock() = true;
@@ -128,6 +145,12 @@ impl Stage {
             nodes.push(NodePicture { id, name, url, token, side, epoch });
         }
         let epochs = epochs.into_values().collect();
-        Ok(Picture { split: *self.is_split.lock(), group, nodes, epochs })
+        Ok(Picture {
+            split: *self.is_split.lock(),
+            group,
+            nodes,
+            browsers: self.links.lock().clone(),
+            epochs,
+        })
     }
 }

@@ -11,7 +11,9 @@ use tidewater::api::messages::Accepted;
 use tidewater_core::{
     GroupId,
     api::{Group, Standing},
+    identity::Card,
 };
+use tokio::sync::watch;
 
 use super::stage::{Me, POLL, Stage};
 use crate::NodeIndex;
@@ -192,6 +194,20 @@ pub async fn chatter(stage: Arc<Stage>, group: GroupId) {
         let pause =
             if say(&stage, group, line).await.is_ok() { CHATTER_EVERY } else { CHATTER_EVERY / 10 };
         tokio::time::sleep(pause).await;
+    }
+}
+
+/// Base adds whoever comes with only a browser.
+pub async fn welcome(stage: Arc<Stage>, group: GroupId, mut cards: watch::Receiver<String>) {
+    let mut last = None;
+    while cards.changed().await.is_ok() {
+        let card = cards.borrow().clone();
+        if let Ok(Card { profile, .. }) = Card::from_text(&card)
+            && last != Some(profile.person)
+            && add(&stage, "Base", group, &[card]).await.is_ok()
+        {
+            last = Some(profile.person);
+        }
     }
 }
 

@@ -2,12 +2,14 @@
 
 use std::{
     collections::BTreeMap,
+    net::UdpSocket,
     sync::{Arc, mpsc},
 };
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::{process::setpriority_process, thread::gettid};
+use tidewater::api::gate::Lease;
 use tidewater_verdict::history::{Offered, Vain};
 use tokio::{
     runtime::{self, Runtime},
@@ -26,7 +28,7 @@ use super::{
 use crate::{
     NodeIndex,
     director::{Errand, News, Runner},
-    link::{Air, LinkFault},
+    link::{self, Air, LinkFault},
     scenario::NodeFault,
     time::Micros,
 };
@@ -79,7 +81,9 @@ impl Fleet {
             machines,
             _relay_threads,
         };
-        for node in fleet.shared.setup.share.iter() {
+        for node in
+            fleet.shared.setup.share.iter().filter(|&it| !fleet.shared.setup.vacant.contains(it))
+        {
             let reporter = Reporter { node, clock: fleet.clock().clone(), heard: heard.clone() };
             let keeper = Keeper::new(node, fleet.shared.clone(), reporter)
                 .with_context(|| format!("can't make a folder for node {node}"))?;
@@ -98,6 +102,15 @@ impl Fleet {
     /// A client of a node's latest process, once one has served.
     pub fn client(&self, node: NodeIndex) -> Option<Client> {
         self.shared.client(node)
+    }
+
+    /// The socket of a vacant place behind the relay, and what a node there has to know.
+    pub fn lend(&self, node: NodeIndex) -> Result<(UdpSocket, Lease)> {
+        let (relay, socket) = (&self.shared.relay, UdpSocket::bind((link::private_ip(node), 0))?);
+        relay.attach(node, Some(socket.local_addr()?.port()));
+        let (addresses, subnets) =
+            (vec![relay.public_address(node)], vec![relay.place(node).subnet]);
+        Ok((socket, Lease { addresses, subnets, ..Lease::default() }))
     }
 
     /// The fleet's runtime, on which to make a [`Client`]'s calls.

@@ -11,6 +11,8 @@ pub struct Setup {
     pub layout: Layout,
     /// The nodes on this machine.
     pub share: NodeSet,
+    /// Those of them that get no process, and whose places are [lent](super::Fleet::lend).
+    pub vacant: NodeSet,
     /// Each gets a folder in here, named by its number, which is emptied first.
     pub folder: PathBuf,
     /// The port of all public addresses, or 0 for any. All machines of a run need the same.
@@ -30,6 +32,7 @@ impl Setup {
     pub fn new(layout: Layout, folder: PathBuf) -> Setup {
         Setup {
             share: (0..layout.nodes).into(),
+            vacant: NodeSet::default(),
             layout,
             folder,
             relay_port: 0,

@@ -7,6 +7,7 @@ mod erasure;
 mod faults;
 mod folder;
 mod map;
+mod plain;
 mod workload;
 
 use std::fs;

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use rusqlite::Result;
 use tidewater_core::{GroupId, keepsake::ReadMarks};
-use tidewater_store::rusqlite::Result;
 
 use super::{
     Index,
