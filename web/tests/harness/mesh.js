@@ -41,9 +41,8 @@ export class Mesh {
       if ((mesh.link = /http:\S+/.exec(line)?.[0])) break;
     }
     if (!mesh.link) throw new Error("the drill ended without printing a link");
-    mesh.nodes = (await mesh.control("GET", "mesh")).nodes.map(
-      (node, index) => new Node(node, index),
-    );
+    const { nodes, browsers } = await mesh.control("GET", "mesh");
+    Object.assign(mesh, { browsers, nodes: nodes.map((node, index) => new Node(node, index)) });
     return mesh;
   }
 

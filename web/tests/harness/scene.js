@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { chromium, firefox } from "playwright-core";
+import { INSIDE, fill } from "./inside.js";
 import { Mesh, Node, until } from "./mesh.js";
 import { Responder } from "./responder.js";
 
@@ -28,13 +29,14 @@ export function testInEachBrowser(name, body) {
 }
 
 /** Starts a browser that ends with `t`, and returns the way to open a node's app in it. */
-async function browse(t) {
+async function browse(t, prepare) {
   const browser = await LAUNCH[t.browser ?? "Chromium"]();
   const faults = [];
   t.after(async () => {
     await browser.close();
     assert.deepEqual(faults, []);
   });
+  await prepare?.(browser);
   return ({ link }, options) => Responder.open(browser, link, faults, options);
 }
 
@@ -42,7 +44,8 @@ async function browse(t) {
 export async function scene(t, args) {
   const mesh = await Mesh.start(...args);
   t.after(() => mesh.stop());
-  return { mesh, nodes: mesh.nodes, open: await browse(t) };
+  const open = await browse(t, (browser) => args.includes("--browsers") && fill(t, mesh, browser));
+  return { mesh, nodes: mesh.nodes, open };
 }
 
 /** A browser, and nodes with no relay before them, so that any program that `run` starts reaches them. */
@@ -106,7 +109,7 @@ export function charter(t, name) {
 
 /** A scene with one new node for each name. A node whose name is null is left without one. */
 export async function cast(t, ...names) {
-  const all = await scene(t, ["--bare", String(names.length)]);
+  const all = await scene(t, ["--bare", String(names.length), ...(INSIDE ? ["--browsers"] : [])]);
   for (const [index, name] of names.entries()) {
     if (name) await all.nodes[index].api("PUT", "/me", { name });
   }
