@@ -64,11 +64,12 @@ pub fn on_bytes(frame: &[u8]) {
 pub fn on_text(frame: &str) {
     let Ok(mut said) = serde_json::from_str(frame) else { return };
     match said {
-        ToGuest::Clock { run, steady_s } => driver::with(|it| it.clock.compare(run, steady_s)),
+        ToGuest::Clock { run, steady_s } => {
+            // A new line, perhaps at another camp.
+            CROWD.take();
+            driver::with(|it| it.clock.compare(run, steady_s));
+        }
         ToGuest::Lease(lent) => {
-            if PLACE.with_borrow(|it| it.lent.addresses != lent.addresses) {
-                CROWD.take();
-            }
             said = replace(|it| it.lent = lent);
             announce();
         }
