@@ -47,6 +47,7 @@ package() {
 
     rm -rf "$root"
     put usr/bin/tidewater 755 <"$program"
+    for file in "$target"/share/tidewater/phone/*; do put "usr${file#"$target"}" <"$file"; done
     put lib/systemd/system/tidewater.service <packaging/tidewater.service
     "$native" completions bash | put usr/share/bash-completion/completions/tidewater
     "$native" completions zsh | put usr/share/zsh/vendor-completions/_tidewater
@@ -62,6 +63,7 @@ package() {
     dpkg-deb --root-owner-group -Zxz --build "$root" "$out/tidewater_${version}_$arch.deb"
 }
 
+scripts/build-phone.sh
 install_compilers
 compile
 rm -rf "$out" && mkdir -p "$out"

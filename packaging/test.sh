@@ -81,4 +81,8 @@ token=$(phone pair --data "{\"code\": \"${link#*=}\"}" | jq -r .token)
 phone v1/events -H "authorization: Bearer $token" | grep "The bridge is out" >/dev/null
 ok "a phone is paired with the arm64 node, and reads over TLS"
 
+link=$("${arm[@]}" desk open --plain --address 127.0.0.1:0 --json | jq -r .desk.link)
+curl -fsS "${link}program/node_bg.wasm" | cmp - "$target/share/tidewater/phone/node_bg.wasm"
+ok "its desk serves the phone's program"
+
 echo "packages: $passed passed, 0 failed"

@@ -10,6 +10,7 @@ install_browsers
 # TIDEWATER_BIN names a folder that already holds the programs.
 if [ -z "${TIDEWATER_BIN:-}" ]; then
   cargo build --quiet --workspace --bins
+  ../scripts/build-phone.sh
   TIDEWATER_BIN=$(cd .. && cd "${CARGO_TARGET_DIR:-target}/debug" && pwd)
 fi
 export TIDEWATER_BIN CHROMIUM=${CHROMIUM:-$(command -v chromium)}

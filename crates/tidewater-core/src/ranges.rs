@@ -17,7 +17,8 @@ impl Ranges {
 
     /// How many numbers it has.
     pub fn count(&self) -> usize {
-        let size = |&(first, last): &(u32, u32)| last.saturating_sub(first) as usize + 1;
+        let size =
+            |&(first, last): &(u32, u32)| (last.saturating_sub(first) as usize).saturating_add(1);
         self.0.iter().map(size).fold(0, usize::saturating_add)
     }
 

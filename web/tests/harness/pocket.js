@@ -73,14 +73,14 @@ const LAUNCH = {
 };
 
 /** A browser that has been given this one certificate, and told to overlook nothing. */
-export async function phone(t, certificate, options) {
+export async function phoneContext(t, certificate, options) {
   const home = mkdtempSync(join(tmpdir(), "tidewater-phone-"));
   const store = join(home, ".pki/nssdb");
   mkdirSync(store, { recursive: true });
   const certutil = (input, ...args) =>
     execFileSync("certutil", ["-d", `sql:${store}`, ...args], { input });
   certutil("", "-N", "--empty-password");
-  certutil(certificate, "-A", "-n", "Tidewater", "-t", "C,,");
+  if (certificate) certutil(certificate, "-A", "-n", "Tidewater", "-t", "C,,");
   const settings = { viewport: PHONE, locale: "en-GB", ...options };
   const context = await LAUNCH[t.browser ?? "Chromium"](home, settings);
   const faults = [];
@@ -89,5 +89,11 @@ export async function phone(t, certificate, options) {
     rmSync(home, { recursive: true, maxRetries: 5 });
     assert.deepEqual(faults, []);
   });
+  return { context, faults };
+}
+
+/** The way to open a link in such a browser. */
+export async function phone(t, certificate, options) {
+  const { context, faults } = await phoneContext(t, certificate, options);
   return (link) => Responder.openIn(context, link, faults);
 }

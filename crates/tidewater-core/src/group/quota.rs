@@ -203,7 +203,8 @@ impl Quota {
 
     /// Whether a page is of a ledger whose summary is too long to look at.
     pub fn refuses(&self, page: &Offer) -> bool {
-        let bytes = page.start.as_ref().map_or(0, |it| it.offset as usize + it.summary.len());
+        let bytes =
+            page.start.as_ref().map_or(0, |it| it.summary.len().saturating_add(it.offset as usize));
         self.footing != Footing::Touched && bytes > tuning::MOST_UNTOUCHED_SUMMARY_BYTES
     }
 
