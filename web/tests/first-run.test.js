@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { INSIDE } from "./harness/inside.js";
 import { PHONE } from "./harness/responder.js";
 import { cast } from "./harness/scene.js";
 
@@ -7,7 +8,8 @@ test("three strangers name themselves, swap cards and chat", async (t) => {
   const { nodes, open } = await cast(t, null, null, null);
 
   const stranger = await open({ link: nodes[0].url });
-  await stranger.sees("This page needs its link");
+  // A node inside the page has no token.
+  await stranger.sees(INSIDE ? "Your name or call sign" : "This page needs its link");
 
   const [base, medic, boat] = [
     await open(nodes[0]),

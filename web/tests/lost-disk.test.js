@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { INSIDE } from "./harness/inside.js";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
@@ -106,6 +107,7 @@ test("a restored device pins no old alarm, and a message that waits says for who
 });
 
 test("what waited in a backup goes back to the user, who sends or discards it at one tap", async (t) => {
+  if (INSIDE) return t.skip("a browser can't tell a backup that no member has seen outdated");
   const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
   const group = await nodes[0].found("North sector", [nodes[1]]);
   const comes = (what, holds) =>

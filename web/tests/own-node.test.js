@@ -183,20 +183,19 @@ test("on a full quota it shows what it has, even after a reload, and goes on onc
   const { ana, phone, boat, group, context, link, leave, comeBack } = await camp(t);
   await leave();
   const [session, { origin }] = [await context.newCDPSession(ana.page), new URL(link)];
-  // Browsers overstate what is left, so the reserve may never be seen to run out.
-  await workerOf(ana).evaluate(() => (navigator.storage.estimate = undefined));
+  // Chromium goes on telling the page that 10 GB are left, so the first sign is a write that fails.
   await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
   const confirmed = [];
-  await assert.rejects(async () => {
-    for (let n = 0; n < 400; n++) {
-      const text = `Report ${n}. ${randomBytes(7000).toString("hex")}`;
+  async function fill() {
+    while (confirmed.length < 400) {
+      const text = `Report ${confirmed.length}. ${randomBytes(7000).toString("hex")}`;
       await phone.say(group, text);
       confirmed.push(text);
     }
-  }, /storage is failing/);
-  assert.ok(confirmed.length > 0);
+  }
   for (const step of [() => {}, () => ana.page.reload()]) {
     await step();
+    await assert.rejects(fill, /storage is failing/);
     await ana.sees("This device's storage is full");
     assert.deepEqual(await textsAt(phone), confirmed);
     const { entries } = await phone.api("GET", `/app/search?text=${confirmed.at(-1).slice(-20)}`);

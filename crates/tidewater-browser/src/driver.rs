@@ -29,6 +29,8 @@ use crate::{
 
 /// The last of the quota is kept from messages, for the largest ledger and for the index.
 const RESERVE_BYTES: u64 = 64_000_000;
+/// With less, a stopped node would start, fail at the first large write, and stop, over and over.
+const ROOM_TO_GO_ON: u32 = 8 << 20;
 
 thread_local!(static DRIVER: RefCell<Option<Driver>> = const { RefCell::new(None) });
 
@@ -176,11 +178,13 @@ impl Driver {
     }
 
     fn turn(&mut self) -> Result<Duration> {
-        if self.trouble.as_ref().is_some_and(|(_, at)| *at <= self.clock.now().instant) {
-            // It may be the log that has taken the last of the room.
-            self.store.wipe_traces().ok();
-            self.reopen()?;
-            self.sync()?;
+        let now = self.clock.now().instant;
+        if let Some((_, retry_at)) = self.trouble.as_mut().filter(|it| it.1 <= now) {
+            *retry_at = now + HEARTBEAT;
+            if self.store.try_room(ROOM_TO_GO_ON).is_ok() {
+                self.reopen()?;
+                self.sync()?;
+            }
         }
         self.wake();
         self.node.set_spare_bytes(self.callers.space().borrow().spare_bytes.unwrap_or(u64::MAX));

@@ -104,6 +104,15 @@ impl PlainStore {
         Ok(())
     }
 
+    /// Fails unless the log can be emptied, and then take so many bytes. It keeps none of them.
+    pub fn try_room(&self, bytes: u32) -> Result<()> {
+        self.wipe_traces()?;
+        let db = &mut self.lock().db;
+        let trial = db.transaction()?;
+        trial.execute("INSERT INTO chunks VALUES ('', 0, zeroblob(?))", [bytes])?;
+        trial.cache_flush()
+    }
+
     /// Reads everything. The pages have to fit together, and the rows to be just those of the last sync.
     pub fn verify(&self) -> Result<()> {
         let db = &self.lock().db;

@@ -90,7 +90,6 @@ class NodeInside extends Node {
     await page?.close();
   }
 
-  /** Like the drill, it stops the node for this, and starts it again only after a backup. */
   async withFiles(work) {
     await this.kill();
     const page = await blankPage(this.context, this.site);
@@ -171,6 +170,11 @@ export async function fill(t, mesh, browser) {
   mesh.backUp = async (node) => {
     const wasRunning = node.page;
     await node.withFiles(async (page) => (node.backup = await readFiles(page)));
-    if (wasRunning) await node.start();
+    if (!wasRunning) return;
+    // A browser can't tell files that were put back. Only members can, who have met a later run.
+    await node.start();
+    await until("it has met the members", async () =>
+      (await node.api("GET", "/groups")).every((it) => !it.waiting),
+    );
   };
 }

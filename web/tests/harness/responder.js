@@ -21,7 +21,8 @@ export class Responder {
   static async openIn(context, link, faults) {
     context.setDefaultTimeout(PATIENCE_MS);
     const page = await context.newPage();
-    page.on("pageerror", (error) => faults.push(error.stack));
+    // Firefox reports a gate that is out of reach as an error of the page.
+    page.on("pageerror", ({ stack }) => / connection to .*wss?:/.test(stack) || faults.push(stack));
     page.on("dialog", (dialog) => faults.push(`a script opened: ${dialog.message()}`));
     page.on(
       "console",
