@@ -112,6 +112,7 @@ fn open_node(identity: &Identity, store: &PlainStore, now: Now) -> Result<Node> 
         disk_mark: Some(store.mark_and_note()?.0),
         is_identity_old: has_run()?,
         papers: files::kept("papers")?.unwrap_or_default(),
+        sleeps: true,
         ..Config::default()
     };
     let node = Node::open(identity.clone(), Box::new(store.clone()), config, *random_bytes(), now);
