@@ -82,7 +82,7 @@ phone v1/events -H "authorization: Bearer $token" | grep "The bridge is out" >/d
 ok "a phone is paired with the arm64 node, and reads over TLS"
 
 link=$("${arm[@]}" desk open --plain --address 127.0.0.1:0 --json | jq -r .desk.link)
-curl -fsS "${link}program/node_bg.wasm" | cmp - "$target/share/tidewater/phone/node_bg.wasm"
+curl -fsS "${link}program/node_bg.wasm" | cmp - "$target/share/tidewater/phone/node_bg.wasm.gz"
 ok "its desk serves the phone's program"
 
 echo "packages: $passed passed, 0 failed"

@@ -27,5 +27,6 @@ wait $!
 
 built=$target/phone/build/wasm32-unknown-unknown/phone/tidewater_browser.wasm
 out=$target/share/tidewater/phone
-[ "$out/node_bg.wasm" -nt "$built" ] || "$target/phone/tools/bin/wasm-bindgen" \
-    --target web --no-typescript --remove-name-section --out-name node --out-dir "$out" "$built"
+[ ! "$out/node_bg.wasm.gz" -nt "$built" ] || exit 0
+"$target/phone/tools/bin/wasm-bindgen" --target web --no-typescript --remove-name-section --out-name node --out-dir "$out" "$built"
+gzip --force --no-name "$out"/{node.js,node_bg.wasm}

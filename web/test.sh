@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the app's tests in real browsers against real nodes, after installing what they need.
 # Arguments name test files; the default is all. SCREENSHOTS=DIR keeps a picture of every screen.
+# With NODES=browser, each node that a test casts runs inside a browser.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -16,5 +17,9 @@ fi
 export TIDEWATER_BIN CHROMIUM=${CHROMIUM:-$(command -v chromium)}
 export FIREFOX=${FIREFOX:-$(command -v firefox-esr || command -v firefox)}
 
+if [ $# = 0 ] && [ "${NODES:-}" = browser ]; then
+  mapfile -t files < <(grep -l 'cast(' tests/*.test.js)
+  set -- "${files[@]}"
+fi
 [ $# -gt 0 ] || set -- tests/*.test.js
 exec node --test --test-reporter=spec "$@"

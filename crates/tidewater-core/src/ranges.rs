@@ -91,6 +91,11 @@ mod tests {
     }
 
     #[test]
+    fn the_count_of_all_numbers_does_not_wrap_in_32_bits() {
+        assert!(Ranges(vec![(0, u32::MAX)]).count() >= u32::MAX as usize);
+    }
+
+    #[test]
     fn neighbours_merge_in_any_order() {
         assert_eq!(set(&[5, 1, 3, 2, 4, 0, 9, u32::MAX]).0, [(0, 5), (9, 9), (u32::MAX, u32::MAX)]);
     }

@@ -16,7 +16,7 @@ use sha2::{Digest, Sha256};
 use crate::{api::no_such_route, logbook};
 
 const SCRIPT: &str = "text/javascript";
-/// The phone's program, as `scripts/build-phone.sh` leaves it.
+/// The phone's program, which `scripts/build-phone.sh` leaves gzipped. Every browser takes it so.
 const PROGRAM: [(&str, &str); 2] = [("node.js", SCRIPT), ("node_bg.wasm", "application/wasm")];
 
 #[derive(Embed)]
@@ -44,7 +44,7 @@ impl Site {
         let setting = format!("export const gate = {};\n", json!(gate));
         let mut more = BTreeMap::from([("js/node/gate.js".to_owned(), (SCRIPT, setting.into()))]);
         for (name, kind) in PROGRAM {
-            let path = folder.join(name);
+            let path = folder.join(name).with_added_extension("gz");
             let bytes = fs::read(&path).with_context(|| {
                 format!(
                     "the phone's program is missing ({}). The packages have it. In a checkout, \
@@ -91,6 +91,9 @@ impl Site {
 
     fn file(&self, name: &str) -> Option<Response> {
         match self.more.get(name) {
+            Some((kind, bytes)) if name.starts_with("program/") => {
+                Some(self.answer(kind, ([(header::CONTENT_ENCODING, "gzip")], bytes.clone())))
+            }
             Some((kind, bytes)) => Some(self.answer(kind, bytes.clone())),
             None => Files::get(name).map(|file| self.answer(file.metadata.mimetype(), file.data)),
         }
