@@ -1,5 +1,6 @@
 // My contact card, as a code to photograph and a link to paste, and this device's few settings.
 
+import { DeskRow } from "../desk/desk.js";
 import { api } from "../node/api.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { openDialog, state } from "../state.js";
@@ -33,6 +34,7 @@ function MyCard() {
         <${DiscoverySwitch} />
         <button class="row" onClick=${openAlarms}><${Icon} name="warning" />${t.alarms}</button>
         ${!state.organisation && html`<button class="row" onClick=${openMyName}><${Icon} name="pencil" />${t.changeMyName}</button>`}
+        <${DeskRow} />
         <${BlockedRow} />
       </div>
       <${NotationChoice} />

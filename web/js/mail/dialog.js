@@ -2,10 +2,10 @@
 // Mail: reaching people to whom there is no link, by a file, a courier or a box.
 
 import { api } from "../node/api.js";
-import { useAnswer, useCommand } from "../node/hooks.js";
+import { useAnswer, useCommand, useLooks } from "../node/hooks.js";
 import { groupById, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useEffect, useState } from "../ui.js";
+import { html, useState } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { Switch } from "../widgets/switch.js";
@@ -15,9 +15,6 @@ import { ago, isolated } from "../words/text.js";
 import { Carriers } from "./carriers.js";
 import { ByFile } from "./file.js";
 
-/** A visit makes no event, so the dialog has to ask. */
-const LOOK_MS = 1000;
-
 export const MailRow = () => html`
   <button class="row" onClick=${() => openDialog(Mail)}>
     <${Icon} name="mail" />${t.mail.title}
@@ -25,12 +22,7 @@ export const MailRow = () => html`
 `;
 
 function Mail() {
-  const [looks, setLooks] = useState(0);
-  useEffect(() => {
-    const timer = setTimeout(() => setLooks(looks + 1), LOOK_MS);
-    return () => clearTimeout(timer);
-  }, [looks]);
-  const mail = useAnswer("/mail", `${looks} ${state.revision}`);
+  const mail = useAnswer("/mail", `${useLooks()} ${state.revision}`);
   /** @type {object[]} */
   const waiting = (mail?.held_back ?? []).map(groupById).filter(Boolean);
   const warn = (/** @type {object} */ group) =>

@@ -18,6 +18,18 @@ export function useAnswer(path, revision) {
   return answer.path === path ? answer.value : undefined;
 }
 
+const LOOK_MS = 1000;
+
+/** A revision that rises each second, for an answer whose changes make no event. */
+export function useLooks() {
+  const [looks, setLooks] = useState(0);
+  useEffect(() => {
+    const timer = setTimeout(() => setLooks(looks + 1), LOOK_MS);
+    return () => clearTimeout(timer);
+  }, [looks]);
+  return looks;
+}
+
 /** `run(work)` carries out a command and resolves to whether it worked; `error` says why not. */
 export function useCommand() {
   const [{ busy, error, unansweredAt }, setStatus] = useState({ busy: false });

@@ -933,6 +933,61 @@ export default {
     noRoom: "This device has no room for it. Ask your technician.",
   },
 
+  desk: {
+    title: "Enrolment desk",
+    scanNote:
+      "At the enrolment desk, scan its second code. Or begin by yourself, and have a member add you.",
+    notItsCode: "That is not the second code of this team's desk.",
+    outOfReach: "The desk does not answer. Get on its Wi-Fi, and try again.",
+    notKept:
+      "This browser has not kept the app yet. Use a window that is not private, and try again.",
+    areYou: (name) => `Are you ${name}?`,
+    joins: (name) => `This phone joins ${name} for good.`,
+    groups: (names) => `Groups: ${names}`,
+    left: (names) => `The desk can't add to these, so a member has to: ${names}`,
+    installFirst:
+      "First tap Share, and “Add to Home Screen”. Open Tidewater from there, and scan this code again.",
+    enrolMe: "Enrol this phone",
+    tryAgain: "Try again",
+    done: "Enrolled",
+    compare: "The desk must show the same:",
+    doesNotRing:
+      "Keep Tidewater on your home screen. It gets messages only while it is open: a locked phone does not ring.",
+    forPhones: "People with only a phone",
+    note: "This is experimental. A phone enrols once at a desk, and then works wherever a camp's box has its gate open.",
+    deskNote:
+      "Phones get the app from this device, and so trust it with their keys. If your team has a desk already, load its key first.",
+    gate: "Gate for phones",
+    gateNote: "Connects the phones on this Wi-Fi, and holds their mail. It can read nothing.",
+    guests: (n) => `Phones that use it now: ${n}`,
+    saveKey: "Save the key for a camp's box",
+    loadKey: "Load a key from the desk",
+    saveJoins: "Save the list for “tidewater group admit”",
+    lastsUntil: (date) => `The certificate lasts until ${date}.`,
+    certificate: "The certificate",
+    renew: "Renew",
+    renewNote:
+      "Afterwards, first give every box the new key. Then have each phone install the new certificate, remove the old one, and open the app here. Phones keep all that they have.",
+    enrolPhone: "Enrol a phone",
+    loadRoster: "Load the roster",
+    byHand: "Enter someone by hand",
+    toEnrol: "Yet to enrol",
+    replaces: (name) => `It replaces the lost device of ${name}`,
+    nameTaken:
+      "A device has this name already. If it is lost, report that first. For another person, choose another name.",
+    again: "Enrol all the same",
+    link: "The same as a link",
+    firstCode: "The first code",
+    firstNote:
+      "Scan this with the phone, and install the certificate. In the phone's settings, its SHA-256 fingerprint must be the one below. If it is not, remove it.",
+    isTheSame: "It is the same",
+    secondCode: "The second code",
+    secondNote:
+      "Scan this with the phone, and let nobody else see it. It works once, within ten minutes. If the browser warns you, do not go on.",
+    phoneShows: "Enrolled. If their phone does not show the same, report this device lost:",
+    next: "Enrol the next",
+  },
+
   mail: {
     title: "Mail",
     note: "Mail reaches people to whom there is no link. Whoever carries it can't read it.",
@@ -993,6 +1048,10 @@ export default {
     too_many_carriers: "This device uses as many boxes and couriers as it can. Forget one first.",
     no_answer: "Tidewater is not answering on this device. Start it, and try again.",
     out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
+    bad_desk_code: "This code is too old, or is another desk's. Ask the desk for a new one.",
+    desk_code_taken: "Another phone has used this code. Tell the desk at once.",
+    bad_gate_key: "This file is no key for a box. Save it again at the desk.",
+    no_gate_key: "Load a key from the desk first.",
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",
     bad_period:
       "The period has to end after it begins, and neither time may be in an hour in which the clocks change.",

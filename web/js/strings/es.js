@@ -949,6 +949,62 @@ export default {
     noRoom: "Este equipo no tiene espacio para él. Consulta a tu técnico.",
   },
 
+  desk: {
+    title: "Mesa de inscripción",
+    scanNote:
+      "En la mesa de inscripción, escanea su segundo código. O empieza por tu cuenta, y pide a un miembro que te añada.",
+    notItsCode: "Ese no es el segundo código de la mesa de este equipo.",
+    outOfReach: "La mesa no responde. Conéctate a su wifi e inténtalo de nuevo.",
+    notKept:
+      "Este navegador aún no ha guardado la aplicación. Usa una ventana que no sea privada e inténtalo de nuevo.",
+    areYou: (name) => `¿Eres ${name}?`,
+    joins: (name) => `Este teléfono se une a ${name} para siempre.`,
+    groups: (names) => `Grupos: ${names}`,
+    left: (names) => `La mesa no puede añadir a estos, así que debe hacerlo un miembro: ${names}`,
+    installFirst:
+      "Primero toca Compartir y «Añadir a pantalla de inicio». Abre Tidewater desde allí y vuelve a escanear este código.",
+    enrolMe: "Inscribir este teléfono",
+    tryAgain: "Reintentar",
+    done: "Inscripción hecha",
+    compare: "La mesa debe mostrar lo mismo:",
+    doesNotRing:
+      "Ten Tidewater en tu pantalla de inicio. Solo recibe mensajes mientras está abierto: un teléfono bloqueado no suena.",
+    forPhones: "Personas que solo tienen teléfono",
+    note: "Esto es experimental. Un teléfono se inscribe una vez en una mesa, y luego funciona en todo campamento cuyo equipo tenga la puerta abierta.",
+    deskNote:
+      "Los teléfonos reciben la aplicación de este equipo, y por eso le confían sus claves. Si ya tenéis una mesa, carga antes su clave.",
+    gate: "Puerta para teléfonos",
+    gateNote: "Conecta los teléfonos de esta wifi y guarda su correo. No puede leer nada.",
+    guests: (n) => `Teléfonos que la usan ahora: ${n}`,
+    saveKey: "Guardar la clave para el equipo de un campamento",
+    loadKey: "Cargar una clave de la mesa",
+    saveJoins: "Guardar la lista para «tidewater group admit»",
+    lastsUntil: (date) => `El certificado vale hasta el ${date}.`,
+    certificate: "El certificado",
+    renew: "Renovar",
+    renewNote:
+      "Después, da primero la clave nueva al equipo de cada campamento. Luego, que cada teléfono instale el certificado nuevo, quite el anterior y abra aquí la aplicación. Los teléfonos lo conservan todo.",
+    enrolPhone: "Inscribir un teléfono",
+    loadRoster: "Cargar la lista del personal",
+    byHand: "Introducir a alguien a mano",
+    toEnrol: "Por inscribir",
+    replaces: (name) => `Sustituye al equipo perdido de ${name}`,
+    nameTaken:
+      "Ya hay un equipo con este nombre. Si se ha perdido, avisa primero de ello. Para otra persona, elige otro nombre.",
+    again: "Inscribir de todos modos",
+    link: "Lo mismo como enlace",
+    firstCode: "El primer código",
+    firstNote:
+      "Escanea esto con el teléfono e instala el certificado. En los ajustes del teléfono, su huella SHA-256 debe ser la de abajo. Si no lo es, quítalo.",
+    isTheSame: "Es la misma",
+    secondCode: "El segundo código",
+    secondNote:
+      "Escanea esto con el teléfono, y que nadie más lo vea. Sirve una vez, durante diez minutos. Si el navegador te avisa, no sigas.",
+    phoneShows:
+      "Inscripción hecha. Si su teléfono no muestra lo mismo, da este equipo por perdido:",
+    next: "Inscribir al siguiente",
+  },
+
   mail: {
     title: "Correo",
     note: "El correo llega a las personas con las que no hay enlace. Quien lo lleva no puede leerlo.",
@@ -1013,6 +1069,10 @@ export default {
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
     out_of_reach:
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",
+    bad_desk_code: "Este código ha caducado o es de otra mesa. Pide uno nuevo en la mesa.",
+    desk_code_taken: "Otro teléfono ha usado este código. Avisa a la mesa de inmediato.",
+    bad_gate_key: "Este archivo no es una clave de puerta. Guárdala de nuevo en la mesa.",
+    no_gate_key: "Carga primero una clave de la mesa.",
     bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",
     bad_period:
       "El periodo debe terminar después de empezar, y ninguna de sus horas puede caer en el cambio de hora.",

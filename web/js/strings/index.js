@@ -1,6 +1,6 @@
 // Every word that the app shows is in this folder, one file for each language. To add one, copy
 // `en.js`, translate it, and list it here. The two pages that come before the app have no script,
-// so theirs are in `crates/tidewater/src/cli/handout/`, and the tests ask for those too.
+// so theirs are in `crates/tidewater/src/handout/`, and the tests ask for those too.
 
 import en from "./en.js";
 import es from "./es.js";

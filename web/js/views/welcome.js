@@ -1,8 +1,9 @@
 // The screens before there is anything to read.
 
+import { ScanAtDesk } from "../desk/enrol.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
-import { onPhone } from "../node/api.js";
+import { hasOwnNode, onPhone } from "../node/api.js";
 import { unsavedTexts } from "../node/drafts.js";
 import { useCommand } from "../node/hooks.js";
 import { hasTicket } from "../node/pass.js";
@@ -23,6 +24,7 @@ export function Welcome() {
     <main class="splash">
       <${Logo} />
       <h1>${t.welcome}</h1>
+      ${hasOwnNode && html`<${ScanAtDesk} />`}
       <p>${t.welcomeNote}</p>
       <form class="stack" onSubmit=${submit}>
         <${NameField} label=${t.yourName} placeholder=${t.nameExample} />

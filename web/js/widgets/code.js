@@ -32,10 +32,12 @@ export function Code({ code, asCode, asLink, note, fileName }) {
     <p class="hint">${note}</p>
     <input ref=${link} class="card-link" readonly aria-label=${asLink} value=${code?.card} />
     <div class="buttons even">
-      <button disabled=${!code} onClick=${copy} aria-live="polite">
+      <button type="button" disabled=${!code} onClick=${copy} aria-live="polite">
         <${Icon} name=${copied ? "check" : "copy"} />${copied ? t.copied : t.copyLink}
       </button>
-      <button disabled=${!code} onClick=${save}><${Icon} name="download" />${t.saveCode}</button>
+      <button type="button" disabled=${!code} onClick=${save}>
+        <${Icon} name="download" />${t.saveCode}
+      </button>
     </div>
   `;
 }

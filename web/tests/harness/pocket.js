@@ -57,30 +57,35 @@ export async function wifi(t, link) {
   };
 }
 
-const LAUNCH = {
+export const LAUNCH = {
   Chromium: (home, options) =>
     chromium.launchPersistentContext(home, {
-      ...options,
       executablePath: process.env.CHROMIUM,
+      ...options,
       env: { ...process.env, HOME: home },
     }),
   Firefox: (home, options) =>
     firefox.launchPersistentContext(join(home, ".pki/nssdb"), {
+      executablePath: process.env.FIREFOX,
       ...options,
       channel: "moz-firefox",
-      executablePath: process.env.FIREFOX,
     }),
 };
+
+/** Has the browser that lives in `home` trust this authority, in place of any earlier one. */
+export function trust(home, certificate) {
+  const store = join(home, ".pki/nssdb");
+  const isNew = mkdirSync(store, { recursive: true });
+  const certutil = (input, ...args) =>
+    execFileSync("certutil", ["-d", `sql:${store}`, ...args], { input });
+  certutil("", ...(isNew ? ["-N", "--empty-password"] : ["-D", "-n", "Tidewater"]));
+  certutil(certificate, "-A", "-n", "Tidewater", "-t", "C,,");
+}
 
 /** A browser that has been given this one certificate, and told to overlook nothing. */
 export async function phoneContext(t, certificate, options) {
   const home = mkdtempSync(join(tmpdir(), "tidewater-phone-"));
-  const store = join(home, ".pki/nssdb");
-  mkdirSync(store, { recursive: true });
-  const certutil = (input, ...args) =>
-    execFileSync("certutil", ["-d", `sql:${store}`, ...args], { input });
-  certutil("", "-N", "--empty-password");
-  if (certificate) certutil(certificate, "-A", "-n", "Tidewater", "-t", "C,,");
+  trust(home, certificate);
   const settings = { viewport: PHONE, locale: "en-GB", ...options };
   const context = await LAUNCH[t.browser ?? "Chromium"](home, settings);
   const faults = [];

@@ -29,7 +29,11 @@ export class Responder {
       (line) => /Security Policy|Trusted/.test(line.text()) && faults.push(line.text()),
     );
     page.on("request", (request) => {
-      if (!/^(blob:)?https?:\/\/(127\.0\.0\.1|\w+\.localhost):/.test(request.url()))
+      if (
+        !/^(blob:)?https?:\/\/(127\.0\.0\.1|\w+\.localhost|tidewater-\w+-app\.local):/.test(
+          request.url(),
+        )
+      )
         faults.push(`fetched ${request.url()}`);
     });
     await page.goto(link);

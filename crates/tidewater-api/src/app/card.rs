@@ -1,14 +1,14 @@
-//! This node's contact card, or an enrolment, as a QR code.
+//! This node's contact card, an enrolment or a link, as a QR code.
 
 use axum::http::StatusCode;
 use qrcode::{Color, EcLevel, QrCode};
-use serde::Serialize;
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
-use crate::{Api, Json, Problem, Reply, Routes, organisation::Enrolment};
+use crate::{Api, Json, Problem, Query, Reply, Routes, organisation::Enrolment};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(route!(card_code)).with(route!(enrolment_code))
+    Routes::new().with(route!(card_code)).with(route!(enrolment_code)).with(route!(any_code))
 }
 
 /// A contact card and its QR code.
@@ -31,6 +31,20 @@ async fn card_code(api: Api) -> Reply<CardCode> {
 #[utoipa::path(post, path = "/v1/app/enrolment", tag = "app", responses((status = OK, body = CardCode)))]
 async fn enrolment_code(Json(Enrolment { enrolment }): Json<Enrolment>) -> Reply<CardCode> {
     code_of(enrolment)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Text {
+    /// What the code is to hold.
+    text: String,
+}
+
+/// A link as a QR code.
+#[utoipa::path(get, path = "/v1/app/code", tag = "app", params(Text),
+    responses((status = OK, body = CardCode)))]
+async fn any_code(Query(Text { text }): Query<Text>) -> Reply<CardCode> {
+    code_of(text)
 }
 
 fn code_of(card: String) -> Reply<CardCode> {

@@ -39,7 +39,7 @@ pub struct Carrier {
     pub id: PersonId,
     /// What they are called.
     pub name: String,
-    /// Whether the user has named them. If not, they are a colleague who has offered.
+    /// Whether the user has named them. If not, they are a colleague who has offered, or a gate's box.
     pub is_named: bool,
     /// How the last visit went.
     pub state: CarrierState,

@@ -245,6 +245,8 @@ impl Node {
         self.kill();
         let mut command = self.command(&["node"]);
         command.env("TIDEWATER_LOG", std::env::var("TIDEWATER_LOG").unwrap_or("error".into()));
+        command
+            .env("TIDEWATER_PHONE_PROGRAM", crate::guest::program_in(self.data.parent().unwrap()));
         self.process = Some(self.host.within(|| start(&mut command)));
     }
 

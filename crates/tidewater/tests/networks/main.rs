@@ -6,6 +6,9 @@
 #![cfg(target_os = "linux")]
 
 mod crowds;
+mod gates;
+#[path = "../nodes/guest.rs"]
+mod guest;
 mod interfaces;
 mod lab;
 mod load;
