@@ -3,10 +3,13 @@
 import assert from "node:assert/strict";
 import { readFileSync, rmSync } from "node:fs";
 import { test } from "node:test";
+import { INSIDE } from "./harness/inside.js";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { Responder } from "./harness/responder.js";
 import { beside, cast } from "./harness/scene.js";
+
+const ONE_TAB = "a node inside the page runs in one tab at a time";
 
 const box = ({ page }) => page.locator(".composer textarea");
 const boxHas = (responder, text) =>
@@ -39,6 +42,7 @@ async function atRiver(t) {
 const walkAway = ({ page }) => page.route("**/v1/**", (route) => route.abort());
 
 test("a tab sends what another has left behind, before what is written later", async (t) => {
+  if (INSIDE) return t.skip(ONE_TAB);
   const { mesh, nodes, base, open, newTab } = await atRiver(t);
   const other = await newTab();
   await mesh.kill(nodes[0]);
@@ -54,6 +58,7 @@ test("a tab sends what another has left behind, before what is written later", a
 });
 
 test("what is taken back in one tab is not sent by another", async (t) => {
+  if (INSIDE) return t.skip(ONE_TAB);
   const { group, base, newTab } = await atRiver(t);
   const other = await newTab();
   const busy = { status: 429, json: { error: "busy", message: "wait" } };
@@ -70,6 +75,7 @@ test("what is taken back in one tab is not sent by another", async (t) => {
 });
 
 test("a tab that is closed leaves another's draft alone", async (t) => {
+  if (INSIDE) return t.skip(ONE_TAB);
   const { mesh, nodes, base, newTab } = await atRiver(t);
   const other = await newTab();
   await mesh.kill(nodes[0]);
@@ -192,6 +198,7 @@ test("a message waits for a phone to be paired again", async (t) => {
 });
 
 test("seven tabs hold few streams, and each is shown what comes, also when those are closed", async (t) => {
+  if (INSIDE) return t.skip(ONE_TAB);
   const { nodes, group, base, newTab } = await atRiver(t);
   const [tabs, streaming] = [[base], new Set([base.page])];
   base.page.context().on("request", (request) => {
