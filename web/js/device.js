@@ -1,9 +1,8 @@
 // What the app asks of the device around it: to be kept, to notify, and to stay awake.
 
-import { hasOwnNode } from "./node/api.js";
 import { hasTicket } from "./node/pass.js";
-import { startOwnNode } from "./own/node.js";
 import { change, go } from "./state.js";
+import { trust } from "./workers.js";
 
 const WORKER = "/worker.js";
 
@@ -11,12 +10,6 @@ const WORKER = "/worker.js";
 const workers = top === self && !hasTicket ? navigator.serviceWorker : undefined;
 
 export function startWorker() {
-  // The page's one way to name a script. It is given only the paths of the two workers.
-  const policy =
-    (workers || hasOwnNode) &&
-    globalThis.trustedTypes?.createPolicy("worker", { createScriptURL: String });
-  const trust = (path) => (policy ? policy.createScriptURL(path) : path);
-  if (hasOwnNode) startOwnNode(trust);
   if (!workers) return;
   // Where that is refused, as in some private windows, the app works but is not kept.
   workers.register(trust(WORKER)).catch(() => {});

@@ -186,19 +186,27 @@ test("on a full quota it shows what it has, even after a reload, and goes on onc
   // Chromium goes on telling the page that 10 GB are left, so the first sign is a write that fails.
   await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
   const confirmed = [];
+  const next = () => `${"The road is clear. ".repeat(700)}Report${confirmed.length}.`;
+  async function sendNext() {
+    await phone.say(group, next(), { retry_key: `report-${confirmed.length}` });
+    confirmed.push(next());
+  }
   async function fill() {
-    while (confirmed.length < 400) {
-      const text = `Report ${confirmed.length}. ${randomBytes(7000).toString("hex")}`;
-      await phone.say(group, text);
-      confirmed.push(text);
-    }
+    while (confirmed.length < 400) await sendNext();
   }
   for (const step of [() => {}, () => ana.page.reload()]) {
     await step();
     await assert.rejects(fill, /storage is failing/);
     await ana.sees("This device's storage is full");
-    assert.deepEqual(await textsAt(phone), confirmed);
-    const { entries } = await phone.api("GET", `/app/search?text=${confirmed.at(-1).slice(-20)}`);
+    // As on any disk that fails, the one that was under way may have been kept too.
+    assert.deepEqual(
+      (await textsAt(phone)).filter((it) => it !== next()),
+      confirmed,
+    );
+    const { entries } = await phone.api(
+      "GET",
+      `/app/search?text=${confirmed.at(-1).split(" ").at(-1)}`,
+    );
     assert.equal(entries.length, 1);
   }
   await comeBack();
@@ -206,6 +214,7 @@ test("on a full quota it shows what it has, even after a reload, and goes on onc
   await session.send("Storage.overrideQuotaForOrigin", { origin });
   await ana.stopsSeeing("This device's storage is full");
   await gets(phone, "Anyone there?");
+  await sendNext();
   await ana.say("Here again");
   await gets(boat, "Here again");
   assert.deepEqual(await textsAt(boat), ["Anyone there?", ...confirmed, "Here again"]);
