@@ -17,7 +17,12 @@ export async function camp(t) {
   const phone = Object.assign(new Node({}), {
     api: (...call) =>
       scene.ana.page.evaluate(async (call) => {
-        const text = await (await (await import("/js/node/api.js")).request(...call)).text();
+        const { request, sleep } = await import("/js/node/api.js");
+        const ask = () =>
+          request(...call).catch((error) =>
+            error.status === 429 ? sleep(20).then(ask) : Promise.reject(error),
+          );
+        const text = await (await ask()).text();
         return text && JSON.parse(text);
       }, call),
   });
