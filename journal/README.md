@@ -66,6 +66,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [local secrets](local-secrets.md) | How are the identity and the API's token kept? |
 | | [randomness](randomness.md) | What does one copy of a node's memory foretell? |
 | | [app](app.md) | What is the app made of? |
+| | [browser-node](browser-node.md) | How does a whole node run in a browser, and lose nothing there? |
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
 | | [sleepers](sleepers.md) | What must the mesh know of members who are awake a tenth of the time? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |

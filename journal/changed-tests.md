@@ -1040,3 +1040,8 @@ It now taps the pin first. Nobody has read this change a second time.
 | `forerunners::` | Each story also runs with the newest member as the removed one. The pins that race the ledger may be refused as `busy`. The three races that each story needs are still demanded |
 | `waiting::the_word_on_a_tap_is_true_…` | Stricter: the tap has to be applied and its guest in the epoch, where a guest on the list would do |
 | `turmoil::` | Stricter: the words on joins are judged too |
+
+## The app's tests, on nodes inside a browser
+
+Against native nodes they assert what they did. With `NODES=browser`, a page without a token is welcomed and not locked, and four tests of several tabs and one of a backup are skipped.
+In both runs, Firefox's report of a WebSocket that can't connect is no longer a fault of the page, and `estimate` joins the calls that the app looks for before it makes them. Nobody has read this change a second time.

@@ -104,6 +104,7 @@ function Steps({ mesh }) {
       Below either app's groups, "Health of the mesh" shows who is cut off, and "Log of the shift"
       prints it all.
     </p>
+    ${mesh.browsers.map((link) => html`<p class="hint"><a href=${link} target="_blank">Join with only a browser</a>, as a phone does: its keys and its node are in that tab.</p>`)}
     ${error && html`<p class="problem" role="alert">${error}</p>`}
   `;
 }

@@ -14,7 +14,7 @@ use tidewater_store::plain;
 use crate::{browser, driver, files};
 
 const FILE: &str = "conversations.db";
-/// Datagrams wait while so many events are indexed: some tens of milliseconds.
+/// Datagrams wait while so many events are indexed. Fewer would take more transactions.
 const SLICE: usize = 512;
 
 pub fn keeper(node: &NodeHandle, me: PersonId, disk_mark: [u8; 16]) -> IndexKeeper {

@@ -431,9 +431,9 @@ mod tests {
     fn an_index_that_is_built_in_slices_reads_each_event_once_and_lacks_none() {
         let (folder, log) = (tempfile::tempdir().unwrap(), Log::new(1, 1100));
         let mut file = IndexFile { slice: Some(512), ..file_in(&folder) };
-        ask(&mut file, &Log::new(1, 0), |_| Ok(()));
+        let lookup = || lookup_in(Arc::new(log.events.clone().into()));
+        file.ask(|_| Ok(Vec::new()), lookup, |_| Ok(())).unwrap();
         for read in [512, 1024] {
-            let lookup = || lookup_in(Arc::new(log.events.clone().into()));
             let step = file.ask(|cursor| log.after(cursor), lookup, |_| Ok(()));
             assert!(matches!(step, Err(Failure::Unfinished)) && log.reads.get() == read);
         }
