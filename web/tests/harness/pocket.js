@@ -85,7 +85,7 @@ export function trust(home, certificate) {
 /** A browser that has been given this one certificate, and told to overlook nothing. */
 export async function phoneContext(t, certificate, options) {
   const home = mkdtempSync(join(tmpdir(), "tidewater-phone-"));
-  trust(home, certificate);
+  if (certificate) trust(home, certificate);
   const settings = { viewport: PHONE, locale: "en-GB", ...options };
   const context = await LAUNCH[t.browser ?? "Chromium"](home, settings);
   const faults = [];

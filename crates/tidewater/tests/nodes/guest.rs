@@ -20,7 +20,9 @@ type Tls = StreamOwned<ClientConnection, TcpStream>;
 
 /// A folder for `TIDEWATER_PHONE_PROGRAM`. A desk only hands those files on, so no browser's toolchain is needed.
 pub fn program_in(home: &std::path::Path) -> PathBuf {
-    ["node.js.gz", "node_bg.wasm.gz"].iter().for_each(|name| fs::write(home.join(name), name).unwrap());
+    ["node.js.gz", "node_bg.wasm.gz"]
+        .iter()
+        .for_each(|name| fs::write(home.join(name), name).unwrap());
     home.to_owned()
 }
 
