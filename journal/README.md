@@ -48,6 +48,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
+| | [twelve thousand](twelve-thousand.md) | Do 12,000 real processes keep the promises, and the p99? |
 | | [steady chat](steady-chat.md) | What did the fixes before the release cost? |
 | | [second-design-figures](second-design-figures.md) | What did release 0.1.0 measure on every scenario, and what had its fixes cost? |
 | | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
