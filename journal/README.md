@@ -69,6 +69,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [app](app.md) | What is the app made of? |
 | | [browser-node](browser-node.md) | How does a whole node run in a browser, and lose nothing there? |
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
+| | [gate](gate.md) | How does a node in a browser reach the mesh, and nothing else; and how does it enrol? |
 | | [sleepers](sleepers.md) | What must the mesh know of members who are awake a tenth of the time? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |

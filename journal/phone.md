@@ -9,6 +9,8 @@ That flag now refuses anything but loopback.
 A native app would ring on a locked phone, which a web page can't. It also needs two more toolchains, two stores and real phones to test on,
 and we had none of those. So the node stays on Linux, in a pocket, and the phone is its screen.
 
+A phone can now also [run a node of its own](gate.md), for which a team does have one authority.
+
 ## What the phone trusts
 
 Only the last of these was built. The others were ruled out by what browsers and phones are known to do, not by trial.

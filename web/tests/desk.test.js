@@ -29,9 +29,9 @@ async function leavesMail({ app }, box) {
   const get = (path) =>
     app.page.evaluate(async (path) => (await import("/js/node/api.js")).api.get(path), path);
   await app.messages.locator(".message").last().filter({ hasText: "Sent" }).waitFor();
-  const sealedAt = Date.now();
+  const [sealedAt, carrier] = [Date.now(), (await box.api("GET", "/me")).id];
   await until("the mail has been left", async () => {
-    const visit = (await get("/mail")).carriers.find(({ id }) => id === box.id);
+    const visit = (await get("/mail")).carriers.find(({ id }) => id === carrier);
     return Date.now() - sealedAt > 3000 && visit?.state === "visited";
   });
 }

@@ -70,3 +70,31 @@ fn a_sleeper_who_is_invited_in_its_sleep_or_loses_its_disk_is_found(seed: u64) {
     mesh.restart(15, Wipe);
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..21));
 }
+
+/// The partition is there since a gate keeps no datagram for one who sleeps.
+#[test_matrix([1, 2, 3], [2, 5, 14])]
+fn sleepers_who_wake_by_turns_for_three_seconds_talk_through_a_box(seed: u64, count: NodeIndex) {
+    let mesh = Script::start_with_sleepers(
+        seed,
+        count + 1,
+        LinkKeys { delay_ms: Some(2.0), ..quick_link() },
+        (0..count).into(),
+    );
+    let (mut mesh, group) = settled_on(mesh, count);
+    let card = mesh.card(count);
+    mesh.command(count, |node, now| node.set_carrying(now, true));
+    (0..count).for_each(|it| mesh.command(it, |node, now| node.meet_carrier(now, &card)));
+    mesh.run_for(secs(30));
+    (0..count).for_each(|node| mesh.inflict(node, Pause));
+    mesh.partition((0..count).map(|node| [node]));
+    for (turn, node) in (0..count).cycle().take(2 * count as usize).enumerate() {
+        mesh.run_for(secs(40));
+        mesh.inflict(node, Resume);
+        mesh.run_for(secs(1));
+        mesh.send(node, group, &turn.to_string());
+        mesh.run_for(secs(2));
+        let has_last = turn == 0 || mesh.inbox(node, group).contains(&(turn - 1).to_string());
+        assert!(has_last, "turn {turn}: {:?}", mesh.inbox(node, group));
+        mesh.inflict(node, Pause);
+    }
+}

@@ -65,9 +65,13 @@ impl Group {
         let common = &self.common;
         if self.is_lonely(cx) {
             return Charge::Lonely;
+        } else if sleeps(common, cx.me) {
+            return Charge::None;
         }
         let members = common.keys.book.seats().seniority().into_iter().map(|(person, _)| person);
-        let seniors = members.take_while(|&it| it != cx.me).filter(|&it| !is_away(cx, common, it));
+        let seniors = members
+            .take_while(|&it| it != cx.me)
+            .filter(|&it| !is_away(cx, common, it) && !sleeps(common, it));
         match seniors.take(tuning::DEPUTIES + 1).count() {
             0 => Charge::Senior,
             1..=tuning::DEPUTIES => Charge::Deputy,
@@ -75,8 +79,14 @@ impl Group {
         }
     }
 
-    /// Whether fewer members answer than it takes to save a message.
+    /// Whether fewer members answer than it takes to save a message. A sleeper can leave its mail to any one who
+    /// stays on, and has no time to find out who is down: it goes by whom it has just heard.
     pub fn is_lonely(&self, cx: &Context) -> bool {
+        if sleeps(&self.common, cx.me) {
+            let is_heard =
+                |it| cx.view().heard_at(it).is_some_and(|at| cx.now - at < tuning::MAIL_SLEEP);
+            return !self.others(cx).any(|it| is_heard(it) && !sleeps(&self.common, it));
+        }
         self.others(cx).filter(|&it| cx.view().reach(it) == Reach::Up).nth(1).is_none()
     }
 
@@ -121,8 +131,13 @@ impl Group {
         !(self.common.is_in_doubt() || cx.recall.is_waiting() || self.has_handed_over(cx.me))
     }
 
+    /// Only its host knows whether a sleeper is awake, so it is taken not to be.
     fn away(&self, cx: &Context) -> Vec<PersonId> {
-        self.others(cx).filter(|&it| is_away(cx, &self.common, it)).collect()
+        let common = &self.common;
+        if sleeps(common, cx.me) {
+            return if self.is_lonely(cx) { self.others(cx).collect() } else { Vec::new() };
+        }
+        self.others(cx).filter(|&it| is_away(cx, common, it) || sleeps(common, it)).collect()
     }
 
     fn others(&self, cx: &Context) -> impl Iterator<Item = PersonId> {
@@ -139,6 +154,10 @@ fn is_reader(cx: &Context, common: &Common, person: PersonId) -> bool {
 fn is_away(cx: &Context, common: &Common, member: PersonId) -> bool {
     let net = cx.view();
     !net.is_congested() && (net.reach(member) == Reach::Down || common.mesh.is_away(member))
+}
+
+fn sleeps(common: &Common, member: PersonId) -> bool {
+    common.keys.book.profile(member).is_some_and(|it| it.whereabouts.sleeps)
 }
 
 /// The key that news for someone is sealed to.

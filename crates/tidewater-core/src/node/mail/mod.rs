@@ -127,6 +127,12 @@ impl Node {
         let person = Card::from_text(card)?.profile.person;
         if !self.consent.blocked().contains(&person) && !self.cx.organisation.is_revoked(person) {
             self.take_carrier(now, card, false)?;
+            // The line was down, perhaps for a sleep that its clock has missed, and a request may be lost.
+            self.post
+                .visitors
+                .iter_mut()
+                .filter(|it| it.person() == person)
+                .for_each(Visitor::on_woken);
         }
         Ok(())
     }

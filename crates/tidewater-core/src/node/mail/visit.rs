@@ -46,7 +46,7 @@ impl Dealings {
 
     /// Whether a group has something to leave there.
     pub fn is_behind(&self, cx: &Context, group: &Group) -> bool {
-        self.left.get(&group.id()).is_some_and(|(left, _)| group.has_more_than(cx, left))
+        group.has_more_than(cx, self.left.get(&group.id()).map_or(&Left::default(), |it| &it.0))
     }
 }
 

@@ -130,7 +130,7 @@ impl Visitor {
     }
 
     /// The visit that is due, if any is.
-    fn begin(&mut self, Desk { cx, groups, .. }: &mut Desk) -> Option<Visit> {
+    fn begin(&mut self, Desk { cx, groups, consent, .. }: &mut Desk) -> Option<Visit> {
         let is_back = matches!(self.last, Some((CarrierState::OutOfReach, at)) if cx.view().heard_at(self.person()) > Some(at));
         let is_due = self.due_at <= cx.now || is_back;
         let is_thorough = self.is_insisted_on || is_due && self.seldom_due_at <= cx.now;
@@ -139,8 +139,11 @@ impl Visitor {
         } else if is_due {
             if is_thorough { Charge::Deputy } else { Charge::Senior }
         } else {
-            let is_pressed =
-                |it: &crate::group::Group| it.is_lonely(cx) && self.dealings.is_behind(cx, it);
+            let is_pressed = |it: &crate::group::Group| {
+                it.is_lonely(cx)
+                    && groups.writes_mail(cx, consent, it.id())
+                    && self.dealings.is_behind(cx, it)
+            };
             (matches!(self.last, Some((CarrierState::Visited, _))) && groups.iter().any(is_pressed))
                 .then_some(Charge::Lonely)?
         };
