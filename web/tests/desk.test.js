@@ -57,6 +57,10 @@ testInEachBrowser(
       phones.push(phone);
     }
     const [ana, ben] = phones;
+    // What she sent before she knew of him would not be for him.
+    ana.wake();
+    await ana.app.reads("Ben here");
+    await fallAsleep(ana, desk);
     await camps.walkTo(box);
     desk.cli("stop");
 

@@ -46,11 +46,15 @@ export class Phone {
     const program = process.env[this.browser.toUpperCase()];
     const script = `#!/bin/sh\necho $$ > '${home}/pid'\nexec '${program}' "$@"\n`;
     writeFileSync(join(home, "browser"), script, { mode: 0o700 });
-    t.after(async () => {
-      if (this.context) await this.switchOff();
-      rmSync(home, { recursive: true, maxRetries: 5 });
-      assert.deepEqual(this.faults, []);
-    });
+    // One hook for all, since none runs after one that has failed.
+    if (!t.phones) t.after(() => Promise.all(t.phones.map((phone) => phone.discard())));
+    (t.phones ??= []).push(this);
+  }
+
+  async discard() {
+    if (this.context) await this.switchOff();
+    rmSync(this.home, { recursive: true, maxRetries: 5 });
+    assert.deepEqual(this.faults, []);
   }
 
   trust = (certificate) => trust(this.home, certificate);

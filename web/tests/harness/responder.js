@@ -30,7 +30,7 @@ export class Responder {
     );
     page.on("request", (request) => {
       if (
-        !/^(blob:)?https?:\/\/(127\.0\.0\.1|\w+\.localhost|tidewater-\w+-app\.local):/.test(
+        !/^(blob:)?https?:\/\/(127\.0\.0\.1|\w+\.localhost|tidewater-\w+-(app|gate)\.local):/.test(
           request.url(),
         )
       )

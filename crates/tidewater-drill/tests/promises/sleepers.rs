@@ -98,3 +98,15 @@ fn sleepers_who_wake_by_turns_for_three_seconds_talk_through_a_box(seed: u64, co
         mesh.inflict(node, Pause);
     }
 }
+
+#[test_matrix(1..7, [1, 2, 4, 12])]
+fn a_sleeper_who_is_awake_and_alone_hears_both_sides_joins_them(seed: u64, side: NodeIndex) {
+    let (mut mesh, group) = camp(seed, 1 + 2 * side, 1, reference_link());
+    mesh.partition([1..1 + side, 1 + side..1 + 2 * side]);
+    mesh.refresh(1, group);
+    mesh.refresh(2 * side, group);
+    mesh.send(1, group, "hello");
+    mesh.run_for(secs(10));
+    assert!(mesh.agree(group, 0..1 + 2 * side));
+    mesh.wait_for(secs(30), |mesh| all_have(mesh, group, 2..1 + 2 * side, 1));
+}

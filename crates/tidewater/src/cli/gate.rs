@@ -30,6 +30,8 @@ use crate::{
     server::gate::{DeskSettings, GateKey, GateSettings, Recruits, RosterOptions},
 };
 
+const RENEWAL_NOTICE_S: i64 = 90 * 24 * 3600;
+
 #[derive(clap::Subcommand)]
 pub enum GateCommand {
     /// Lend phones a port on the mesh, and hold their mail. It stays open after a restart
@@ -168,7 +170,7 @@ pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Resul
         Some(DeskCommand::Renew) => {
             let status = client.post("/v1/desk/renewal", ())?;
             out.note(
-                "First give every box and every other desk the new `tidewater gate key`. Then have \
+                "First give every box the new `tidewater gate key`, and other desks the one with --desk. Then have \
                  each phone install the new certificate, remove the old one, and open the app here.",
             );
             status
@@ -179,6 +181,14 @@ pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Resul
     let code = desk.as_ref().and_then(|it| it.trust_link.as_deref()).map(handout::code);
     out.show(status, describe)?;
     code.filter(|_| !out.json).map_or(Ok(()), |it| out.line(&it))
+}
+
+/// Every phone has to come to a desk before the end, so it is said well ahead.
+pub fn expiry_warning(client: &Client, now: jiff::Timestamp) -> Option<String> {
+    let end = client.get::<GateStatus>("/v1/gate").ok()?.gate?.expires_unix_s?;
+    (end - now.as_second() < RENEWAL_NOTICE_S).then(|| {
+        format!("phones can't use this gate after {}; see `tidewater desk renew`", date(end))
+    })
 }
 
 fn write_new(file: &Path, text: &str, then: &str, out: Output) -> Result<()> {

@@ -19,6 +19,7 @@ mod guests;
 mod keys;
 mod line;
 mod names;
+mod refusal;
 mod site;
 
 use std::{
@@ -28,11 +29,12 @@ use std::{
 };
 
 use anyhow::Context;
-use axum::{Router, http::StatusCode};
+use axum::Router;
 use camp::Camp;
 pub use guests::{MOST_GUESTS, MOST_GUESTS_EACH, PORTS};
 use keys::Keys;
 use names::Names;
+use refusal::Refusal;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Problem, handle::NodeHandle, host::Nearby};
 use tidewater_core::Identity;
@@ -200,7 +202,7 @@ impl Gate {
             };
             let is_desk = saved.role == Role::Desk && saved.can_be_desk();
             let role = if is_desk { Role::Desk } else { Role::Gate };
-            Ok(Saved { role, address: address.unwrap_or(saved.address), ..saved })
+            Ok(Saved { role, address: saved.address_or(address)?, ..saved })
         })?;
         self.hold_mail().await
     }
@@ -216,7 +218,7 @@ impl Gate {
                 if is_plain { (Ipv4Addr::LOCALHOST, PORT).into() } else { everywhere(PORT) };
             let saved = saved.filter(|it| is_plain || it.keys.is_some());
             let mut saved = saved.unwrap_or(Saved::new(usual, None));
-            let address = address.unwrap_or(saved.address);
+            let address = saved.address_or(address)?;
             if is_plain && (saved.keys.is_some() || !address.ip().is_loopback()) {
                 return Err(Refusal::NotPlain);
             }
@@ -366,6 +368,16 @@ impl Saved {
         Saved { role: Role::Closed, address, handout_port: HANDOUT_PORT, keys }
     }
 
+    /// Phones know one port. Whoever asks for any has something in front that has it.
+    fn address_or(&self, chosen: Option<SocketAddr>) -> Result<SocketAddr, Refusal> {
+        match chosen.zip(self.keys.as_ref()) {
+            Some((it, keys)) if ![0, keys.port].contains(&it.port()) => {
+                Err(Refusal::Port(keys.port))
+            }
+            _ => Ok(chosen.unwrap_or(self.address)),
+        }
+    }
+
     fn can_be_desk(&self) -> bool {
         self.keys.as_ref().is_none_or(|it| it.app.is_some())
     }
@@ -409,53 +421,4 @@ fn everywhere(port: u16) -> SocketAddr {
 
 fn set_clock() -> Result<OffsetDateTime, Refusal> {
     Some(OffsetDateTime::now_utc()).filter(|it| it.year() >= EARLIEST_YEAR).ok_or(Refusal::Clock)
-}
-
-/// Why a gate or a desk was left as it was.
-#[derive(Debug, thiserror::Error)]
-enum Refusal {
-    #[error("can't listen at {0} ({1}); give an address of this machine whose port is free")]
-    Address(SocketAddr, std::io::Error),
-    #[error(
-        "this is no gate's key, or only a part of one; write it again with `tidewater gate key FILE` at the desk"
-    )]
-    BadKey,
-    #[error(
-        "this node has no gate's key; give it a desk's with `tidewater gate open FILE`, or make it the first desk with `tidewater desk open`"
-    )]
-    NoKey,
-    #[error(
-        "this key is of another team's desk; to shut out the present team's phones for good, stop the node and delete the file `gate` in its data folder"
-    )]
-    OtherTeam,
-    #[error(
-        "this node has only a gate's key; give it one from `tidewater gate key --desk`, or if every desk is lost, run `tidewater desk renew`"
-    )]
-    OnlyAGate,
-    #[error(
-        "a plain desk is for a trial on one machine: it needs a loopback address, and a node with no gate's key"
-    )]
-    NotPlain,
-    #[error("{}", crate::phones::Refusal::Clock)]
-    Clock,
-    #[error("{0:#}")]
-    NoApp(anyhow::Error),
-    #[error("{0:#}")]
-    Failed(#[from] anyhow::Error),
-}
-
-impl From<Refusal> for Problem {
-    fn from(refusal: Refusal) -> Problem {
-        let (status, code) = match refusal {
-            Refusal::Address(..) | Refusal::NotPlain => (StatusCode::BAD_REQUEST, "bad_address"),
-            Refusal::BadKey => (StatusCode::BAD_REQUEST, "bad_gate_key"),
-            Refusal::NoKey => (StatusCode::CONFLICT, "no_gate_key"),
-            Refusal::OtherTeam => (StatusCode::CONFLICT, "other_gate_key"),
-            Refusal::OnlyAGate => (StatusCode::CONFLICT, "no_desk_key"),
-            Refusal::Clock => (StatusCode::CONFLICT, "clock_not_set"),
-            Refusal::NoApp(_) => (StatusCode::CONFLICT, "no_phone_program"),
-            Refusal::Failed(_) => (StatusCode::SERVICE_UNAVAILABLE, "disk_failing"),
-        };
-        Problem::new(status, code, refusal)
-    }
 }

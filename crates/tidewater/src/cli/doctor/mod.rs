@@ -133,6 +133,9 @@ impl Findings {
         self.examine_network(&Network::of(&client, me.id, &groups, &warnings)?);
         self.examine_groups(&groups);
         self.examine_kit(&client);
+        if let Some(advice) = super::gate::expiry_warning(&client, jiff::Timestamp::now()) {
+            self.add(Level::Warning, "gate", advice);
+        }
         Ok(())
     }
 
