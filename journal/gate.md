@@ -44,10 +44,11 @@ The phone calls three times with one code: to show its owner the name, to be cer
 The desk adds only to groups that it is in, for the reason in [rosters](rosters.md#giving-it-again), and leaves the rest in the same `joins.csv`.
 The roster's column is "Phone only", since "Phone" holds numbers in most.
 
-## What the browsers' test did not show
+## Mail from a phone that is hardly awake
 
-That test passes messages between two phones through a box, and keeps each awake for several seconds. In the simulator, with phones that are awake for three seconds by turns, all 18 runs failed.
+In the simulator, with phones that are awake for three seconds by turns, all 18 runs failed.
 We blamed the failure detector: a node wrote mail only for members whom it had found to be down, and after a sleep it still believed them up. With that mended, all 18 still failed.
 The trace showed the other cause. Between two visits a node wrote only for groups that it had written for on the last, so one that had just been joined or accepted waited a minute.
 With only that mended, 6 of the 18 fail, and with both none. So a sleeper now goes by whom it has just heard, and others take a sleeper to be away.
 A sleeper who hears a member that stays on writes nothing, or each phone that woke in a large group would write for all the others.
+Chromium then showed that hearing is not enough: on waking it hands over what its old line had received, from a member who had since been switched off. So its messages must be saved too.

@@ -32,7 +32,9 @@ async function leavesMail({ app }, box) {
   const [sealedAt, carrier] = [Date.now(), (await box.api("GET", "/me")).id];
   await until("the mail has been left", async () => {
     const visit = (await get("/mail")).carriers.find(({ id }) => id === carrier);
-    return Date.now() - sealedAt > 3000 && visit?.state === "visited";
+    const [{ bag }, ms] = [await box.api("GET", "/mail"), Date.now() - sealedAt];
+    const isLeft = bag.bundles > 0 && 1000 * bag.used_s_ago < ms + 2000;
+    return isLeft && ms > 3000 && visit?.state === "visited";
   });
 }
 

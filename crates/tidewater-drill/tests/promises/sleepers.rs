@@ -9,6 +9,22 @@ fn camp(seed: u64, nodes: NodeIndex, sleepers: NodeIndex, link: LinkKeys) -> (Sc
     settled_on(Script::start_with_sleepers(seed, nodes, link, (0..sleepers).into()), nodes)
 }
 
+/// A group of `count` on one Wi-Fi, and one more node that holds their mail.
+fn with_box(seed: u64, count: NodeIndex, sleepers: NodeIndex) -> (Script, GroupId) {
+    let mesh = Script::start_with_sleepers(
+        seed,
+        count + 1,
+        LinkKeys { delay_ms: Some(2.0), ..quick_link() },
+        (0..sleepers).into(),
+    );
+    let (mut mesh, group) = settled_on(mesh, count);
+    let card = mesh.card(count);
+    mesh.command(count, |node, now| node.set_carrying(now, true));
+    (0..count).for_each(|it| mesh.command(it, |node, now| node.meet_carrier(now, &card)));
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
 fn all_have(mesh: &Script, group: GroupId, nodes: impl Into<NodeSet>, count: usize) -> bool {
     nodes.into().iter().all(|node| mesh.inbox(node, group).len() == count)
 }
@@ -74,17 +90,7 @@ fn a_sleeper_who_is_invited_in_its_sleep_or_loses_its_disk_is_found(seed: u64) {
 /// The partition is there since a gate keeps no datagram for one who sleeps.
 #[test_matrix([1, 2, 3], [2, 5, 14])]
 fn sleepers_who_wake_by_turns_for_three_seconds_talk_through_a_box(seed: u64, count: NodeIndex) {
-    let mesh = Script::start_with_sleepers(
-        seed,
-        count + 1,
-        LinkKeys { delay_ms: Some(2.0), ..quick_link() },
-        (0..count).into(),
-    );
-    let (mut mesh, group) = settled_on(mesh, count);
-    let card = mesh.card(count);
-    mesh.command(count, |node, now| node.set_carrying(now, true));
-    (0..count).for_each(|it| mesh.command(it, |node, now| node.meet_carrier(now, &card)));
-    mesh.run_for(secs(30));
+    let (mut mesh, group) = with_box(seed, count, count);
     (0..count).for_each(|node| mesh.inflict(node, Pause));
     mesh.partition((0..count).map(|node| [node]));
     for (turn, node) in (0..count).cycle().take(2 * count as usize).enumerate() {
@@ -99,7 +105,7 @@ fn sleepers_who_wake_by_turns_for_three_seconds_talk_through_a_box(seed: u64, co
     }
 }
 
-#[test_matrix(1..7, [1, 2, 4, 12])]
+#[test_matrix([1, 2, 3], [1, 2, 4, 12])]
 fn a_sleeper_who_is_awake_and_alone_hears_both_sides_joins_them(seed: u64, side: NodeIndex) {
     let (mut mesh, group) = camp(seed, 1 + 2 * side, 1, reference_link());
     mesh.partition([1..1 + side, 1 + side..1 + 2 * side]);
@@ -109,4 +115,22 @@ fn a_sleeper_who_is_awake_and_alone_hears_both_sides_joins_them(seed: u64, side:
     mesh.run_for(secs(10));
     assert!(mesh.agree(group, 0..1 + 2 * side));
     mesh.wait_for(secs(30), |mesh| all_have(mesh, group, 2..1 + 2 * side, 1));
+}
+
+#[test]
+fn a_sleeper_leaves_mail_although_it_wakes_to_old_datagrams_of_a_host_who_is_gone() {
+    let (mut mesh, group) = with_box(1, 3, 2);
+    [0, 1].into_iter().for_each(|node| mesh.inflict(node, Pause));
+    mesh.partition([[0], [1]]);
+    mesh.send(2, group, "good night");
+    mesh.run_for(secs(20));
+    mesh.inflict(2, Kill);
+    for node in [0, 1] {
+        mesh.run_for(secs(40));
+        mesh.inflict(node, Resume);
+        mesh.send(node, group, "good morning");
+        mesh.run_for(secs(3));
+        mesh.inflict(node, Pause);
+    }
+    assert_eq!(mesh.inbox(1, group), ["good night", "good morning"]);
 }

@@ -80,12 +80,13 @@ impl Group {
     }
 
     /// Whether fewer members answer than it takes to save a message. A sleeper can leave its mail to any one who
-    /// stays on, and has no time to find out who is down: it goes by whom it has just heard.
+    /// stays on, and has no time to find out who is down: it goes by its receipts, and by whom it has just heard.
     pub fn is_lonely(&self, cx: &Context) -> bool {
         if sleeps(&self.common, cx.me) {
             let is_heard =
                 |it| cx.view().heard_at(it).is_some_and(|at| cx.now - at < tuning::MAIL_SLEEP);
-            return !self.others(cx).any(|it| is_heard(it) && !sleeps(&self.common, it));
+            return self.common.mail.outbox.has_unsaved()
+                || !self.others(cx).any(|it| is_heard(it) && !sleeps(&self.common, it));
         }
         self.others(cx).filter(|&it| cx.view().reach(it) == Reach::Up).nth(1).is_none()
     }

@@ -23,14 +23,14 @@ pub fn strays(Mesh { ring, gossip, .. }: &Mesh) -> impl Iterator<Item = PersonId
 }
 
 /// Whether it is for this node to serve a sleeper.
-pub fn is_guest(Mesh { places, ring, gossip, .. }: &Mesh, person: PersonId) -> bool {
+pub fn serves(Mesh { places, ring, gossip, .. }: &Mesh, person: PersonId) -> bool {
     places.sleeps(person) && (gossip.is_follower(person) || ring.wards.contains(&person))
 }
 
 /// Takes the sleepers out of some readers, and gives the copies for those whom this node is to serve.
 pub fn serve(cx: &Context, mesh: &Mesh, readers: &mut Vec<PersonId>) -> Vec<Copy> {
     let is_served = |&it: &PersonId| {
-        (is_guest(mesh, it) || mesh.ring.lacks_hosts) && !mesh.ring.is_absent(cx, it)
+        (serves(mesh, it) || mesh.ring.lacks_hosts) && !mesh.ring.is_absent(cx, it)
     };
     readers
         .extract_if(.., |it| mesh.places.sleeps(*it))

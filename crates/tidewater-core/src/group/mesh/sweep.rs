@@ -142,7 +142,7 @@ fn take(
     (id, lap): (u16, Duration),
     mut people: Vec<PersonId>,
 ) {
-    let guests = Vec::from_iter(mesh.followers(cx).filter(|&it| mesh.places.sleeps(it)));
+    let sleepers = Vec::from_iter(mesh.followers(cx).filter(|&it| mesh.places.sleeps(it)));
     let Mesh { ring, places, sweep, gossip, .. } = mesh;
     people.sort_unstable();
     let is_wide = people.iter().any(|&it| places.are_joined(cx.me, it));
@@ -152,7 +152,7 @@ fn take(
             && (is_wide || !places.are_joined(cx.me, it))
     };
     let mut children = neighbours(cx.me, places, parent.is_none(), is_there);
-    children.extend(guests);
+    children.extend(sleepers);
     children.retain(|&it| Some(it) != parent);
     if let Some(head) = keys.head.epoch() {
         let positions = Vec::from_iter(people.iter().filter_map(|&it| head.roster.position(it)));
