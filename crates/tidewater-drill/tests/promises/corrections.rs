@@ -110,6 +110,28 @@ fn nobody_cancels_anothers_order() {
 }
 
 #[test]
+fn an_order_stands_though_the_removed_thieves_of_its_senders_and_a_readers_device_cancel_and_answer_it()
+ {
+    let (mut mesh, group) = settled(4, 4);
+    let orders = [0, 3].map(|by| send(&mut mesh, by, group, "evacuate", &[]));
+    mesh.partition([0..3, 3..4]);
+    mesh.remove_for_cause(0, group, 3);
+    mesh.converge(group, 0..3);
+    send(
+        &mut mesh,
+        3,
+        group,
+        "done",
+        &[Extension::Answer(OrderAnswer { of: orders[0], can: true })],
+    );
+    send(&mut mesh, 3, group, "stay", &revise(orders[1], &[orders[1]], true));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| (0..3).all(|it| mesh.inbox(it, group).contains(&"stay".into())));
+    assert_eq!(counts(&mut mesh, group, orders[0])[..2], [0, 0]);
+    orders.into_iter().for_each(|order| acknowledge(&mut mesh, 2, group, order));
+}
+
+#[test]
 fn a_persons_latest_answer_counts_also_when_a_receipt_is_repeated_or_the_orders_sender_is_wiped() {
     let (mut mesh, group) = settled(4, 4);
     let order = send(&mut mesh, 0, group, "evacuate", &[]);
