@@ -80,6 +80,8 @@ pub(crate) struct Inquiry {
     asked: BTreeMap<PersonId, Question>,
     /// Those whose answers may be on their way.
     open: Vec<PersonId>,
+    /// The others who look, by when they last asked this node.
+    lookers: BTreeMap<PersonId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -135,7 +137,7 @@ impl Inquiry {
         has_room: impl Fn(PersonId) -> bool,
     ) -> Option<(PersonId, u8)> {
         self.deadline().filter(|&at| at <= now)?;
-        self.next_at = now + tuning::HEALTH_GAP;
+        self.next_at = now + tuning::HEALTH_GAP * self.crowd(now);
         if self.until <= now {
             self.queue = VecDeque::new();
         }
@@ -168,12 +170,13 @@ impl Inquiry {
         report: Report,
         trip: Duration,
     ) -> Option<Report> {
+        let crowd = self.crowd(now.instant);
         let question =
             self.asked.get_mut(&person).filter(|it| it.number == number && !it.is_answered)?;
         question.is_answered = true;
         let rest = trip.mul_f32(trip.div_duration_f32(tuning::HEALTH_GAP));
         let rest = rest.min(tuning::LONGEST_HEALTH_REST).saturating_sub(tuning::HEALTH_GAP);
-        self.next_at = self.next_at + rest;
+        self.next_at = self.next_at + rest * crowd;
         let delay_s =
             (now.instant - question.at).as_secs().min(now.unix_s.saturating_sub(report.unix_s));
         report.is_sound().then(|| Report { unix_s: report.unix_s + delay_s, ..report })
@@ -188,6 +191,17 @@ impl Inquiry {
     ) -> bool {
         let since = self.asked.get(&person).map(|it| it.in_vain_since);
         heard_at < since && since.is_some_and(|at| now - at >= tuning::HEALTH_LOOK)
+    }
+
+    /// A member has asked this node.
+    pub fn on_question(&mut self, now: Instant, person: PersonId) {
+        self.lookers.retain(|_, at| now - *at < tuning::HEALTH_LATELY);
+        self.lookers.insert(person, now);
+    }
+
+    /// How many times slower it asks for the sake of the others who look, so that all cost about as much as three.
+    fn crowd(&self, now: Instant) -> u32 {
+        1 + self.lookers.values().filter(|&&at| now - at < tuning::HEALTH_LATELY).count() as u32 / 3
     }
 
     pub fn retain(&mut self, is_member: impl Fn(&PersonId) -> bool) {

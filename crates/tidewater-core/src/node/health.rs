@@ -62,6 +62,7 @@ impl Node {
             if !self.cx.organisation.is_revoked(peer)
                 && self.groups.iter().any(|it| it.clears(peer) && self.shares_health(it))
             {
+                self.inquiry.on_question(self.cx.now, peer);
                 let answer = Frame::Health(number, Some(own_report(&self.cx)));
                 self.cx.emit(Output::SayNow(peer, Class::Bulk, &answer));
             }

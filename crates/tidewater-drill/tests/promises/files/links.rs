@@ -261,9 +261,9 @@ fn p99_beside_looks(kbit_s: u32, lookers: &[NodeIndex]) -> [u64; 2] {
         waits.sort_unstable();
         waits[waits.len() * 99 / 100]
     });
-    let took = took.expect("some were never asked");
+    assert!(took.is_some() || lookers.len() as u32 * 20 > kbit_s, "some were never asked");
     println!(
-        "{} look at {kbit_s} kbit/s: p99 {p99s:?} ms; all were asked in {took} s",
+        "{} look at {kbit_s} kbit/s: p99 {p99s:?} ms; all were asked in {took:?} s",
         lookers.len()
     );
     p99s
