@@ -1045,3 +1045,7 @@ It now taps the pin first. Nobody has read this change a second time.
 
 Against native nodes they assert what they did. With `NODES=browser`, a page without a token is welcomed and not locked, and four tests of several tabs and one of a backup are skipped.
 In both runs, Firefox's report of a WebSocket that can't connect is no longer a fault of the page, and `estimate` joins the calls that the app looks for before it makes them. Nobody has read this change a second time.
+
+## Photos beside text
+
+The two known issues of `files::links`, on ten senders with no loss and on one slow cell, are plain tests. Their stories and limits are the same.

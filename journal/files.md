@@ -124,3 +124,38 @@ An unrelated change gave `files::keeping::a_file_is_read_after_its_holders_are_w
 | And a keeper whose own disk is nearly full audits after anyone's loss, since the others may then have any rank | 3 of 120 |
 
 The first gained nothing that these counts can show. In the last three the wiped node has been asked, and is still seeking the file.
+
+That was because an audit ended once a new keeper said that it was fetching, and its room could then go to another file. Now the audit rests and asks again.
+The story had failed on 3 of 400 seeds, and fails on none of 244, but a change of pace alone had also given none of 240. So the evidence is a story of just that fault, which failed on two of four seeds, and now on none of eight.
+
+## A small file behind large ones
+
+A handover's small file once took over a minute on real nodes. That run was not traced, but this shows the like: 8 KB that followed its sender's three files of 5 MB took 100 s, since those held its turns and kept the queue full.
+With turns and room of their own for small files, changed together, it takes 1.2 to 2.3 s on ten seeds. Dead readers were a wrong guess: with 13 of 16 just killed, it was saved in about 3 s.
+
+## Ten senders, and one slow cell
+
+Traces showed that most of ten senders' harm came in the first 16 s. All overshot together, took that queue for jitter, and so allowed it.
+On the slow cell the floor of 320 kbit/s held by mistake, since the way's least trip had drifted up to that of the file's own datagrams.
+
+Each row adds to the last, unless it is in brackets. Text alone has a p99 of 44 ms and 34 ms. These are of one to nine seeds each.
+
+| | ten senders | slow cell |
+|---|--:|--:|
+| As it was | 76 ms, in 139 s | 116 ms, in 28 s |
+| (No floor) | | 56 and 104 |
+| (No allowance for jitter, and on the cell no floor) | 62 | not done in 240 s |
+| (Datagrams of 330 bytes among others; or half the queue) | 96; 78 | |
+| (A quarter of the growth for each datagram) | not done in 240 s | |
+| A floor of an eighth of the measured air, and only long datagrams are judged | 84 | 58 to 82, in 55 s |
+| Jitter is at most 20 times the closest that the quickest quarter have been. At 10, a long jittery way crawled | 74 to 80 | 50 to 58, in 107 s |
+| (A slower start) | 86 to 88 | |
+| The first cut is to a third | 66 to 68 | |
+| A queue of 12.5 ms, not 14. A lone file's share falls from 0.74 to 0.72 | 60 to 70 | |
+| Jitter counts only with 32 samples | 64 to 66 | |
+| Among others, 0.7 of the bytes and of the queue | 60 to 64 | |
+| **And the slowest pace is doubled until it has those samples**, on fresh seeds | 60 to 66, in 159 to 172 s | 50 to 58 |
+| (0.55 of them) | 62 to 70 | |
+
+**What it costs.** The photo on the slow cell takes four times as long. A megabyte across a link with 25 ms of jitter, between calm sites, took 13 to 34 s with about the old settings,
+53 to 57 s before the last row, and 25 to 69 s now. Counting jitter from fewer samples brought that to 19 to 25 s, and ten senders back to 74 ms. Text was put first.

@@ -17,15 +17,16 @@ Only the last was built. The node already knows its disk, since its driver tells
 ## The pace
 
 The lowest class orders only the sender's queue, and its streams begin at 26 kbit/s for each place, which fills a link of 24. So questions have a gap of their own: 40 ms, or the square of the last round trip over that.
-On the reference link, 10 members took 0.8 s. 500, of whom 100 were off, took 40 s, in which the looker sent 121 KB.
+On the reference link, 10 members took 0.8 s. 500, of whom 100 were off, took 37 s, in which the looker sent 121 KB.
 
 | 48 members at four sites, 5% loss | p99 of text alone | while they look | all asked in |
 |---|--:|--:|--:|
-| 250 kbit/s, one looks | 146 ms | 146 | 5 s |
+| 24 kbit/s, one at the base | 646 ms | 656 | 79 s |
+| 24 kbit/s, one at a camp | 646 | 716 | 159 s |
 | 250 kbit/s, twelve look | 146 | 146 | 10 s |
-| 24 kbit/s, one at the base | 646 | 638 | 90 s |
-| 24 kbit/s, one at a camp | 646 | 686 | 128 s |
-| 24 kbit/s, twelve look | 646 | **1,180** | 200 s |
+| the same, each slower by a third for each other who has asked it (landed) | 146 | 146 | 25 s |
+| 24 kbit/s, twelve look | 646 | 1,550 | 209 s |
+| the same, slower so | 646 | **1,060** | not in six minutes |
 
 ## Wrong guesses
 
