@@ -1040,6 +1040,7 @@ It now taps the pin first. Nobody has read this change a second time.
 | `forerunners::` | Each story also runs with the newest member as the removed one. The pins that race the ledger may be refused as `busy`. The three races that each story needs are still demanded |
 | `waiting::the_word_on_a_tap_is_true_…` | Stricter: the tap has to be applied and its guest in the epoch, where a guest on the list would do |
 | `turmoil::` | Stricter: the words on joins are judged too |
+| `churn` | Its users now answer when they are asked about their own pending invitations. Nothing may be pending after that, as before |
 
 ## The app's tests, on nodes inside a browser
 

@@ -136,3 +136,7 @@ If the remover is out for cause, whoever held the removal is asked, and the rest
 - The outside check on seeds 6101 to 6103, untimed, with up to three runs on two cores: `leave`, `revocation` and `turnover` held on all three.
   `split` broke once, since an applied join went back to wait for a tap, which is mended. `schism` held once, was unusable once, and **broke once:** 16 readings were marked `after_removal` whose sender was doubted, and had never lost a seat. The rules ask for that mark, and promise 25 forbids it.
 - After `schism` on 6101, all 25 members had questions to answer one by one. Before the new questions 16 of 25 had.
+- Of 300 splits from seed 7401000, none failed, 14 needed the tap that takes the other side, and a split had 3.9 taps.
+- After `schism` on 6201, untimed, all 25 members again had questions, about up to 24 people. One answer of each now covers them all. One member's *stay* is not made to count for the others, since nobody adopts another's roots.
+  No last word was untrue there, nor on 6202. But 6201, whose nodes ran for 5 s and waited 76 s for cores, took 97 s and 190 MB to come to rest. One node took the removal that overturned its join, and got that seat back, three times.
+  By reading, it took the seat from members who had yet to hear. To allow that only once was not tried: it would leave out for good someone whose only witness has gone.

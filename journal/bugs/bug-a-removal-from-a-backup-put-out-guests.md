@@ -1,6 +1,7 @@
 # A restored node's removal put out everyone whom that person had invited since the backup
 
-**Open.** Wrong answer. Found by a tester of the core.
+**Fixed** by [the waiting list](../membership.md): after a removal without cause such guests are named, and one tap lets them in (`second_disks::the_guests_whom_a_removal_from_an_old_disk_had_not_seen_wait_for_one_tap`). The rest of this is from before that.
+Wrong answer. Found by a tester of the core.
 
 ## How it showed
 

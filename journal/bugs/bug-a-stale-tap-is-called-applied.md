@@ -16,7 +16,7 @@ So the guest is held again, as designed. But `fate` in `group/seats/reports.rs` 
 | The tap is refused | This looks right, but no present reason is true of it. A new one reaches the API, the stored reports, the app and the outside check |
 
 **The fix** is the second, where the first would have been right. The rule of soundness stays, so no node's view depends on what it has folded. Once the guest is held, the tapper's node goes through all the invitations on its disk.
-If none leads from the distrusted person to that guest, its user would have said the same, and it taps again. Otherwise, or if it lacks some of the past, the join is `pending` again and its user is asked about that guest singly. That state was there already, for invitations from an old disk.
+If none leads from the distrusted person to that guest, its user would have said the same, and it taps again. Otherwise, or if it lacks some of the past, the join is `pending` again and its user is asked about that guest singly. Any member's yes or no ends that. A first version made it an unsigned join, as for an old disk, and so went on asking after another member had left the guest out.
 Any other held join gets the same question, or is refused if its starter's own join was held with it.
 
 Tests: `waiting::the_word_on_a_tap_is_true_although_a_bystander_is_removed_for_cause_meanwhile`, `waiting::a_tap_for_the_guest_of_someone_who_is_removed_for_cause_meanwhile_waits_for_its_user`.

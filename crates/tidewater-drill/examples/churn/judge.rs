@@ -16,6 +16,7 @@ pub fn judge(run: &mut Run) {
     check_standings(run);
     // A node may name more people once the first have been passed over.
     (0..3).for_each(|_| pass_over_the_unheard(run));
+    let_in_own_guests(run);
     check_updates(run);
     withdraw_removals(run);
     check_sending(run);
@@ -114,6 +115,24 @@ fn check_standings(run: &mut Run) {
         if let Some(other) = roster.iter().find(differs) {
             let theirs = run.mesh.standing(other, group);
             run.fail("apart", format!("n{node} {standing:?} lists n{other} {theirs:?}"));
+        }
+    }
+}
+
+/// Each user who is asked about an invitation of their own stands by it.
+fn let_in_own_guests(run: &mut Run) {
+    let group = run.group;
+    for node in run.views().into_keys() {
+        let reports =
+            run.mesh.node(node).and_then(|it| it.0.updates(group).ok()).unwrap_or_default();
+        let pending = || reports.iter().filter(|it| it.state == UpdateState::Pending);
+        let mut guests =
+            run.mesh.group(node, group).map(|it| it.waiting_singly).unwrap_or_default();
+        guests.retain(|&guest| pending().any(|it| it.kind == UpdateKind::Join(guest)));
+        if !guests.is_empty() {
+            let done = run.mesh.call(node, |node, now| node.let_in(now, group, &guests));
+            run.log(format!("n{node} CALL let in {guests:?} {done:?}"));
+            run.pass(10_000);
         }
     }
 }

@@ -219,6 +219,9 @@ fn a_tap_for_the_guest_of_someone_who_is_removed_for_cause_meanwhile_waits_for_i
     let (mut mesh, group, tap) =
         tapped_beside((guest, is_old), |mesh, group| _ = mesh.remove_for_cause(0, group, 3));
     assert_eq!(mesh.roster(0, group), [0, 1, 2, 7].into());
+    if is_old {
+        summarise(&mut mesh, group);
+    }
     mesh.restart(1, NodeFault::Kill);
     mesh.run_for(secs(10));
     let (view, person) = (mesh.group(1, group).unwrap(), mesh.person(guest));
@@ -229,6 +232,17 @@ fn a_tap_for_the_guest_of_someone_who_is_removed_for_cause_meanwhile_waits_for_i
     mesh.converge(group, [0, 1, 2, guest, 7]);
     assert_eq!(mesh.update(1, group, tap), UpdateState::Applied);
     assert_eq!(mesh.group(2, group).unwrap().waiting_singly, []);
+}
+
+#[test]
+fn one_members_no_to_such_a_guest_ends_the_question_for_another_who_had_let_them_in() {
+    let (mut mesh, group, tap) =
+        tapped_beside((4, false), |mesh, group| _ = mesh.remove_for_cause(0, group, 3));
+    mesh.remove(2, group, 4);
+    mesh.run_for(secs(10));
+    assert!(member(&mesh, 1, group, 4).is_removed);
+    assert_eq!(mesh.group(1, group).unwrap().waiting_singly, []);
+    assert_eq!(mesh.update(1, group, tap), UpdateState::Applied);
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub enum Carrier {
     Leaf(Serial),
     /// Nothing any more: the word on it is final.
     Closed(UpdateState),
-    /// Nothing until the user taps: a join whose guest turns out to have left, or to have been removed or held.
+    /// Nothing until the user taps: a join whose guest turns out to have left, or to have been removed.
     Untapped,
 }
 
@@ -334,12 +334,13 @@ impl Reports {
     }
 
     /// The joins that wait for a tap: each one's place and guest.
-    pub fn untapped(&self) -> Vec<(usize, PersonId)> {
+    pub fn untapped(&self, book: &Book) -> Vec<(usize, PersonId)> {
         let guest = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
             (&UpdateKind::Join(guest), Carrier::Untapped) => Some((at, guest)),
             _ => None,
         };
-        self.rows.iter().enumerate().filter_map(guest).collect()
+        let held = self.held(book).into_iter().map(|(at, guest, _)| (at, guest));
+        self.rows.iter().enumerate().filter_map(guest).chain(held).collect()
     }
 
     fn requests(&self, is_wanted: impl Fn(&UpdateKind) -> bool) -> Vec<Request> {
@@ -513,7 +514,7 @@ enum Fate {
     Unseated(PersonId),
     /// The seat that it asked for has been given, and has ended since, or has been held long after.
     Outlived,
-    /// A hold has set it aside, and not the join that this node acted under.
+    /// A hold has set it aside, and not the join that this node acted under. It waits for a tap.
     Held,
     /// The group is full.
     NoRoom,
@@ -547,6 +548,7 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
                 None if seats.is_set_aside(person, id) && ledger.holds(id) => {
                     if ledger.is_by_member(id) { Fate::Held } else { Fate::Fallen }
                 }
+                None if has_counted && row.report.state == UpdateState::Pending => Fate::Held,
                 None if has_counted || seats.is_set_aside(person, id) => Fate::Outlived,
                 None if seats.next_generation(person) == generation => Fate::Undone,
                 None => Fate::Fallen,

@@ -78,9 +78,11 @@ pub fn follow_guests(cx: &mut Context, common: &mut Common, reports: &mut Report
 }
 
 /// Takes up the invitations whose guests have been held. A tap that only a bystander's removal has made stale
-/// is signed again, since its user would have said the same. The rest wait for the user's word.
+/// is signed again, since its user would have said the same. The rest wait for some user's word, and this
+/// node's is asked.
 pub fn follow_holds(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
-    let held = reports.held(&common.keys.book);
+    let mut held = reports.held(&common.keys.book);
+    held.retain(|it| !common.asked.guests.contains(&it.1));
     for batch in held.chunk_by(|a, b| a.2 == b.2) {
         let (book, listed) = (&common.keys.book, common.waiting_list(cx).together);
         let guests = batch.iter().map(|it| it.1);
@@ -96,7 +98,7 @@ pub fn follow_holds(cx: &mut Context, common: &mut Common, reports: &mut Reports
                 None if !may_invite => Carrier::refused_for(Error::NotAnAdmin),
                 None => {
                     common.asked.guests.push(guest);
-                    Carrier::Untapped
+                    continue;
                 }
             };
             reports.carry_instead(&mut cx.records, at, carrier);
@@ -118,7 +120,7 @@ pub fn carry_guests(
         return;
     }
     common.asked.guests.clear();
-    for (at, guest) in reports.untapped() {
+    for (at, guest) in reports.untapped(&common.keys.book) {
         match carrier(common, guest) {
             Some(carrier) => {
                 reports.carry_again(&mut cx.records, at, carrier);
