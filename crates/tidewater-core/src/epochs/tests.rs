@@ -107,6 +107,7 @@ impl Member {
             may_commit: true,
             is_fetching: false,
             has_message,
+            is_jammed: false,
             is_lost: &|_| false,
             rank: &|| None,
         };

@@ -11,6 +11,7 @@ use std::{
 
 use super::{
     Class, Echo, Event, Net,
+    blindness::{Blindness, Sight},
     bucket::Bucket,
     peer::{Kind, Parcel, Peer},
     route::Way,
@@ -47,6 +48,7 @@ pub struct Knocks<T> {
     spare: (Instant, PersonId),
     /// When a peer was last found to have started anew.
     pub restart_at: Option<Instant>,
+    pub blindness: Blindness,
     rng: Entropy,
 }
 
@@ -61,6 +63,7 @@ impl<T> Knocks<T> {
             restart_at,
             allowance: Bucket::new(tuning::SOUNDINGS),
             sweeps: Bucket::new(tuning::SUBNET_SOUNDINGS),
+            blindness: Blindness::new(),
             rng,
         }
     }
@@ -115,15 +118,34 @@ impl<T: Clone> Net<T> {
         self.knock_at_each(now, person, is_padded, Some(token));
     }
 
+    /// The latest time since which datagrams have come from several addresses.
+    pub fn company_at(&self) -> Option<Instant> {
+        self.knocks.blindness.company_at()
+    }
+
     /// Whether a peer has been sounded within this time, and has not echoed.
     pub fn has_missed_sounding(&self, now: Instant, person: PersonId, time: Duration) -> bool {
         self.table.get(person).and_then(|it| it.record.sounded_at).is_some_and(|at| now - at < time)
     }
 
-    /// Sounds a peer, and says whether the allowance had room for that.
+    /// Sounds a peer, and says whether it could. That takes room in the allowance, and a node that is not blind.
     pub fn sound(&mut self, now: Instant, person: PersonId) -> bool {
+        !self.check_sight(now) && self.sound_anyway(now, person)
+    }
+
+    /// Notes a try that may well be in vain, and says whether this node is blind.
+    pub(super) fn check_sight(&mut self, now: Instant) -> bool {
+        let (ways, trip) = (&self.table.shared.ways, 3 * self.round_trip() / 2);
+        let Sight { is_blind, control, queue } = self.knocks.blindness.on_try(now, ways, trip);
+        control.inspect(|&it| self.knock_at_each(now, it, false, None));
+        queue.inspect(|&it| self.table.shared.ways.on_blind(now, it));
+        is_blind
+    }
+
+    fn sound_anyway(&mut self, now: Instant, person: PersonId) -> bool {
         let is_allowed = self.knocks.allowance.take(now, 1);
         if is_allowed {
+            self.knocks.blindness.on_sounding();
             self.table.change(person, |peer, _| peer.record.sounded_at = Some(now));
             self.knock_at_each(now, person, false, None);
         }
@@ -204,7 +226,8 @@ impl<T: Clone> Net<T> {
         let missed =
             self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
         let missed = missed.filter(|&it| !self.has_missed_sounding(now, it, 2 * self.round_trip()));
-        missed.map(|person| self.sound(now, person));
+        let missed = missed.filter(|&it| !self.ways().is_jammed(now, self.lane(it)));
+        missed.map(|person| self.sound_anyway(now, person));
     }
 
     /// Returns whose echo it is, if it is one.
@@ -215,7 +238,7 @@ impl<T: Clone> Net<T> {
         site: Option<SiteLabel>,
         held: Duration,
     ) -> Option<PersonId> {
-        let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
+        let Knock { person, token, mut slot, is_padded, .. } = self.knocks.remove(index)?;
         let trip = self.table.shared.trip_since(slot.sent_at);
         let on_the_way = self.table.shared.on_the_way(trip, held);
         let trip = trip.checked_sub(held).unwrap_or(trip);
@@ -230,11 +253,18 @@ impl<T: Clone> Net<T> {
             } else if !is_vain {
                 peer.record.undercut = peer.record.undercut.or(undercut);
             }
+            shared.ways.proven_at = shared.ways.proven_at.max(slot.sent_at);
+            // No sounding counts as lost, so those that get through must not pass for a way that loses nothing.
+            slot.misses.take_if(|_| token.is_none());
             match on_the_way.filter(|_| !is_vain || undercut.is_none()) {
                 Some(it) => {
                     shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
                 }
                 None => shared.ways.on_untimed(slot.place, &mut peer.distance),
+            }
+            // One who has been away may have lost its disk, which no echo shows.
+            if peer.record.knocks > 1 && token.is_none() && shared.ways.is_calm(now, home) {
+                peer.make_sure(now);
             }
             (peer.echoed_at, peer.record.knocks, peer.record.sounded_at) = (Some(now), 0, None);
             peer.trip = peer.trip.filter(|_| is_padded).or(Some(trip));
@@ -267,7 +297,8 @@ impl<T: Clone> Net<T> {
         }
         for person in new {
             // Many start together.
-            let first_at = now + tuning::KNOCK_LAP * u32::from(person.0[0]) / 512;
+            let span = tuning::KNOCK_LAP / 2 + 2 * self.ways().shared_queue(now);
+            let first_at = now + span * u32::from(person.0[0]) / 256;
             self.table.change(person, |peer, _| peer.watch.set(Some(first_at)));
         }
     }

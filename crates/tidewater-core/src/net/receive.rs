@@ -8,6 +8,7 @@ use super::{
     Event, Net,
     frames::packet::Packet,
     peer::{Kind, Parcel, Peer},
+    relay::Waiting,
     route::{Forward, Hop, Way},
     search::Interest,
     session::{
@@ -36,6 +37,7 @@ impl<T: Clone> Net<T> {
             && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {
             self.stats.datagrams_received += 1;
+            self.knocks.blindness.on_datagram(now, arrival.from);
             self.stats.bytes_received += bytes.len() as u64;
         } else {
             self.stats.datagrams_rejected += 1;
@@ -145,7 +147,12 @@ impl<T: Clone> Net<T> {
         match owner.map(|peer| (peer.id, peer.is_up())) {
             Some((person, is_up)) => {
                 if length == noise::KNOCK_BYTES {
-                    self.table.change(person, |peer, _| peer.watch.on_knock(now));
+                    self.table.change(person, |peer, it| {
+                        peer.watch.on_knock(now, it.ways.shared_queue(now))
+                    });
+                }
+                if way.hops().is_none() && self.lane(person) == Place::Home {
+                    self.knocks.blindness.on_neighbour(now, person);
                 }
                 (!is_up).then(|| self.search.hurry(now, person));
             }
@@ -219,6 +226,12 @@ impl<T: Clone> Net<T> {
             self.search.on_relayed(now, person);
         }
         self.search.on_found(now, person);
+        if way.hops().is_none() && self.lane(person) == Place::Home {
+            self.knocks.blindness.on_neighbour(now, person);
+        }
+        for Waiting { behind, ahead, datagram, .. } in self.relay.take_waiting(now, person) {
+            self.pass_on(&ahead, Forward { behind, ahead: Vec::new(), datagram: &datagram });
+        }
     }
 
     /// Learns what lies between this node and a peer who has been heard.
@@ -238,13 +251,15 @@ impl<T: Clone> Net<T> {
             return self.on_datagram(now, &Way::Relayed(forward.behind), forward.datagram);
         }
         for route in self.relay.route(now, from, &forward, &mut self.table, &mut self.search) {
-            let (&next, ahead) = route.split_first()?;
-            let onward = Forward { ahead: ahead.to_vec(), ..forward.clone() };
-            if let Some((to, bytes)) = self.carry(next, onward) {
-                let parcel = Parcel { way: Way::Direct(to), bytes, kind: Kind::Forwarded };
-                self.table.shared.enqueue(parcel);
-            }
+            self.pass_on(&route, forward.clone());
         }
+        Some(())
+    }
+
+    fn pass_on(&mut self, route: &[Hop], forward: Forward) -> Option<()> {
+        let (&next, ahead) = route.split_first()?;
+        let (to, bytes) = self.carry(next, Forward { ahead: ahead.to_vec(), ..forward })?;
+        self.table.shared.enqueue(Parcel { way: Way::Direct(to), bytes, kind: Kind::Forwarded });
         Some(())
     }
 

@@ -174,11 +174,11 @@ impl Transport {
         self.send(to, Class::Request, &Frame::Ping, None);
     }
 
-    /// Opens a session with someone, if that has not been tried.
-    pub fn meet(&mut self, person: PersonId) {
-        if self.net.reach(person) == Reach::Unknown && self.net.heard_at(person).is_none() {
-            self.ping(person);
-        }
+    /// Whether there has been no try at a session with someone.
+    pub fn is_untried(&self, person: PersonId) -> bool {
+        self.net.reach(person) == Reach::Unknown
+            && self.net.heard_at(person).is_none()
+            && !self.net.has_frames_for(person)
     }
 
     /// Has someone looked for, for a while. `is_eager` says that they lack news.
@@ -321,10 +321,13 @@ impl Transport {
     }
 
     /// A neighbour seeks a relay to someone with whom this node has had no dealings. If a ledger or a
-    /// card has named them, its next probe has them looked for.
+    /// card has named them, they are looked for.
     pub fn on_sought(&mut self, hop: Hop) {
         let known = self.book.acquaintance_from(hop.least()).filter(|&it| Hop::of(it) == hop);
-        known.into_iter().for_each(|person| self.introduce(person));
+        if let Some(person) = known {
+            self.introduce(person);
+            self.net.seek_for_another(self.now, person);
+        }
     }
 
     /// Tells the network where someone is, if it has forgotten or never knew.

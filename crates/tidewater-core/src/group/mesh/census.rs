@@ -116,7 +116,9 @@ impl Census {
             self.lot_at =
                 cx.now + if is_troubled { tuning::BUSY_ROUND } else { tuning::RESTLESS_ROUND };
             // Where much is lost by chance, a check would part one place into many.
-            if cx.rng.random_ratio(1, odds) && !link::is_noisy(cx) {
+            // So would one behind a queue on the air that all share, which it would add to.
+            let is_blurred = link::is_noisy(cx) || link::is_braked(cx) && !is_troubled;
+            if cx.rng.random_ratio(1, odds) && !is_blurred {
                 self.note(Occasion::Check);
             }
         }

@@ -90,7 +90,8 @@ impl Duties {
     /// A relay has pushed an item back, with those of its duty whom it does not hear.
     pub fn take_back(&mut self, parcel: &Parcel, relay: PersonId) {
         // Only once, or two who hear nobody else would pass it to and fro.
-        let at = self.jobs.iter().position(|it| (it.parcel.id, it.copy.to) == (parcel.id, relay));
+        let is_its = |it: &Copy| it.to == relay || it.readers.contains(&relay);
+        let at = self.jobs.iter().position(|it| it.parcel.id == parcel.id && is_its(&it.copy));
         let served = self.served.iter_mut().find(|it| it.id == parcel.id && !it.is_taken_back);
         if let Some((job, served)) = at.and_then(|at| self.jobs.remove(at)).zip(served) {
             served.is_taken_back = true;

@@ -51,7 +51,11 @@ pub fn ask_around(
     asked.extend(near.iter().filter(|_| needs_answers && !is_waiting).choose(&mut cx.rng));
     asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
-    asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
+    let claimants = || common.keys.claims.all().map(|(member, _)| member);
+    let is_fresh_word =
+        |it| common.mesh.gossip.greeted_at(it).is_some_and(|at| cx.now - at < tuning::STORM_REST);
+    let can_wait = common.mesh.is_jammed && claimants().any(is_fresh_word);
+    asked.extend(claimants().filter(|_| !can_wait).choose(&mut cx.rng));
     asked.extend(stand_ins);
     asked.sort_unstable();
     asked.dedup();
@@ -62,6 +66,16 @@ pub fn ask_around(
             && common.knows(it)
     };
     let mut unreached = Vec::from_iter(asked.iter().copied().filter(is_unreached));
+    // Where much is lost it takes minutes to use up the tries of dozens behind a cut, so a few are sought sooner.
+    let is_overdue = hellos.listening().is_some_and(|it| it.waited() > tuning::LISTEN_LIMITS.0);
+    let is_unmet = |it: &PersonId| {
+        net.reach(*it) != Reach::Up
+            && !is_unreached(it)
+            && link::is_calm(cx, *it)
+            && common.doubt.as_ref().is_some_and(|doubt| doubt.awaits(*it))
+    };
+    let count = if is_overdue { 2 * tuning::TRIED_GUIDES } else { 0 };
+    unreached.extend(asked.iter().copied().filter(is_unmet).take(count));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     let wait = keep_to_window(cx, common, hellos, &mut asked);
@@ -109,7 +123,12 @@ fn keep_to_window(
         (tuning::ASKED_AT_ONCE + common.mesh.prompt_answers).saturating_sub(busy.len());
     asked.extend(cheap.iter().take(cheap_room));
     let has_more = dear.len() > room || cheap.len() > cheap_room;
-    asked.extend(dear.into_iter().sample(&mut cx.rng, room));
+    // Those who have been found go before those who may be out of reach.
+    let (found, rest): (Vec<_>, Vec<_>) =
+        dear.into_iter().partition(|&it| net.reach(it) == Reach::Up && common.is_in_doubt());
+    let left = room.saturating_sub(found.len());
+    asked.extend(found.into_iter().sample(&mut cx.rng, room));
+    asked.extend(rest.into_iter().sample(&mut cx.rng, left));
     if has_more { pause / 2 } else { tuning::RESTLESS_ROUND }
 }
 
@@ -118,7 +137,8 @@ fn keep_to_window(
 pub fn on_answered(cx: &Context, mesh: &mut Mesh, peer: PersonId) {
     let is_prompt =
         mesh.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < tuning::PROMPT_ANSWER);
-    mesh.prompt_answers = match is_prompt {
+    let is_unlucky = link::is_lossy(cx) && link::is_calm(cx, peer) && link::is_calm(cx, cx.me);
+    mesh.prompt_answers = match is_prompt || is_unlucky {
         true => (mesh.prompt_answers + 1).min(2 * tuning::ASKED_AT_ONCE),
         false => mesh.prompt_answers * 3 / 4,
     };

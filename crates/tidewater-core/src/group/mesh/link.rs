@@ -51,6 +51,11 @@ pub fn knocked_at(cx: &Context, peer: PersonId) -> Option<Instant> {
     cx.transport.net.knocked_at(peer)
 }
 
+/// The latest time since which datagrams have come from several, of any group or none.
+pub fn company_at(cx: &Context) -> Option<Instant> {
+    cx.transport.net.company_at()
+}
+
 /// The datagrams in a row that a peer must miss before that is more than chance.
 pub fn tries(cx: &Context) -> u8 {
     cx.transport.net.ways().luck.tries()
@@ -59,6 +64,16 @@ pub fn tries(cx: &Context) -> u8 {
 /// Whether much is lost by chance.
 pub fn is_lossy(cx: &Context) -> bool {
     cx.transport.net.ways().luck.calm_losses > 0.5
+}
+
+/// When the latest datagram left that anyone has answered.
+pub fn proven_at(cx: &Context) -> Instant {
+    cx.transport.net.ways().proven_at
+}
+
+/// The queue that may stand on shared air with no sign of it yet.
+pub fn shared_queue(cx: &Context) -> Duration {
+    cx.transport.net.ways().shared_queue(cx.now)
 }
 
 /// How long an answer from this peer may take now.
@@ -82,6 +97,11 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
 }
 
+/// Whether acks from those at home have lately met a queue.
+pub fn is_braked(cx: &Context) -> bool {
+    cx.transport.net.ways().is_congested(cx.now, crate::net::Place::Home)
+}
+
 /// Whether a queue stands on the way to some who are said to be at home, and not to the others.
 pub fn has_strays(cx: &Context) -> bool {
     let ways = cx.transport.net.ways();
@@ -103,6 +123,11 @@ pub fn is_noisy(cx: &Context) -> bool {
 pub fn backlog(cx: &Context) -> Duration {
     let (net, class) = (&cx.transport.net, crate::net::Class::Live);
     net.wait_in(class).max(2 * net.waited_in(cx.now, class))
+}
+
+/// The part of that which is for its bytes alone.
+pub fn queued(cx: &Context) -> Duration {
+    cx.transport.net.wait_in(crate::net::Class::Live)
 }
 
 /// How long so many bytes take to leave for someone at home, and the least round trip there.
@@ -155,7 +180,10 @@ pub fn pardon(cx: &mut Context, peer: PersonId) {
 pub fn set_places(cx: &mut Context, places: &Places) {
     let all = Vec::from_iter((0..places.count()).map(|place| places.members(place)));
     let size = all.iter().map(|members| members.len()).sum();
-    for members in all.into_iter().filter(|_| places.digest().serials > 0) {
+    // A joiner is a place of its own until it is sorted, and would take its neighbours to be abroad.
+    let is_sorted = places.label(cx.me) != Default::default()
+        || places.around(cx.me).len() > crate::tuning::FEW;
+    for members in all.into_iter().filter(|_| places.digest().serials > 0 && is_sorted) {
         let senior = members.first().filter(|_| !members.contains(&cx.me));
         let name = senior.map(|it| u16::from_le_bytes([it.0[0], it.0[1]]));
         members.iter().for_each(|&it| cx.transport.net.relabel(it, size, name));
@@ -220,8 +248,11 @@ impl Peers for Transport {
 
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
         let net = &self.net;
+        let wait = net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into();
+        // The link repeats a request and its answer. Behind a queue a second would only follow those.
+        let is_coming = net.reach(peer) == Reach::Up && !self.is_calm(peer);
         asked_at.max(net.fed_at(peer).unwrap_or_default())
             + net.time_to_send(net.lane(peer), crate::net::Class::Request, 0)
-            + net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into()
+            + wait.max(crate::tuning::SOLE_ANSWER.1 * is_coming.into())
     }
 }

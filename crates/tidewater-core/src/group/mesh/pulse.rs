@@ -23,6 +23,10 @@ pub struct Pulse {
     /// When a new item was last pushed here, and when a new message was last fetched.
     pub pushed_at: Instant,
     pub pulled_at: Instant,
+    /// When the map last changed.
+    pub mapped_at: Instant,
+    /// Until when the ledger, a head and leaves are not fetched again in a jam.
+    pub chased_until: [Instant; 3],
     /// When there last was a split, or may have been a queue.
     pub troubled_at: Option<Instant>,
 }

@@ -71,6 +71,10 @@ pub fn plan(
     let turn = match parcel.item {
         // It passes all that waits, and each further hop may first have to fetch what it builds on.
         Item::Commit(..) => tuning::LONGEST_TURN + cx.transport.trips(3),
+        // Another relay would use the same air, and need sessions. Copies that wait here share datagrams.
+        _ if link::is_braked(cx) && !link::has_own_air(cx) => {
+            tuning::LONGEST_SEND_WAIT.saturating_sub(2 * link::queued(cx))
+        }
         _ => tuning::LONGEST_TURN.saturating_sub(link::backlog(cx)),
     };
     // Whoever follows this node may hear nobody else.

@@ -59,7 +59,11 @@ pub fn on_fetched(cx: &Context, common: &mut Common, from: PersonId, messages: &
 /// This message has been pushed here, by way of the places of these people or on to them.
 pub fn on_pushed(cx: &Context, mesh: &mut Mesh, message: Place, served: &[PersonId]) {
     let is_served = |it| served.iter().any(|&other| mesh.places.are_together(it, other));
-    let is_open = |&it: &PersonId| !is_served(it) && link::is_calm(cx, it);
+    // A map that has just been measured may lead over a cut.
+    let is_doubted = cx.now - mesh.pulse.mapped_at < tuning::HALF_LIFE
+        && super::census::is_open(cx, &mesh.places)
+        && mesh.places.count() <= tuning::FEW;
+    let is_open = |&it: &PersonId| (is_doubted || !is_served(it)) && link::is_calm(cx, it);
     for bridge in Vec::from_iter(mesh.ring.bridges.iter().copied().filter(is_open)) {
         // Those of a second or a few share a tip. The ring of heads takes each trunk twice.
         let span = if mesh.places.count() > tuning::FEW {

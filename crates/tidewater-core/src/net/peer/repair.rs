@@ -235,6 +235,11 @@ impl<T: Clone> Peer<T> {
             (doubt.rounds, doubt.refusals) = (doubt.rounds.saturating_add(1), 0);
             let backoff =
                 if is_relay { Duration::ZERO } else { self.backoff(shared, &doubt, timeout) };
+            // Nobody is silent sooner than a sudden queue allows, so what can wait has its tries spread over that.
+            let spread = shared.ways.sudden_queue().max(shared.ways.shared_queue(now))
+                / shared.ways.luck.patience().min(shared.ways.luck.tries() + 2).into();
+            let backoff =
+                backoff.max(spread.saturating_sub(timeout) * (class >= Class::Request).into());
             let is_pressing = class <= Class::Keys && !self.record.is_silent;
             let most = if is_pressing { tuning::LONGEST_KEY_WAIT } else { Duration::MAX };
             (doubt.due_at, doubt.probe_at) = (now + timeout, now + (timeout + backoff).min(most));

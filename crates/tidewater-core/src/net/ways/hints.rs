@@ -132,14 +132,17 @@ impl Ways {
         let (is_young, is_stale) = (self.is_young(now), age(now, self.prompt_at) > HALF_LIFE);
         let home = self.path_mut(Place::Home);
         let own = home.trips.least;
+        // Most of its neighbours may have started in the same jam, so one who knows better is enough.
+        let said = if is_young { low } else { high };
         if (is_stale || low < CALM) && low > 2.0 * own && suspicion(own) < 0.5 {
             home.raise((low - own).min(LONGEST));
             self.spell = Default::default();
         } else if home.trips.former.map_or(is_young, |_| home.trips.shortest() == own)
-            && own > 1.5 * high + CALM
+            && own > 1.5 * said + CALM
             && suspicion(low) > 0.5
         {
-            home.trips = Trips::of(high);
+            home.trips = Trips::of(said);
+            own.is_finite().then(|| self.luck.forget_chance());
         }
     }
 

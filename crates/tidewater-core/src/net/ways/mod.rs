@@ -41,7 +41,7 @@ pub use pace::Price;
 use path::{Path, Sample};
 use places::Places;
 pub use places::{Label, Place};
-use queues::{Exit, HALF_LIFE};
+use queues::{Exit, HALF_LIFE, LONGEST_QUEUE};
 pub use silence::Errand;
 use silence::Silence;
 use spell::Spell;
@@ -113,11 +113,13 @@ pub struct Ways {
     spell: Spell,
     pace: Pace,
     pub started_at: Option<Instant>,
-    woke_at: Instant,
+    pub woke_at: Instant,
     /// When any silent way was last tried.
     tried_at: Instant,
     /// Of all ways abroad together.
     silence: Silence,
+    /// When the latest datagram left that has been answered, by anyone.
+    pub proven_at: Instant,
     /// When anyone at home last answered promptly.
     prompt_at: Instant,
     /// When the latest that was so answered had left, and where in its burst.
@@ -179,6 +181,7 @@ impl Ways {
     /// It has been acknowledged.
     pub fn on_acked(&mut self, slot: Slot) {
         self.land(slot);
+        self.proven_at = self.proven_at.max(slot.sent_at);
         self.path_mut(slot.place).rate.landed += slot.bytes;
     }
 
@@ -186,6 +189,10 @@ impl Ways {
     pub fn on_lost(&mut self, slot: Slot) {
         let path = self.path_mut(slot.place);
         path.rate.on_lost(slot, &path.trips);
+        if slot.misses.is_none() {
+            self.paths.entry(slot.place).and_modify(|it| it.trips.spell.on_lost(&self.luck));
+            self.spell.on_lost(&self.luck);
+        }
     }
 
     /// Its ack is overdue. That counts as a loss only once its peer answers again, since the dead say
@@ -210,6 +217,17 @@ impl Ways {
         }
         distance.lost_since = if distance.lost == 0 { now } else { distance.lost_since };
         (slot.is_counted, distance.lost) = (true, distance.lost.saturating_add(1));
+    }
+
+    /// Neighbours who are heard have not answered for so long, so that is the queue at home. A few can't make a long one.
+    pub fn on_blind(&mut self, now: Instant, time: Duration) {
+        let queue = time.as_secs_f32().min(8.0 * self.luck.longest_guess()).min(LONGEST_QUEUE);
+
+        let path = self.path_mut(Place::Home);
+        path.is_guessed = true;
+        path.gauge.peak.raise(now, queue);
+        path.brake.on_queue(now, queue);
+        path.sure.on_queue(now, queue);
     }
 
     /// It has drawn an answer after this `trip`, from a peer at `home` who may have been away.
@@ -365,6 +383,20 @@ impl Ways {
     /// The queue that may stand with no sign of it yet. A few can't make a long one.
     pub fn sudden_queue(&self) -> Duration {
         span(SUDDEN_QUEUE.min(self.luck.longest_guess()))
+    }
+
+    /// The one that to ask after the silent would add to. That takes air which is shared, by who knows how many.
+    /// A long way that has met no queue of late is taken to be the node's own.
+    pub fn shared_queue(&self, now: Instant) -> Duration {
+        let (home, is_in_cell) = (
+            self.path(Place::Home),
+            self.places.is_routed || self.places.surroundings.site.is_some(),
+        );
+        let is_own = !is_in_cell
+            && home.least().is_some()
+            && home.is_long()
+            && home.queued_at.is_none_or(|at| now - at > tuning::SEARCH_LIFE);
+        span(SUDDEN_QUEUE.min(3.0 * self.luck.longest_guess()) * f32::from(!is_own))
     }
 
     pub fn pause(&self, now: Instant, place: Place) -> Duration {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     CALM, CONGESTED, Seconds, Slot, age,
     brake::Brake,
+    distance::LONGEST,
     luck::Luck,
     queues::{Gauge, HALF_LIFE, LONGEST_QUEUE},
     rate::{LEADS, Rate},
@@ -51,12 +52,16 @@ pub struct Path {
     was_clear: bool,
     /// Until when a queue may stand, for all that has to be sure.
     pub(super) doubted_until: Instant,
+    /// When an ack last met one.
+    pub(super) queued_at: Option<Instant>,
     /// The peers who have fallen silent since the last ack, and when the first was tried.
     hush: (u8, Instant),
     /// For what can wait, which heeds every sign of a queue.
     pub(super) brake: Brake,
     /// For what presses, which heeds only the toll, and the queue that no longer route can explain.
     pub(super) sure: Brake,
+    /// Whether both go by silence alone.
+    pub(super) is_guessed: bool,
     /// When a message last left while it was braked, and when the next may.
     pub(super) rest: (Instant, Instant),
     /// The probes that acks have earned.
@@ -146,9 +151,9 @@ impl Path {
     }
 
     /// When the next datagram may leave. None while the window is full.
-    pub(super) fn opens_at(&self, class: Class) -> Option<Instant> {
+    pub(super) fn opens_at(&self, class: Class, readers: usize) -> Option<Instant> {
         let most_bytes = 2.0 * self.trips.longest() / self.rate.byte_time;
-        let is_open = self.window.is_open(most_bytes, class);
+        let is_open = self.window.is_open(most_bytes, class, readers);
         is_open.then(|| self.rate.opens_at(self.trips.length()))
     }
 }
@@ -194,6 +199,9 @@ impl Path {
 
     /// Someone has answered who was slow for a reason of its own, or of this node's.
     pub(super) fn on_untimed(&mut self) {
+        if std::mem::take(&mut self.is_guessed) {
+            (self.brake, self.sure, self.gauge.peak) = Default::default();
+        }
         self.hush.0 = 0;
         self.silence = Default::default();
         self.earn(true);
@@ -202,8 +210,10 @@ impl Path {
     pub(super) fn on_ack(&mut self, now: Instant, sample: Sample, luck: &Luck) {
         let Sample { slot, trip, misses, is_prompt } = sample;
         if self.trips.least.is_infinite() {
-            self.trips = Trips::of(trip);
+            // Whoever starts in a jam must not take that for the route.
+            self.trips = Trips::of(if trip > 4.0 * LONGEST { LONGEST } else { trip });
         }
+        (luck.is_spilling()).then(|| self.trips.on_spill(now));
         let is_clear = self.bare(slot, trip) < self.trips.longest() - LEADS.0 / 2.0;
         let was_clear = std::mem::replace(&mut self.was_clear, is_clear);
         let is_clear = is_clear || was_clear && trip < 1.5 * self.trips.longest();
@@ -223,6 +233,9 @@ impl Path {
         self.toll.add(now, Sign { lateness, queue: sure, loss }, luck);
         let toll = self.toll.at(now);
         (self.met, self.hush.0) = ((queue + toll).min(LONGEST_QUEUE), 0);
+        if is_prompt && std::mem::take(&mut self.is_guessed) {
+            (self.brake, self.sure, self.gauge.peak) = Default::default();
+        }
 
         self.brake.on_queue(now, self.met);
         self.sure.on_queue(now, sure);
@@ -235,6 +248,7 @@ impl Path {
         );
         self.earn(self.met == 0.0);
         if self.met > CONGESTED {
+            self.queued_at = Some(now);
             self.doubted_until = self.doubted_until.max(now + span(HALF_LIFE));
         }
         rise.inspect(|&rise| self.lengthen(now, rise));

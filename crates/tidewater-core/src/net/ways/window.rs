@@ -8,6 +8,9 @@ const SIZES: [f32; 4] = [3.0, 4.0, 6.0, 1024.0];
 /// Behind a long queue it shrinks to this over that time, down to one. Dozens may each keep a window full.
 const SHRINKING: Seconds = 1.5;
 
+/// The round trips in which a relay gets through its readers.
+const LAP: f32 = 3.0;
+
 #[derive(Clone, Default)]
 pub struct Window {
     /// The datagrams and bytes that have been sent, and the same up to the latest that is acked or
@@ -19,7 +22,8 @@ pub struct Window {
 
 impl Window {
     /// It holds no more than `most_bytes`, which are those of two round trips. Keys have more room.
-    pub fn is_open(&self, most_bytes: f32, class: Class) -> bool {
+    /// So has a relay, by the `readers` who wait: on shared air it would get no more than one who only says hello.
+    pub fn is_open(&self, most_bytes: f32, class: Class, readers: usize) -> bool {
         let count = ((self.sent.0 - self.landed.0) >> u8::from(class <= Class::Rumour)) as f32;
         let size = (SIZES[1] + self.growth).max(match class {
             Class::Keys => SIZES[2],
@@ -27,6 +31,8 @@ impl Window {
             _ => 0.0,
         });
         count < size && (count < SIZES[0] || self.bytes() < most_bytes)
+            || self.growth < SIZES[2] - SIZES[1] + 0.5
+                && count < (readers as f32 / LAP).min(2.0 * SIZES[2])
     }
 
     pub fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
