@@ -42,6 +42,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [network gap](network-gap.md) | Why did the first port trail the model on large networks? |
 | | [network push](network-push.md) | How near can a message to 480 come to what the radios allow? |
 | | [network fields](network-fields.md) | Why did large field networks jam with a right map and no fault? |
+| | [city](city.md) | What did 12,000 nodes on 150 access points need, and what does it take to simulate them? |
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
 | | [network hostile](network-hostile.md) | What can one liar do to the network layer, and what bounds ARP? |
 | | [network pulls](network-pulls.md) | How does a member find and fetch what the push has missed? |

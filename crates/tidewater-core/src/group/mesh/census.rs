@@ -282,7 +282,7 @@ fn turn(cx: &Context, places: &Places, head: &Epoch) -> Option<Duration> {
     let (me, home, author) = (cx.me, places.around(cx.me), head.header.author);
     (is_open(cx, places) || places.count() > 2 && head.roster.len() >= tuning::FEWEST_CHARTED)
         .then_some(())?;
-    places.of(me).filter(|&it| it < tuning::MOST_PLACES_MEASURED && places.is_orphan(it))?;
+    places.of(me).filter(|&it| it < tuning::MOST_PLACES_CHARTED && places.is_orphan(it))?;
     let is_blank = places.digest().serials == 0 && is_open(cx, places);
     // Whoever has invited a crowd is the first to know of it.
     let rank = home.iter().position(|&it| it == me)? + usize::from(is_blank);
@@ -309,6 +309,13 @@ fn chart(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> (
     let mut abroad = Vec::from_iter((0..places.count()).filter(|&it| Some(it) != places.of(me)));
     abroad.sort_by_key(|&place| Reverse(places.members(place).len()));
     let mut most = tuning::MOST_PLACES_MEASURED;
+    // Among many, a claim has room for few ways, and the nearest would only join neighbours into islands.
+    // But the senior place of each island, of whatever size, has all its own seniors outside.
+    if let Some(home) = places.of(me).filter(|&it| places.is_orphan(it) && !is_open(cx, places))
+        && places.count() > tuning::MOST_TRIPS
+    {
+        abroad.retain(|&it| it < home.max(tuning::FEW));
+    }
     // A new trunk would lead to one of the nearest.
     if let Some(home) = places.of(me).filter(|&it| !places.is_orphan(it)) {
         abroad.sort_by_key(|&it| {

@@ -175,7 +175,9 @@ impl Duties {
                 let mut people = vec![copy.to; usize::from(link::tries(cx) / 2).clamp(2, 6)];
                 people.truncate(if is_dear { people.len() / 2 } else { people.len() });
                 people.extend(next);
-                let count = if is_dear { count / 4 } else { count };
+                // Its whole region may be cut off, and the more wait behind that, the more a knock is worth.
+                let worth = (copy.readers.len() / tuning::FEW).min(2 * tuning::STANDBYS);
+                let count = if is_dear { worth.max(count / 4) } else { count };
                 people.extend(copy.readers.iter().copied().sample(&mut cx.rng, count));
                 people.into_iter().for_each(|person| link::try_knock(cx, group, person));
                 knocked.push(copy.to);

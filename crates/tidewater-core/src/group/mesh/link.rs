@@ -130,6 +130,11 @@ pub fn queued(cx: &Context) -> Duration {
     cx.transport.net.wait_in(crate::net::Class::Live)
 }
 
+/// The longest queue that has lately stood at home.
+pub fn queue_at_home(cx: &Context) -> Duration {
+    cx.transport.net.ways().path(crate::net::Place::Home).peak(cx.now)
+}
+
 /// How long so many bytes take to leave for someone at home, and the least round trip there.
 pub fn pace_at_home(cx: &Context, bytes: usize) -> (Duration, Duration) {
     let path = cx.transport.net.ways().path(crate::net::Place::Home);

@@ -12,11 +12,17 @@ impl Fading {
     pub fn at(self, now: Instant) -> f32 {
         self.0 * (-(now - self.1).div_duration_f32(tuning::HALF_LIFE)).exp2()
     }
+
+    /// What would have to be added each second to keep it as it is.
+    fn per_s(self, now: Instant) -> f32 {
+        self.at(now) * std::f32::consts::LN_2 / tuning::HALF_LIFE.as_secs_f32()
+    }
 }
 
 /// What one node has seen of one group's traffic.
 #[derive(Default)]
 pub struct Pulse {
+    items: Fading,
     bytes: Fading,
     /// In seconds.
     lateness: Fading,
@@ -34,6 +40,7 @@ pub struct Pulse {
 impl Pulse {
     /// A new item has been pushed here.
     pub fn on_new(&mut self, now: Instant, bytes: usize) {
+        self.items = Fading(self.items.at(now) + 1.0, now);
         (self.bytes, self.pushed_at) = (Fading(self.bytes.at(now) + bytes as f32, now), now);
     }
 
@@ -49,7 +56,11 @@ impl Pulse {
     }
 
     pub fn bytes_per_s(&self, now: Instant) -> f32 {
-        self.bytes.at(now) * std::f32::consts::LN_2 / tuning::HALF_LIFE.as_secs_f32()
+        self.bytes.per_s(now)
+    }
+
+    pub fn items_per_s(&self, now: Instant) -> f32 {
+        self.items.per_s(now)
     }
 
     /// How much longer than the round trips suggest a push may take.

@@ -206,8 +206,7 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
         if passes_one(first) { &mut passing } else { &mut copies }
             .push(Copy::among(heads[&first], all));
     }
-    // They all take one trunk.
-    copies.extend(fold(passing, 0));
+    copies.extend(pass_by(cx, mesh, passing));
     copies.sort_by_key(|copy| std::cmp::Reverse(copy.readers.len()));
     // Each who is handed them hands them on, which many places can't afford. Routers lead everywhere or nowhere.
     let ways = match places.is_divisible(cx.me) {
@@ -217,6 +216,26 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     };
     copies.iter_mut().take(ways).for_each(|copy| copy.readers.extend(&left));
     (copies, left)
+}
+
+/// Merges the copies for the branches behind a silent place, since they all take one trunk.
+///
+/// Its neighbours may well be cut off with it. So no large branch waits behind another, and the small
+/// ones go first to whoever has been heard last.
+fn pass_by(cx: &Context, mesh: &Mesh, mut branches: Vec<Copy>) -> Vec<Copy> {
+    let all: usize = branches.iter().map(|it| it.readers.len()).sum();
+    let is_large = |it: &mut Copy| it.readers.len() > tuning::FEW.max(all / tuning::FEW);
+    let mut copies = Vec::from_iter(branches.extract_if(.., is_large));
+    let heard_at = |it: &Copy| {
+        let signs = it.readers.iter().chain([&it.to]).filter_map(|&it| mesh.ring.sign_at(cx, it));
+        signs.max()
+    };
+    let half = branches.split_off(branches.len() / 2);
+    for mut half in [half, branches] {
+        half.sort_by_cached_key(|it| std::cmp::Reverse(heard_at(it)));
+        copies.extend(Copy::merged(half));
+    }
+    copies
 }
 
 /// Those to whom this node would send a short item for this roster, as its origin or as a relay.

@@ -50,7 +50,11 @@ pub fn on_fetched(cx: &Context, common: &mut Common, from: PersonId, messages: &
     peers.dedup();
     for peer in peers.into_iter().filter(|&it| it != from) {
         let wait = link::timeout(cx, peer) * u32::from(!link::is_calm(cx, peer));
-        plan(cx, mesh, peer, messages, cx.now + wait.min(tuning::RESTLESS_ROUND));
+        // Each tip costs six datagrams, so behind a queue those of several answers go as one.
+        let wait = wait.max(link::queue_at_home(cx) * tuning::GATHERED_QUEUES);
+        let at = cx.now + wait.min(tuning::RESTLESS_ROUND);
+        let next = mesh.tips.0.get(&peer).into_iter().flatten().map(|it| it.0);
+        plan(cx, mesh, peer, messages, next.fold(at, Instant::min));
     }
     // The round is for elders.
     mesh.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);

@@ -23,6 +23,8 @@ use crate::{
 
 /// The longest queue that a hush is taken for.
 const LONGEST_HUSH: Seconds = 0.5;
+/// For so long one very short round trip counts for more than all that have met a queue since.
+const SHORT_MEMORY: Seconds = 120.0;
 /// A queue brakes what presses at once, as this share of it would if it were toll.
 const QUEUE_SHARE: f32 = 0.15;
 
@@ -45,6 +47,8 @@ pub struct Path {
     pub(super) toll: Toll,
     /// When the latest datagram left that has met no queue.
     pub(super) free_at: Option<Instant>,
+    /// When a round trip last was very short. On busy air few are, and the least creeps up.
+    short_at: Option<Instant>,
     pub(super) silence: Silence,
     /// The queue that the last ack has met, with the toll.
     pub(super) met: Seconds,
@@ -75,6 +79,7 @@ impl Path {
     /// Whether many copies can leave in one round trip. A very short way is most likely shared air.
     pub fn is_long(&self) -> bool {
         self.trips.length() >= CALM.max(self.own_time(0.0, tuning::SAFE_BYTES as f32))
+            && self.short_at.is_none_or(|at| age(self.acked_at(), at) > SHORT_MEMORY)
     }
 
     /// How long the slowest link takes over so many bytes.
@@ -95,6 +100,11 @@ impl Path {
     /// Whether the last ack has met no queue.
     pub fn is_clear(&self) -> bool {
         self.met == 0.0
+    }
+
+    /// The longest that any has lately met.
+    pub fn peak(&self, now: Instant) -> Duration {
+        span(self.gauge.peak.at(now))
     }
 
     pub fn clear_at(&self) -> Instant {
@@ -220,6 +230,7 @@ impl Path {
         self.rate.on_ack(slot, trip, &self.trips, is_clear);
 
         let bare = self.bare(slot, trip);
+        self.short_at = (trip < CALM).then_some(now).or(self.short_at);
         self.trips.add(now, (trip, bare), !slot.is_in_train());
         let rise = self.trips.spell.add(now, self.delay(sample), luck);
         let queue = self.gauge.add(now, (self.trips.surplus(bare) - CALM).max(0.0));
