@@ -1044,7 +1044,7 @@ It now taps the pin first. Nobody has read this change a second time.
 
 ## The app's tests, on nodes inside a browser
 
-Against native nodes they assert what they did. With `NODES=browser`, a page without a token is welcomed and not locked, and four tests of several tabs and one of a backup are skipped.
+Against native nodes they assert what they did. With `NODES=browser`, a page without a token is welcomed and not locked, and four tests of several tabs, one of a backup and the rest of one of a silent site are skipped.
 In both runs, Firefox's report of a WebSocket that can't connect is no longer a fault of the page, and `estimate` joins the calls that the app looks for before it makes them. Nobody has read this change a second time.
 
 ## Photos beside text

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { LANGUAGES } from "../js/strings/index.js";
+import { INSIDE } from "./harness/inside.js";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
@@ -30,6 +31,7 @@ testInEachBrowser(
       /Heard .* direct, \d+\sms\s+Clock agrees · [\d,]+\s[MG]B free · v\W?[\d.]+\W? · /,
     );
 
+    if (INSIDE) return t.skip("a silent phone is taken to be asleep, and needs no attention");
     await mesh.split(nodes[2], nodes[3]);
     await base.lists("Need attention", ["Boat 1", "Boat 2", "Relief"]);
     await nodes[0].say(group, "Is the ferry's mast down?");

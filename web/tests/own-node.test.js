@@ -136,26 +136,34 @@ test("days of sleep count towards expiry only if the wall clock and the gate's b
   const { ana, phone, box, boat, group, leave, comeBack } = await camp(t);
   box.cli("group", "keep", "River", "1d");
   await ana.sees("New messages are erased after");
+  const isInAFile = async () =>
+    Object.values(await readFiles(ana.page)).some((it) =>
+      Buffer.from(it, "base64").includes("called Rosa"),
+    );
   await ana.say("The patient is called Rosa");
+  await until("a file has the words", isInAFile);
   await ana.reads("The patient is called Rosa", "Saved");
   // The steady clock is left alone, as on a phone that sleeps.
-  await workerOf(ana).evaluate(() => {
-    const [now, { get }] = [
-      Date.now,
-      Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data"),
-    ];
-    globalThis.days = { wall: 0, gate: 0 };
-    Date.now = () => now() + globalThis.days.wall * 86_400_000;
-    const later = (_, s) => `"steady_s":${Number(s) + globalThis.days.gate * 86_400}`;
-    Object.defineProperty(MessageEvent.prototype, "data", {
-      get() {
-        return get.call(this)?.replace?.(/"steady_s":(\d+)/, later) ?? get.call(this);
-      },
+  const riggedClocks = () =>
+    workerOf(ana).evaluate(() => {
+      const [now, { get }] = [
+        Date.now,
+        Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data"),
+      ];
+      globalThis.days = { wall: 0, gate: 0 };
+      Date.now = () => now() + globalThis.days.wall * 86_400_000;
+      const later = (_, s) => `"steady_s":${Number(s) + globalThis.days.gate * 86_400}`;
+      Object.defineProperty(MessageEvent.prototype, "data", {
+        get() {
+          return get.call(this)?.replace?.(/"steady_s":(\d+)/, later) ?? get.call(this);
+        },
+      });
     });
-  });
-  async function wakeAt(days) {
+  await riggedClocks();
+  async function wakeAt(days, meanwhile) {
     await leave();
     await ana.sees(AWAY);
+    await meanwhile?.();
     await workerOf(ana).evaluate((days) => (globalThis.days = days), days);
     await comeBack();
     await ana.stopsSeeing(AWAY);
@@ -170,13 +178,13 @@ test("days of sleep count towards expiry only if the wall clock and the gate's b
     await gets(phone, JSON.stringify(days));
     assert.ok((await textsAt(phone)).includes("The patient is called Rosa"));
   }
-  await wakeAt({ wall: 3, gate: 6 });
+  await wakeAt({ wall: 3, gate: 6 }, async () => {
+    await ana.page.reload();
+    await ana.reads("The patient is called Rosa");
+    await riggedClocks();
+  });
   await ana.stopsSeeing("The patient is called Rosa");
-  await until("no file has the words", async () =>
-    Object.values(await readFiles(ana.page)).every(
-      (it) => !Buffer.from(it, "base64").includes("called Rosa"),
-    ),
-  );
+  await until("no file has the words", async () => !(await isInAFile()));
 });
 
 test("on a full quota it shows what it has, even after a reload, and goes on once there is room", async (t) => {
