@@ -17,6 +17,29 @@ Two are stricter. The stories of backups were not judged with the tests, and now
 
 On their first runs the moved clauses raised three false alarms, on a copied folder's token, an heir who is not left out, and a stale tap's error. They also found that the app breaks a tie by the end of an ID, where the API's page said the ID.
 
+## A second reading
+
+Someone who wrote neither judge read the first one's 62 checks, at eba72e7f, against the clauses. The stories have the same facts and limits. **But the merge had lost more than the table above admits.**
+These are back, most in `commitments.py`, each with a forgery in the self-test.
+
+| check | what had passed |
+|---|---|
+| 1 | A named holder that can't have had the message, if two others had it |
+| 2 | `late` in place of `shown`, from a sender who lost no disk. A message under an epoch that nobody entered, which was then owed to nobody |
+| 4 | A list of members that differs from the roster, at any node but one. Someone with no seat who ends as `joining` or `refused` |
+| 5 | Someone who learns after more than ten seconds that they are out. That is back only in `quick`, which has the first check's load |
+| 9 | An applied removal that names no epoch, or one that lists its person |
+| 14 | A message for someone just removed by its sender, if that removal was later refused |
+| 15 | Under load, a removal that is settled with nobody in reach. **One that falls with nobody told,** if its starter kept its disk |
+| 16 | **A new disk that seals past a removal that a member in reach has,** if its earlier disks had never heard of it |
+| 20, 21 | Two clocks for a message whose sender later lost a disk. One message accepted twice under one ID |
+| 23, 34, 47 | Any 409 for a stale cursor. An update that is in no log. A start with no epoch at all |
+| 61 | A revoked key in the last roster, a node that never hears of it, a message sealed for it after `lost`, and no replacement |
+
+**Still narrower.** A lost device (30) is one story, and not under load. `sealed_for_others` and `wrong_left_out` know only bounds for a node that has been out, and clocks are compared only for a sender's first disk.
+Check 15 also demanded that all holders of a fallen removal were put out first, which was the older rules' way for one to fall. That a starter was removed for cause, which is today's, is not checked.
+`never_saved` and `never_shown` have the listed excuses for lost disks, where the first check lost too few disks to need any. Only 14 nodes are asked at the end, about their last 100 messages.
+
 ## What a tap may excuse
 
 The format has the drill answer after five seconds, and members agree from ten seconds into the quiet phase on. No commit arrives in one instant, so a late answer breaks the second rule. The options, on 600 random splits of 6 to 14 people with lost disks, which heal as the quiet phase begins:

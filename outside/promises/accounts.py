@@ -56,12 +56,13 @@ def contents(judge: "Judge") -> Findings:
 def clocks(judge: "Judge") -> Findings:
     """A message that was accepted after a lost disk may be `dated` anew, or be given higher clocks by its reader."""
     first: dict[str, int] = {}
+    dated = {entry["x"]["id"] for entry in judge.kinds["ev"] if entry["w"] == "dated"}
     for life in judge.all_lives:
         highest: dict[str, int] = defaultdict(lambda: -1)
         for _, _, group, kind, x, _ in life.events:
             if kind not in ("shown", "accepted") or "clock" not in x or not (call := judge.sends.get(x["tx"])):
                 continue
-            if len(judge.lives[call["n"]]) == 1 and first.setdefault(x["id"], x["clock"]) != x["clock"]:
+            if not call["l"] and x["id"] not in dated and first.setdefault(x["id"], x["clock"]) != x["clock"]:
                 yield "wrong_clock", group, f"{life} has {x['id']} at {x['clock']}, and another at {first[x['id']]}"
             if kind == "shown":
                 highest[group] = max(highest[group], x["clock"])
@@ -161,6 +162,8 @@ def last_views(judge: "Judge") -> Findings:
                 continue
             if view.get("name") != winner.get("name"):
                 yield "two_names", group, f"node {n} has another name for it than others in its epoch"
+            if others := set(view["roster"]) ^ set(dict(view["members"])):
+                yield "wrong_roster", group, f"node {n}'s last epoch and its list of members differ in {sorted(others)}"
             left = {key: view[key] for key in ("to_go", "waiting", "flooding", "shortage") if view.get(key)}
             if view.get("questions"):  # It waits for its user.
                 left.pop("waiting", None)
@@ -198,6 +201,8 @@ def inquiries(judge: "Judge") -> Findings:
                 logged[group].setdefault(x["id"], {}).update(x)
             elif kind in ("delivery", "update"):
                 words[x["id"]] = group, x["st"]
+        for name in entry["states"].keys() - life.words.keys() - life.own.keys():
+            yield "answer_differs_from_log", None, f"{life} answers for {name}, which its log lacks"
         for name in words.keys() & entry["states"].keys():
             judge.checked["answers held against the log"] += 1
             (group, word), state = words[name], entry["states"][name]

@@ -13,7 +13,9 @@ import sys
 from collections import Counter, defaultdict
 
 import accounts
+import commitments
 import duty_clauses
+import health
 from relay import is_linked, reached_from, resolve
 from world import ANSWER_S, PASS_OVER_S, SEATED, checksum
 
@@ -43,6 +45,8 @@ CLAUSES = {
     "false_brief": 83, "brief_missing": 83, "unshared_message_read": 84, "wrong_quote": 85, "handover_missing": 85, "withdrawn_words_shared": 86,
     "outdated_unmarked": 87, "false_outdated": 87, "location_not_shared": 90, "location_for_removed": 91, "wrong_location": 92, "wrong_markers": 93,
     "saved_by_mail": 97, "never_mailed": 98, "mail_never_agreed": 98, "bad_stick_unnoticed": 100,
+    # Those of commitments.py and health.py.
+    "settled_alone": 72, "fall_untold": 15, "revoked_key_stays": 29, "wrong_health": 101, "health_outdated": 102,
 }
 # Each story is a clause. `slow_story` has the time limits of them all.
 STORIES = {
@@ -57,7 +61,7 @@ TIMED = {"slow_story", "agreed_late", "slow_catch_up", "group_stalled", "hang", 
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
-         "two_names", "left_waiting", "mark_not_cleared", "brief_missing", "handover_missing", "outdated_unmarked"}
+         "two_names", "left_waiting", "mark_not_cleared", "brief_missing", "handover_missing", "outdated_unmarked", "fall_untold", "health_outdated"}
 # Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
 WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
 
@@ -110,7 +114,7 @@ class Judge:
             check()
 
     def own_accounts(self):
-        for check in accounts.CHECKS + duty_clauses.CHECKS:
+        for check in accounts.CHECKS + commitments.CHECKS + duty_clauses.CHECKS + health.CHECKS:
             for finding in check(self):
                 self.breaks(*finding)
 
@@ -1075,7 +1079,7 @@ class Judge:
             life, old = self.lives[entry["n"]][entry["l"]], self.lives[entry["n"]][entry["of"]]
             if entry["status"] and not life.streamed.get(entry["c"], [False] * 6)[5]:
                 self.checked["stale cursors"] += 1
-                if entry["status"] != 409 and [e[1:5] for e in life.events if e[1] <= entry["c"]] != [e[1:5] for e in old.events if e[1] <= entry["c"]]:
+                if (entry["status"], entry.get("error", "unknown_cursor")) != (409, "unknown_cursor") and [e[1:5] for e in life.events if e[1] <= entry["c"]] != [e[1:5] for e in old.events if e[1] <= entry["c"]]:
                     self.breaks("stale_cursor_taken", None, f"{life} answered {entry['status']} to cursor {entry['c']} of life {entry['of']} at {self.at(entry['t'])}")
         for entry in self.kinds["views"]:
             life = self.lives[entry["n"]][entry["l"]]

@@ -7,6 +7,7 @@ import subprocess
 import time
 from asyncio import sleep
 
+import health
 import stage
 import stories_of_authority
 import stories_of_clients
@@ -783,3 +784,34 @@ async def mail(w):
     await sleep(6)
     w.note("mailed", began=began, epochs={group: [[node.n, node.epoch.get(group)] for node in w.members(group)] for group in groups})
     await stories
+
+
+@profile(30)
+async def sleepers(w):
+    """A third of the members run with --sleeps, and are mostly paused. Others watch the mesh's health, while nodes fail and the mesh splits."""
+    rng, phones, watchers, absent = w.rng, w.nodes[20:], w.nodes[:3], w.nodes[3]
+    await asyncio.gather(*(health.equip(node, f"camp {node.n % 3}", node in phones) for node in w.nodes))
+    groups = [await w.found(members, w.everyone) for members in (range(27), range(14, 24), (0, 1, *range(24, 30)), range(26, 30))]
+    w.link(loss=w.plan.choice([0.02, 0.05, 0.1]))
+    w.talk(8)
+    w.loads += [w.spawn(health.watch(node)) for node in (*watchers, *w.nodes[18:22])]
+    w.last_looks.append(health.look)
+
+    async def doze(node, until):
+        while time.time() < until:
+            await sleep(rng.uniform(1, 5))
+            await outage(w, node, rng.choice(["pause", "pause", "pause", "kill"]), min(rng.uniform(10, 40), until - time.time()))
+    await sleep(8)
+    await w.each(w.everyone, Node.back_up)
+    for seconds in (80, 40):
+        churn, work = w.churn(0.4), [w.spawn(doze(node, time.time() + seconds)) for node in phones]
+        work.append(w.spawn(outage(w, absent, "kill", seconds)))
+        for step, node in enumerate(rng.sample(w.nodes[4:20], 6)):
+            if step == 3:
+                w.partition(deal(rng, w.everyone, 2))
+            await asyncio.gather(outage(w, node, rng.choice(["kill", "pause", "restore", "wipe"]), rng.uniform(0, 5)), sleep(seconds / 6))
+        churn.cancel()
+        await w.storm(groups[0], 8, 1)
+        await asyncio.gather(*work)
+        await w.mend()
+        await w.calm()

@@ -431,11 +431,51 @@ def doubts_a_sender(r, whom=0, until=30, is_cleared=True):
         r.event(30, 2, "cleared", id="c")
 
 
+def removes_in_vain(r, told=REST, writes=False):
+    """Node 2's removal of node 3 is settled, and then refused."""
+    r.call(45, 2, "remove", ["s"], people=[3], gen=0, key="s")
+    r.word(45.1, 2, "s", "remove", 3)
+    if writes:
+        r.message(46, 2, "d", E2, REST)
+    r.word(47, 2, "s", "remove", 3, "refused:starter_lost_seat")
+    for n in told:
+        r.event(48, n, "removal_fell", person=3, by=2)
+
+
+def misses_a_removal(r):
+    r.drop(2, "seat", p=4)
+    r.wipe(50, 2)
+    r.message(51, 2, "d", E1, ALL)
+
+
+def cut_off(r, n, since, until):
+    r.net(since, cut={"a": [n], "b": [other for other in range(6) if other != n], "cut": True})
+    r.net(until)
+
+
+def watches(r, off=False, sleeps=False, why=None, listed=REST, to_ask=0, site="camp", age_s=1, **line):
+    """Node 2 looks at the mesh's health. The changes are to its line on node 0."""
+    for n in ALL:
+        r.add(0.3, "equipped", n=n, site="camp", sleeps=sleeps)
+    if off:
+        r.add(100, "down", n=0, how="pause")
+        r.add(210, "up", n=0, how="resume")
+    members = [{"id": n, "concerns": [], "is_in_reach": True, "report": {"site": "camp", "age_s": 1}} for n in listed]
+    members[0].update(line, report={"site": site, "age_s": age_s})
+    r.add(200, "health", n=2, asked=200, why=why, to_ask=to_ask, members=members)
+
+
 # Each of these must break nothing at all.
-HONEST_DUTIES = [doubts_a_sender, pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
+HONEST_DUTIES = [lambda r: watches(r, why="end"), lambda r: watches(r, off=True, age_s=101, is_in_reach=False, concerns=["silent"]),
+                 doubts_a_sender, pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
                  lambda r: mails(r, fate="damaged", damaged=1)]
 
 FORGERIES = {
+    "settled_alone": lambda r: cut_off(r, 0, 15, 22),
+    "fall_untold": lambda r: removes_in_vain(r, told=[0, 2, 3]),
+    "revoked_key_stays": revokes,
+    "wrong_health": lambda r: watches(r, site="another"),
+    "health_outdated": lambda r: watches(r, why="end", concerns=["silent"]),
     "mark_not_cleared": lambda r: doubts_a_sender(r, is_cleared=False),
     "false_brief": lambda r: pins(r, last=("d", "e")),
     "brief_missing": lambda r: pins(r, last=()),
@@ -540,6 +580,34 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a fall of which all are told": ("fall_untold", False, removes_in_vain),
+    "a message past one's own removal that is later refused": ("sealed_for_removed", True, lambda r: removes_in_vain(r, writes=True)),
+    "a new disk that seals past a removal that only others had": ("sealed_for_removed_after_lost_disk", True, misses_a_removal),
+    "a removal whose epoch lists its person": ("untrue_word", True, lambda r: r.find(0, "update", id="r")["x"].update(ep=E1)),
+    "a member's removal that names no epoch": ("untrue_word", True, lambda r: r.find(0, "update", id="r")["x"].update(ep=None)),
+    "a removal that names its epoch": ("untrue_word", False, lambda r: r.find(0, "update", id="r")["x"].update(ep=E2)),
+    "a named holder that was cut off": ("saved_without_holders", True, lambda r: cut_off(r, 1, 24, 27)),
+    "a message under an epoch that nobody entered": ("other_content", True, lambda r: r.message(50, 2, "d", E3, REST)),
+    "a message that is accepted twice": ("retry_key", True, lambda r: r.offer(50, 0, "c", 0, None, "accepted")),
+    "a late message of a sender that kept its disk": ("out_of_order", True, lambda r: r.find(3, "shown", id="c").update(w="late")),
+    "two clocks from before a lost disk": ("wrong_clock", True, lambda r: (r.wipe(50, 0), FORGERIES["wrong_clock"](r))),
+    "one member with another list": ("wrong_roster", True, lambda r: r.views[3].update(members=[[0, 0], [3, 0]])),
+    "a start with no epoch": ("step_back", True, lambda r: r.view(41.1, 1, None, [], "start")),
+    "someone out who ends as joining": ("out_and_not_told", True, lambda r: r.views[4].update(standing="joining")),
+    "someone out who hears late in `quick`": ("agreed_late", True, lambda r: (r.entries[0].update(profile="quick"), r.delay(31, 4, "standing"))),
+    "someone out who hears at once there": ("agreed_late", False, lambda r: r.entries[0].update(profile="quick")),
+    "an update that is in no log": ("answer_differs_from_log", True, lambda r: inquires(r, states={"z": "applied"})),
+    "another error for a stale cursor": ("stale_cursor_taken", True, lambda r: FORGERIES["stale_cursor_taken"](r)[1].update(status=409, error="busy")),
+    "a revocation that one node never hears of": ("revoked_key_stays", True, lambda r: (r.call(19, 0, "revoke", group=None, people=[4], puppets=[]), r.add(301, "losses", n=2, lost=[]))),
+    "a message for a key that is known to be lost": ("revoked_key_served", True, lambda r: (r.call(3, 0, "revoke", group=None, people=[4], puppets=[]), r.event(4, 0, "lost", person=4))),
+    "a revocation with no replacement": ("heir_lacks_history", True, revokes),
+    "a wrong clock that is right": ("wrong_health", True, lambda r: watches(r, concerns=["wrong_clock"])),
+    "a phone that is none": ("wrong_health", True, lambda r: watches(r, concerns=["silent_phone"])),
+    "a sleeper that is not called one": ("wrong_health", True, lambda r: watches(r, sleeps=True, concerns=["silent"])),
+    "a writer who was never seen": ("wrong_health", True, lambda r: watches(r, concerns=["never_seen"])),
+    "a report from a node that was off": ("wrong_health", True, lambda r: watches(r, off=True, to_ask=1)),
+    "a node in reach that has long been off": ("wrong_health", True, lambda r: watches(r, off=True, age_s=101)),
+    "a page that lacks a member": ("health_outdated", True, lambda r: watches(r, why="end", listed=[0, 1, 2])),
     "a tap that word of a later seat follows at once": ("untrue_word", False, lambda r: (taps_a_listed_guest(r, 1), hears_at_once(r))),
     "the same, and the guest lost only an earlier seat": ("untrue_word", True, lambda r: (taps_a_listed_guest(r, 0), hears_at_once(r))),
     "a handover that two members hold, and is not saved": ("never_saved", True, lambda r: leaves_a_handover_unsaved(r, [2, 3])),
@@ -679,7 +747,7 @@ def main():
     failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_duties, stories_of_faults)
                  for story in file.STORIES if story.__name__ not in STORIES]
     honest, wiped, late = Record(), Record(), Record()
-    inquires(honest), inquires(honest, 1)
+    inquires(honest), inquires(honest, 1, states={})
     wiped.wipe(50, 0)
     FORGERIES["agreed_late"](late)
     late.relay.update(late={"0": 900, "40": 100})

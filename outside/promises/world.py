@@ -182,9 +182,9 @@ class Node:
         """Asks as a client would that has not noticed the loss of a disk."""
         for life, cursor in self.stale_cursors[-2:]:
             now = self.life
-            status, _ = await self.get(f"/v1/events?after={cursor}&limit=1")
+            status, reply = await self.get(f"/v1/events?after={cursor}&limit=1")
             if now == self.life:
-                self.note("stale_cursor", of=life, c=cursor, status=status)
+                self.note("stale_cursor", of=life, c=cursor, status=status, error=reply["error"] if status == 409 else None)
 
     async def kill(self, then=None, examine=True):
         """SIGKILL. `then` may be "wipe" or "restore". A copy of the disk is then read out, off the network."""
@@ -820,6 +820,8 @@ class World:
                 await node.try_stale_cursors()
                 node.note("stats", stats=(await node.get("/v1/stats"))[1])
                 node.note("warnings", warnings=(await node.get("/v1/warnings"))[1])
+                if organisation := ((await node.get("/v1/organisation"))[1] or {}).get("organisation"):
+                    node.note("losses", lost=[self.who(device["person"]) for device in organisation["lost"]])
                 peers = (await node.get("/v1/peers"))[1] or []
                 node.note("peers", around=[p["address"] for p in peers if p["address"] and int(p["address"].split(".")[2]) < 100])
         asked = self.rng.sample(self.nodes, min(14, len(self.nodes)))
