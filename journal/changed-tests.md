@@ -1015,6 +1015,22 @@ Someone who wrote none of them read the diffs, and ran only the outside check. T
 |---|---|
 | The judge's `untrue_word`, for a join whose starter is in no epoch at its last word | It asked for an epoch that was made after the join, and a tap of someone who is listed takes none. So it said "that epoch lacks the joiner" of one that listed them, 17 times on seed 104 of `formers-owe-each-other`. Such a word is now true if its starter was in an epoch when it began, and both the epoch that it names and the final roster list the joiner |
 
+## The changes since 0a866d3e
+
+Someone who wrote none of them read the diffs of every test, judge, verdict rule and scenario, up to fa81311a. That includes the entries which follow this one.
+
+| change | finding |
+|---|---|
+| `readers::messages_under_epochs_whose_updates_never_come_…` | **Looser, as its entry says:** 21 of 120 messages may wait where 7 could, and a user must answer once. That is another promise, and no mend of the test |
+| `past::…seventy_thousand_updates…` | Its assertions are stricter, and the old one could not see the bug. It is expected to fail again |
+| `forerunners::`; `advances::a_returner_whose_ledger_never_comes…`; two in `files::links` | Stricter. Four known issues are plain, with the same limits. A pin that only sets the scene may be refused as busy, and the number of races is still demanded |
+| `turmoil::`, `waiting::`, `replacements::`, `upgrades::` | As strict, or stricter. The older walk draws what it did |
+| `churn` | It accepts a join that stays pending while its starter is asked about that guest, which is the documented word. It fails if a tap does not end that |
+| `ahead.test.js` | Slightly looser: the urgent message need be in the timeline only after a tap on its pin. That it is pinned at once, and rings once, is still demanded |
+| The app's harness | Slightly looser: a page error about a WebSocket, and a request to a desk's or gate's name, pass in every test and not only in those with a gate |
+| The verdict, the simulator, the scenarios, the sabotage, `scripts/test.sh` | No rule, limit or seed has changed. The verdict has one more figure |
+| The outside check's self-test | Changed by this reader. In its honest record node 1 answered for node 0's message and update, which [a restored clause](two-judges.md#a-second-reading) forbids |
+
 ## Light syncs
 
 | test | change |
@@ -1030,7 +1046,7 @@ It now demands room in the ledger, and one name, and is expected to fail again.
 ## An urgent message behind a backlog, in the app
 
 The test looked for it in the timeline as soon as it was pinned, and failed once. The timeline stops at the first unread message, so it has the last only if the page is drawn before the rest have come.
-It now taps the pin first. Nobody has read this change a second time.
+It now taps the pin first.
 
 ## A removal that never follows its message
 
@@ -1045,7 +1061,7 @@ It now taps the pin first. Nobody has read this change a second time.
 ## The app's tests, on nodes inside a browser
 
 Against native nodes they assert what they did. With `NODES=browser`, a page without a token is welcomed and not locked, and four tests of several tabs, one of a backup and the rest of one of a silent site are skipped.
-In both runs, Firefox's report of a WebSocket that can't connect is no longer a fault of the page, and `estimate` joins the calls that the app looks for before it makes them. Nobody has read this change a second time.
+In both runs, Firefox's report of a WebSocket that can't connect is no longer a fault of the page, and `estimate` joins the calls that the app looks for before it makes them.
 
 ## Photos beside text
 
