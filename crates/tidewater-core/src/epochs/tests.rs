@@ -152,8 +152,8 @@ impl Member {
     }
 
     fn take_leaves_of(&mut self, other: &Member) -> usize {
-        let summary = self.keys.leaves.summary(&self.keys.book, [1; 8]);
-        let leaves = other.keys.leaves.beyond(&other.keys.book, &summary);
+        let summary = self.keys.leaves.summary(&self.keys.book, [1; 8], true);
+        let leaves = other.keys.leaves.beyond(&other.keys.book, &summary, u16::MAX);
         self.with(|keys, local| keys.take_leaves(local, &leaves, Source::Member(other.id())));
         leaves.len()
     }

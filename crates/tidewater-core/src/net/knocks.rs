@@ -107,6 +107,13 @@ impl<T: Clone> Net<T> {
         ways.is_calm(now, place) || ways.rested_at(now, place, Class::Request) <= now
     }
 
+    /// The same for one that can wait, which takes the node's turn where many are trying.
+    pub fn has_turn_to_knock(&mut self, now: Instant, person: PersonId) -> bool {
+        let place = self.lane(person);
+        self.may_knock(now, person)
+            && self.table.shared.ways.take_turn_in_throng(now, place, u8::MAX)
+    }
+
     /// Pays for one at a peer's place. Hundreds may miss the same few people at once.
     pub fn admits_knock(&mut self, now: Instant, person: PersonId) -> bool {
         let place = self.lane(person);
@@ -305,8 +312,13 @@ impl<T: Clone> Net<T> {
 
     /// Or else one lossy link, or a dead watcher, might be a wiped node's only chance.
     fn take_spare_turn(&mut self, now: Instant, is_alert: bool) {
+        // Each knock at someone who has restarted costs a handshake, and hundreds may share the link.
+        let is_alone = self.ways().luck.crowd <= crate::tuning::MOST_LOOKED_AFTER;
         let is_fit = |it: &&Peer<T>| {
             it.route.is_known
+                && (is_alone
+                    || !it.lane(self.ways()).is_elsewhere()
+                    || self.watched.contains(&it.id))
                 && it.is_neighbour()
                 && (is_alert || !self.watched.contains(&it.id))
                 && self.ways().is_calm(now, it.lane(self.ways()))

@@ -7,7 +7,7 @@ impl Transport {
     /// Knocks, unless the brake forbids it.
     pub fn knock(&mut self, group: GroupId, peer: PersonId) {
         self.introduce(peer);
-        if self.net.may_knock(self.now, peer) {
+        if self.net.has_turn_to_knock(self.now, peer) {
             self.survey(group, peer, false);
         }
     }
@@ -32,7 +32,7 @@ impl Transport {
         self.introduce(peer);
         let (net, now) = (&mut self.net, self.now);
         net.has_missed_sounding(now, peer, rest)
-            || (!is_unpaced || net.may_knock(now, peer) && net.admits_knock(now, peer))
+            || (!is_unpaced || net.has_turn_to_knock(now, peer) && net.admits_knock(now, peer))
                 && net.sound(now, peer)
     }
 

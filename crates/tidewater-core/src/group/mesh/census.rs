@@ -145,10 +145,15 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     let Some((survey, _)) = census.survey.as_mut().filter(|it| it.0.due_at <= cx.now) else {
         return;
     };
-    if mesh.is_in_use {
+    let is_dear = places.count() > tuning::COMPANY && (mesh.is_in_use || survey.has_met_queue());
+    if mesh.is_in_use || is_dear {
         survey.set_pace(pace(cx, false));
     }
+    is_dear.then(|| survey.skimp());
     let people = survey.step(cx.now, cx.view().trips(1), &mut cx.rng);
+    let abroad = people.iter().filter(|&&it| is_dear && !places.are_together(cx.me, it)).count();
+    let gap = (tuning::SURVEY_GAPS.0 * places.count() as u32).min(tuning::SURVEY_GAPS.1);
+    survey.due_at = survey.due_at.max(cx.now + gap * abroad as u32);
     people.iter().for_each(|&person| link::knock(cx, *id, person));
     let Some((survey, stage)) = census.survey.take_if(|_| people.is_empty()) else { return };
     census.occasion = None;
@@ -186,7 +191,12 @@ fn begin(
     let turn = (has_room && (is_calm || !*is_in_use || places.digest().serials == 0))
         .then(|| turn(cx, places, head))
         .flatten();
-    census.turn_at = turn.map(|wait| census.turn_at.unwrap_or(cx.now + wait));
+    // Each claim moves trunks, so in traffic many places take their turns one by one.
+    let is_busy = *is_in_use && places.count() > tuning::FEW && is_open(cx, places);
+    let before = || (0..places.of(cx.me).unwrap_or(0)).filter(|&it| places.is_orphan(it)).count();
+    let line =
+        || tuning::SURVEY_TURN.at(Duration::ZERO) * if is_busy { before() as u32 } else { 0 };
+    census.turn_at = turn.map(|wait| census.turn_at.unwrap_or_else(|| cx.now + wait + line()));
     let turn = census.turn_at.take_if(|at| *at <= cx.now).map(|_| Occasion::Orphan);
     let mut survey = Survey::new(cx.now, pace(cx, false));
     match census.occasion.take().max(turn).filter(|_| {
@@ -337,7 +347,8 @@ fn chart(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> (
             // The two may be one, which a split has parted.
             survey.add(members.clone().sample(&mut cx.rng, tuning::FEW));
         }
-        let count = if places.count() > tuning::MOST_TRIPS { 1 } else { 2 };
+        let many = if is_quiet { tuning::MOST_TRIPS } else { tuning::FEW };
+        let count = if places.count() > many { 1 } else { 2 };
         let echoes = match is_quiet {
             _ if link::is_routed(cx) => 1,
             true => knocks.div_ceil(count),

@@ -41,6 +41,19 @@ pub fn is_routed(cx: &Context) -> bool {
     cx.transport.net.ways().places.is_routed
 }
 
+/// Whether a subnet or some group's map has a peer in this node's place.
+pub fn is_at_home(cx: &Context, peer: PersonId) -> bool {
+    let net = &cx.transport.net;
+    let subnet = |it| Some(super::sites::subnet(cx, it));
+    match is_routed(cx) {
+        true => {
+            let theirs = crate::seam::View::listed_at(&cx.view(), peer).and_then(subnet);
+            cx.own.profile().whereabouts.addresses.iter().any(|&it| subnet(it) == theirs)
+        }
+        false => net.is_labelled_home(peer),
+    }
+}
+
 /// When anything last came from a peer with no relay between.
 pub fn met_at(cx: &Context, peer: PersonId) -> Option<Instant> {
     cx.transport.net.met_at(peer)

@@ -130,6 +130,7 @@ impl Muster {
 /// Takes the next step, if one is due.
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let (now, head) = (cx.now, common.keys.head.tag());
+    let is_out = common.mesh.is_large() && !common.seats(cx.me);
     widen(cx, &mut common.mesh);
     let Mesh { muster, ring, sweep, gossip, .. } = &mut common.mesh;
     if muster.head.0 != head {
@@ -155,8 +156,8 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     let misses_many = muster.is_expecting || is_unexplained && 4 * ring.missing.len() > others;
     let patience = || now + tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>() / 2.0);
     muster.impatient_at = misses_many.then(|| muster.impatient_at.unwrap_or_else(patience));
-    // The ring of so few takes in everyone.
-    if others <= tuning::COMPANY {
+    // The ring of so few takes in everyone. And nobody would heed the list of one who is out.
+    if others <= tuning::COMPANY || is_out {
         (muster.call, muster.due, muster.impatient_at) = Default::default();
     }
     if muster.step_at().is_some_and(|at| at <= now) {

@@ -34,7 +34,9 @@ pub struct Pulse {
     /// Until when the ledger, a head and leaves are not fetched again in a jam.
     pub chased_until: [Instant; 3],
     /// When there last was a split, or may have been a queue.
-    pub troubled_at: Option<Instant>,
+    troubled_at: Option<Instant>,
+    /// When that began.
+    troubled_since: Instant,
 }
 
 impl Pulse {
@@ -48,6 +50,18 @@ impl Pulse {
     pub fn on_late(&mut self, now: Instant) {
         let late = self.lateness.at(now) + tuning::SETTLING.as_secs_f32();
         self.lateness = Fading(late.min(tuning::PUSH_LIFE.as_secs_f32()), now);
+    }
+
+    /// There is a split, or may be a queue.
+    pub fn on_trouble(&mut self, now: Instant) {
+        self.troubled_since = if self.was_troubled(now) { self.troubled_since } else { now };
+        self.troubled_at = Some(now);
+    }
+
+    /// Whether what is seldom needed had better wait for that. If it lasts, such things get a quarter of the time.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        let laps = (now - self.troubled_since).div_duration_f32(tuning::LONGEST_LOSS);
+        self.was_troubled(now) && laps.fract() < 0.75
     }
 
     /// Whether that was so lately that what it held up may still be coming.

@@ -273,6 +273,10 @@ impl<T: Clone> Peer<T> {
         } else {
             (class <= Class::Keys && !self.record.is_silent).into()
         };
+        let is_vital = self.outbox.iter().any(|it| it.is_vital) && !self.record.is_silent;
+        if !is_vital && !ways.take_turn_in_throng(now, place, self.record.strikes) {
+            return false;
+        }
         std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
             || (is_there || ways.admits_try(now, place, errand, self.record.strikes))
                 && (ways.pay(now, place, price) || doubt.rounds < free_rounds)
@@ -335,7 +339,9 @@ impl<T: Clone> Peer<T> {
             } else if let Some(opening) = self.open(shared, None) {
                 shared.enqueue(opening);
             }
-            shared.ways.rest(now, place, class, 0, 0);
+            if !self.is_trunk(place, class) {
+                shared.ways.rest(now, place, class, 0, 0);
+            }
         }
         count
     }

@@ -27,7 +27,9 @@ impl<T: Clone> Peer<T> {
             true => self.open(shared, Some(turn.class))?,
             false => self.send_frames(shared, turn.class)?,
         };
-        shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
+        if !self.is_trunk(place, turn.class) {
+            shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
+        }
         if turn.class == Class::Bulk {
             shared.ways.on_bulk_sent(now, place, parcel.bytes.len());
         }
@@ -37,6 +39,14 @@ impl<T: Clone> Peer<T> {
             }
         }
         Some(parcel)
+    }
+
+    /// Whether it is sent messages for a whole place abroad. Such pairs are few, so their windows are brake enough.
+    /// With the most acks they are the first to see a jam, and would leave the link to those who don't.
+    pub(super) fn is_trunk(&self, place: Place, class: Class) -> bool {
+        place.is_elsewhere()
+            && matches!(class, Class::Urgent | Class::Live)
+            && self.outbox.iter().any(|it| it.is_vital)
     }
 
     fn send_frames(&mut self, shared: &mut Shared, class: Class) -> Option<Parcel> {

@@ -7,8 +7,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CALM, CONGESTED, Place, Seconds, Ways, age, distance::LONGEST, queues::HALF_LIFE,
-    spell::suspicion, trips::Trips,
+    CALM, CONGESTED, Place, Seconds, Ways, age,
+    distance::LONGEST,
+    queues::HALF_LIFE,
+    spell::suspicion,
+    trips::{DOUBT, Trips},
 };
 use crate::time::Instant;
 
@@ -74,10 +77,13 @@ impl Ways {
             if is_news { encode(queue, UNITS.0) } else { 0 }
         };
         let ((chance, run), nibble) = (self.luck.own(), |it: f32| (it.round() as u8).min(15));
+        // The route may have grown since. Those who start would pass the old one round, and each brake for a minute.
+        let is_borne_out = age(now, self.prompt_at) < DOUBT / 2.0;
         Hints {
             queues: [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())]
                 .map(fresh),
-            least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1),
+            least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1)
+                * u8::from(is_borne_out),
             losses: nibble(chance / UNITS.2) << 4 | nibble(2.0 * (run - 1.0)),
         }
     }

@@ -10,7 +10,7 @@
 //! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
 //! | `luck` | What is lost by chance. |
 //! | `hints` | What neighbours have met. |
-//! | `brake`, `pace`, `silence` | How little is sent behind a queue, and into silence. |
+//! | `brake`, `pace`, `silence`, `throng` | How little is sent behind a queue, and into silence. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
@@ -25,6 +25,7 @@ mod queues;
 mod rate;
 mod silence;
 mod spell;
+mod throng;
 mod toll;
 mod trips;
 mod window;
@@ -59,6 +60,8 @@ const CONGESTED: Seconds = 0.06;
 const SUDDEN_QUEUE: Seconds = 0.7;
 /// No run of losses by chance lasts longer than this, and so many round trips.
 const OUTAGE: (Seconds, f32) = (2.0, 12.0);
+/// What one timeout counts for, in the share of those that were false. From the same share on, a guess is too dear.
+const ALARM_WEIGHT: f32 = 0.2;
 /// The least timeouts, by how much leisure there is, whatever is estimated.
 const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
 
@@ -118,6 +121,7 @@ pub struct Ways {
     tried_at: Instant,
     /// Of all ways abroad together.
     silence: Silence,
+    throng: throng::Throng,
     /// When the latest datagram left that has been answered, by anyone.
     pub proven_at: Instant,
     /// When anyone at home last answered promptly.
@@ -182,13 +186,19 @@ impl Ways {
     pub fn on_acked(&mut self, slot: Slot) {
         self.land(slot);
         self.proven_at = self.proven_at.max(slot.sent_at);
-        self.path_mut(slot.place).rate.landed += slot.bytes;
+        let path = self.path_mut(slot.place);
+        path.rate.landed += slot.bytes;
+        path.false_alarms += ALARM_WEIGHT * f32::from(slot.is_counted && slot.takes_room());
     }
 
     /// A later one has been acknowledged, and it has not.
     pub fn on_lost(&mut self, slot: Slot) {
+        let chance = self.luck.chance();
         let path = self.path_mut(slot.place);
         path.rate.on_lost(slot, &path.trips);
+        if slot.place.is_elsewhere() && slot.misses.is_none() {
+            path.window.on_lost(chance);
+        }
         if slot.misses.is_none() {
             self.paths.entry(slot.place).and_modify(|it| it.trips.spell.on_lost(&self.luck));
             self.spell.on_lost(&self.luck);
@@ -206,6 +216,7 @@ impl Ways {
     ) {
         let path = self.paths.entry(slot.place).or_default();
         path.window.land(*slot);
+        path.false_alarms *= 1.0 - ALARM_WEIGHT * f32::from(slot.takes_room());
         if slot.sent_at >= path.acked_at() {
             path.silence.on_miss(slot.sent_at, distance.lost == 0);
         }
@@ -247,6 +258,9 @@ impl Ways {
         let bare = self.path(home).bare(slot, trip);
         let is_prompt = self.path(home).trips.is_prompt(bare);
         let is_outage = misses > 0.0 && age(now, distance.lost_since) > OUTAGE.0 + OUTAGE.1 * trip;
+        if home.is_elsewhere() {
+            self.throng.on_answer(now);
+        }
         // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
         let is_telling = !(matches!(home, Place::Relayed(_))
             || (was_away || is_outage) && self.path(home).lateness(bare) < 1.0);
@@ -416,7 +430,9 @@ impl Ways {
     /// have been filled just now, so there that takes a long way or much loss.
     pub fn is_worth_a_guess(&self, now: Instant, place: Place) -> bool {
         let is_dear_to_ask = self.path(place).trips.least > FLOORS[0] / 2.0 || self.luck.is_bad();
-        self.is_calm(now, place) && (!place.is_abroad() || is_dear_to_ask && !self.is_silent(place))
+        let is_likely = self.path(place).false_alarms < ALARM_WEIGHT;
+        self.is_calm(now, place)
+            && (!place.is_abroad() || is_dear_to_ask && is_likely && !self.is_silent(place))
     }
 
     /// Whether a queue may explain a silence there.

@@ -68,6 +68,8 @@ pub struct Path {
     pub(super) is_guessed: bool,
     /// When a message last left while it was braked, and when the next may.
     pub(super) rest: (Instant, Instant),
+    /// The share of its latest timeouts whose acks came after all.
+    pub(super) false_alarms: f32,
     /// The probes that acks have earned.
     pub(super) credit: f32,
     /// When the knocks since the last prompt one will have been paid for.

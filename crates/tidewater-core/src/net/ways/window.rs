@@ -61,6 +61,14 @@ impl Window {
         };
     }
 
+    /// A datagram of a stream is lost, where this share of round trips is by `chance`. It stops growing where
+    /// a tenth more are lost than that, since a short queue may show in no other way.
+    pub fn on_lost(&mut self, chance: f32) {
+        let in_use = (self.sent.0 - self.landed.0) as f32 + 2.0 * SIZES[1];
+        let less = self.growth.min(2.0 * in_use) + 1.0 - 1.0 / (0.1 + 0.55 * chance);
+        self.growth = self.growth.min(less.max(SIZES[2] - SIZES[1]));
+    }
+
     fn bytes(&self) -> f32 {
         (self.sent.1 - self.landed.1) as f32
     }
