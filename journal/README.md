@@ -43,6 +43,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [network push](network-push.md) | How near can a message to 480 come to what the radios allow? |
 | | [network fields](network-fields.md) | Why did large field networks jam with a right map and no fault? |
 | | [city](city.md) | What did 12,000 nodes on 150 access points need, and what does it take to simulate them? |
+| | [network large](network-large.md) | What filled thin links for minutes after a restart, a join or a heal? |
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
 | | [network hostile](network-hostile.md) | What can one liar do to the network layer, and what bounds ARP? |
 | | [network pulls](network-pulls.md) | How does a member find and fetch what the push has missed? |
