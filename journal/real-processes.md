@@ -71,7 +71,7 @@ Its first form had the system read 900 pages a second, since a direct write drop
 | And the stall, with a higher priority for the drill's clients | 12, 5.8, 4.4, 1.1 | 3.2 | 4.0 million knocks and echoes. The host withheld 2 cores |
 | And a few knocks before a survey | 4.8, 0.7, 0.28, 0.23 | 2.0 | 0.5 million |
 
-**The stall** has not been merged. It is the node's own wait for a core, if that has come twice. It lengthens timeouts, and puts off verdicts and searches. It brakes nothing. Peers' waits don't count, since a few sleepers must hold up nobody.
+**The stall** is the node's own wait for a core, if that has come twice. It lengthens timeouts, and puts off verdicts and searches. It brakes nothing. Peers' waits don't count, since a few sleepers must hold up nobody.
 On `slow.toml`, simulated on four seeds, the p99 was 1.9 to 3.3 s without it, and 1.8 to 3.1 with it.
 All runs here added twice the stall to a timeout. Its test then showed 261 repeats and probes for 300 frames, at naps of 1.5 s. That was not the start, as was guessed: the stall fades between two naps. So one of over 0.2 s now counts four times, which was not run on real processes.
 

@@ -33,6 +33,8 @@ impl<T: Clone> Net<T> {
     pub fn receive_as(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]) {
         self.set_time(now);
         (self.routers, self.table.shared.waited) = (arrival.routers(), arrival.waited);
+        let came_at = self.table.shared.came_at();
+        self.table.shared.ways.stall.on_read(now, came_at);
         if bytes.len() <= MAX_DATAGRAM_BYTES
             && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {

@@ -36,9 +36,10 @@ impl Transport {
                 && net.sound(now, peer)
     }
 
-    /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
+    /// Whether no queue stands on the way to someone, nor for processors. For this node: to anyone said to be at home.
     pub fn is_calm(&self, peer: PersonId) -> bool {
         !self.net.ways().is_congested(self.now, self.net.lane(peer))
+            && !self.net.ways().stall.is_grave(self.now)
             && (peer != self.me || self.net.ways().is_calm_astray(self.now))
     }
 }

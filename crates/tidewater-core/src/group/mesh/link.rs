@@ -100,9 +100,10 @@ pub fn echo_wait(cx: &Context, peer: PersonId) -> Duration {
     timeout(cx, peer).min(3 * usual).max(crate::tuning::ECHO_WAITS.0)
 }
 
-/// Whether a queue surely stands on the way to a peer. A cut or a longer route often passes for a lesser one.
+/// Whether a queue surely stands on the way to a peer, or for processors. A cut or a longer route often passes for a lesser one.
 pub fn is_jammed(cx: &Context, peer: PersonId) -> bool {
-    cx.transport.net.ways().is_jammed(cx.now, cx.transport.net.lane(peer))
+    let ways = cx.transport.net.ways();
+    ways.is_jammed(cx.now, cx.transport.net.lane(peer)) || ways.stall.is_grave(cx.now)
 }
 
 /// Whether no queue stands on the way to a peer.

@@ -9,6 +9,7 @@
 //! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
 //! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
 //! | `luck` | What is lost by chance. |
+//! | `stall` | How long this node waits for a processor. |
 //! | `hints` | What neighbours have met. |
 //! | `brake`, `pace`, `silence`, `throng` | How little is sent behind a queue, and into silence. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
@@ -26,6 +27,7 @@ mod rate;
 mod silence;
 mod spell;
 mod throng;
+mod stall;
 mod toll;
 mod trips;
 mod window;
@@ -109,6 +111,7 @@ pub struct Ways {
     pub places: Places,
     pub bulk: bulk::Bulk,
     pub luck: Luck,
+    pub stall: stall::Stall,
     paths: BTreeMap<Place, Path>,
     unknown: Path,
     exit: Exit,
@@ -450,6 +453,7 @@ impl Ways {
     /// The same, or one has just stood, or may have been taken for a longer route. A wrong guess must cost only time.
     pub fn may_be_congested(&self, now: Instant, place: Place) -> bool {
         self.is_congested(now, place)
+            || self.stall.is_grave(now)
             || [place, Place::Home].into_iter().any(|it| now < self.path(it).doubted_until)
             || age(now, self.prompt_at) > HALF_LIFE && !self.is_calm_astray(now)
     }
@@ -472,7 +476,7 @@ impl Ways {
         let lag = if path.trips.surplus(distance.lag) > CALM { 1.15 * distance.lag } else { 0.0 };
         let queue = peak.max(exit.unwrap_or(0.0));
         let wait = path.trips.timeout(queue).max(lag) + path.own_time(ahead, bytes);
-        span(wait.max(FLOORS[leisure]))
+        span(wait.max(FLOORS[leisure]) + self.stall.allowance(now))
     }
 
     /// A way that has not been heard of lately is taken to be like the others.
