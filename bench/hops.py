@@ -77,13 +77,15 @@ class Reading(NamedTuple):
 
 
 class Usage(NamedTuple):
-    """The machine's counters: processor ticks in all, in the drill and stolen, and the disks' sectors and flushes."""
+    """The machine's counters: processor ticks in all, in the drill and stolen, and what the disks were asked."""
 
     at: float
     busy: int
     drill: int
     stolen: int
+    writes: int
     sectors: int
+    discards: int
     flushes: int
 
 
@@ -219,17 +221,19 @@ def read_usage(drill: int) -> Usage:
     ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
     own = Path(f"/proc/{drill}/stat").read_text().split()
     disks = [[int(it) for it in path.read_text().split()] for path in Path("/sys/block").glob("*/stat")]
-    sectors, flushes = (sum(disk[column] for disk in disks) for column in (6, 15))
+    writes, sectors, discards, flushes = (sum(disk[column] for disk in disks) for column in (4, 6, 11, 15))
     busy = sum(ticks[:3] + ticks[5:7])
-    return Usage(time.time() * 1e3, busy, int(own[13]) + int(own[14]), ticks[7], sectors, flushes)
+    return Usage(time.time() * 1e3, busy, int(own[13]) + int(own[14]), ticks[7], writes, sectors, discards, flushes)
 
 
 def print_usage(usages: list[Usage]) -> None:
-    ms, busy, drill, stolen, sectors, flushes = (b - a for a, b in zip(usages[0], usages[-1], strict=True))
+    gains = (b - a for a, b in zip(usages[0], usages[-1], strict=True))
+    ms, busy, drill, stolen, writes, sectors, discards, flushes = gains
     cores = 1e3 / os.sysconf("SC_CLK_TCK") / ms
     print(
         f"cores: busy {busy * cores:.1f} drill {drill * cores:.1f} stolen {stolen * cores:.1f};",
-        f"disk: {sectors * 0.512 / ms:.0f} MB/s {1e3 * flushes / ms:.0f} flushes/s",
+        f"disk: {sectors * 0.512 / ms:.0f} MB/s {1e3 * writes / ms:.0f} writes/s",
+        f"{1e3 * discards / ms:.0f} discards/s {1e3 * flushes / ms:.0f} flushes/s",
     )
 
 
