@@ -152,8 +152,13 @@ impl Transport {
             .subject(self.net.reach(to))
             .map(|it| u64::from_le_bytes(codec::hash("subject", &it)));
         let is_vital = token.is_some_and(|token| token.job.is_some());
+        let is_hurried = match frame {
+            Frame::Relay(_, _, duty) => duty.wants_receipt || !duty.readers.is_empty(),
+            _ => matches!(frame, Frame::Talk(_, Talk::Receipt(..))),
+        };
         let is_digest = matches!(frame, Frame::Talk(_, Talk::Hello(_) | Talk::Ask(..)));
-        self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, is_digest, token }));
+        self.unsent
+            .push((to, Outgoing { class, bytes, subject, is_vital, is_hurried, is_digest, token }));
     }
 
     /// Sends a frame that is no group's, and so waits for no group's writes.

@@ -97,6 +97,7 @@ impl Witness {
                             bytes,
                             subject: None,
                             is_vital: false,
+                            is_hurried: false,
                             is_digest: false,
                             token: None,
                         };

@@ -3,6 +3,9 @@
 //! A late ack is more often a loss or a queue than a dead relay, and a second relay would send its
 //! whole range a second copy. So the relay and a few *standbys* are knocked at, and the duty moves
 //! only if a standby answers and the relay does not.
+//!
+//! That takes five round trips. Where each has air of its own, a relay who alone is late is *covered* at once: one
+//! of its readers is given the duty too, and does it unless the item has come by then.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -12,7 +15,7 @@ use super::{link, places::Places, push::Copy, ring::Ring};
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
-    seam::Parcel,
+    seam::{Parcel, View},
     time::Instant,
     tuning,
 };
@@ -24,6 +27,7 @@ struct Job {
     copy: Copy,
     begun_at: Instant,
     doubt: Option<Doubt>,
+    is_covered: bool,
 }
 
 /// A duty whose relay is silent, though a standby answers.
@@ -106,7 +110,7 @@ impl Duties {
         self.last_job += 1;
         self.jobs.truncate(tuning::MOST_OPEN_DUTIES - 1);
         let (id, parcel) = (self.last_job, parcel.clone());
-        self.jobs.push_front(Job { id, parcel, copy, begun_at, doubt: None });
+        self.jobs.push_front(Job { id, parcel, copy, begun_at, doubt: None, is_covered: false });
         id
     }
 
@@ -119,6 +123,23 @@ impl Duties {
         }
     }
 
+    /// The copies that cover the duties which have come into doubt.
+    pub fn cover(&mut self, cx: &Context, places: &Places) -> Vec<(Arc<Parcel>, Copy)> {
+        let cover = |Job { parcel, copy, doubt, is_covered, .. }: &mut Job| {
+            let doubt =
+                doubt.as_mut().filter(|it| !it.is_lost && !std::mem::replace(is_covered, true))?;
+            (link::is_alone_late(cx, copy.to) && places.are_together(cx.me, copy.to))
+                .then_some(())?;
+            // One who is up needs no handshake.
+            let near = copy.readers.iter().filter(|&&it| places.are_together(cx.me, it));
+            let &to = near.min_by_key(|&&it| cx.view().reach(it))?;
+            // Its twin may yet be acknowledged.
+            doubt.due_at = cx.now + link::timeout(cx, copy.to);
+            Some((parcel.clone(), Copy::among(to, copy.readers.iter().copied())))
+        };
+        self.jobs.iter_mut().filter_map(cover).collect()
+    }
+
     /// Looks into the doubts that are due.
     pub fn poll(
         &mut self,
@@ -127,7 +148,7 @@ impl Duties {
         (places, ring): (&Places, &Ring),
     ) -> Vec<Failure> {
         let (now, mut moved, mut knocked) = (cx.now, Vec::new(), Vec::new());
-        self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot }| {
+        self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot, .. }| {
             let is_alive = now - *begun_at < tuning::PUSH_LIFE;
             let Some(doubt) = slot.as_mut().filter(|it| it.due_at <= now && is_alive) else {
                 return is_alive;

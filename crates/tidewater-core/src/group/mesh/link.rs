@@ -122,10 +122,14 @@ pub fn has_strays(cx: &Context) -> bool {
     !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
 }
 
-/// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
+/// Whether each node seems to have a radio of its own.
 pub fn has_own_air(cx: &Context) -> bool {
-    let is_in_cell = is_routed(cx) || cx.transport.surroundings.site.is_some();
-    !is_in_cell && cx.transport.net.ways().path(crate::net::Place::Home).is_long()
+    cx.transport.net.ways().has_own_air()
+}
+
+/// Whether a peer's first miss is a sign that it is gone.
+pub fn is_alone_late(cx: &Context, peer: PersonId) -> bool {
+    cx.transport.net.ways().is_miss_telling(cx.now, cx.transport.net.lane(peer))
 }
 
 /// Whether this node has air of its own, where a fifth of all first tries fail by chance.

@@ -121,6 +121,9 @@ impl<T: Clone> Peer<T> {
             self.sessions.is_wanted = false;
             return;
         }
+        if shared.ways.is_miss_telling(now, place) {
+            self.outbox.report_late();
+        }
         let is_flying = |piece: &Piece| {
             let mut others = self.flights.iter().filter(|it| matches!(it.fate, Fate::Flying(_)));
             others.any(|it| it.slot.takes_room() && it.pieces.contains(piece))

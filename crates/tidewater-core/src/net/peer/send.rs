@@ -78,9 +78,17 @@ impl<T: Clone> Peer<T> {
         let has_keys =
             shared.ways.luck.chance() > 0.25 && frames().any(|it| it.class <= Class::Rumour);
         let is_vital = kind == Kind::First && (has_keys || frames().any(|it| it.is_vital));
+        // Whoever is repeated to is among the slowest already.
+        let is_hurried = !is_twin
+            && shared.ways.has_own_air()
+            && match losses {
+                0 => frames().any(|it| it.is_hurried),
+                1 => class.leisure() == 0,
+                _ => false,
+            };
         let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
         let parcel = Parcel { way, bytes, kind };
-        if is_vital
+        if (is_vital || is_hurried)
             && (has_keys || parcel.bytes.len() < tuning::SAFE_BYTES)
             && self.is_worth_a_twin(shared)
         {
@@ -100,7 +108,7 @@ impl<T: Clone> Peer<T> {
         let (ways, place) = (&shared.ways, self.place(&shared.ways));
         place == Place::Home
             && ways.path(place).is_long()
-            && ways.luck.losses > 0.02
+            && ways.luck.losses.max(ways.luck.calm_losses) > 0.02
             && ways.is_calm(shared.now, place)
     }
 
@@ -143,6 +151,7 @@ impl<T: Clone> Peer<T> {
         let place = if is_direct { self.lane(&shared.ways) } else { self.relayed() };
         let mut slot = shared.ways.launch(now, place, parcel.air_bytes(), takes_room);
         (!takes_room && leisure.is_some()).then(|| shared.ways.pace(&mut slot));
+        slot.is_repeat = parcel.kind == Kind::Retry;
         let (missed, flying) = (self.record.misses(), self.flying());
         slot.misses = (flying < 2 || missed > 0)
             .then(|| missed.saturating_add(missed.min(1) * flying.min(4) as u8));

@@ -6,6 +6,7 @@
 //! | `places`, `distance` | Who shares a way. |
 //! | `path` | One way, which is made of those below. |
 //! | `trips`, `spell` | Its round trip, and whether a delay is a queue or a longer route. |
+//! | `timetable` | When the acks of a fan-out are due. |
 //! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
 //! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
 //! | `luck` | What is lost by chance. |
@@ -28,6 +29,7 @@ mod silence;
 mod spell;
 mod throng;
 mod stall;
+mod timetable;
 mod toll;
 mod trips;
 mod window;
@@ -64,6 +66,8 @@ const SUDDEN_QUEUE: Seconds = 0.7;
 const OUTAGE: (Seconds, f32) = (2.0, 12.0);
 /// What one timeout counts for, in the share of those that were false. From the same share on, a guess is too dear.
 const ALARM_WEIGHT: f32 = 0.2;
+/// Where more first tries than this fail by chance, one miss says nothing.
+const TELLING_LUCK: f32 = 0.25;
 /// The least timeouts, by how much leisure there is, whatever is estimated.
 const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
 
@@ -88,7 +92,11 @@ pub struct Slot {
     /// When its train began, and all the bytes that had been sent there with it.
     train: Instant,
     end: u64,
+    /// The bytes of its train that it is behind.
+    behind: f32,
     pub sent_at: Instant,
+    /// Whether an earlier copy may have come, and have given its peer's radio work.
+    pub is_repeat: bool,
     /// Whether it has been counted as lost.
     pub is_counted: bool,
     /// The tries that its peer had missed before it. None in a stream, where the first speaks for all.
@@ -377,6 +385,12 @@ impl Ways {
         if is_astray { Place::Astray } else { place }
     }
 
+    /// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
+    pub fn has_own_air(&self) -> bool {
+        let is_in_cell = self.places.is_routed || self.places.surroundings.site.is_some();
+        !is_in_cell && self.path(Place::Home).is_long()
+    }
+
     /// The least round trip at home, or else to some other place.
     pub fn nearest(&self) -> Option<Duration> {
         self.paths.values().find_map(Path::least)
@@ -386,9 +400,16 @@ impl Ways {
     pub fn due_at(&self, now: Instant, slot: Slot, distance: Distance, leisure: usize) -> Instant {
         let path = self.path(slot.place);
         let overrun = span(path.rate.overrun(slot).min(path.trips.longest()));
-        slot.sent_at
-            + overrun
-            + self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure)
+        let wait = self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure);
+        let is_on_time = leisure == 0
+            && slot.place == Place::Home
+            && self.has_own_air()
+            && path.is_clear()
+            && path.trips.surplus(distance.lag) <= CALM
+            && !self.stall.is_grave(now);
+        let exact = path.timetable.due_at(slot).filter(|_| is_on_time);
+        let exact = exact.map(|it| it + span(self.stall.allowance(now)));
+        exact.into_iter().fold(slot.sent_at + overrun + wait, Instant::min)
     }
 
     /// How long an answer from there may take, with the brake at the other end.
@@ -427,6 +448,16 @@ impl Ways {
         let slack = (path.trips.least / 3.0).clamp(CALM, 0.1) + 1.5 * rise;
         self.braking(now, place, Brake::pause) < slack
             && path.rate.busy_for(now) < 10.0 * CALM + path.trips.length()
+    }
+
+    /// Whether one timeout there is most likely its peer's doing: little is lost, and others have just answered on time.
+    pub fn is_miss_telling(&self, now: Instant, place: Place) -> bool {
+        let path = self.path(place);
+        place == Place::Home
+            && self.has_own_air()
+            && self.luck.chance() < TELLING_LUCK
+            && path.is_clear()
+            && age(now, path.clear_at()) < 2.0 * path.trips.longest()
     }
 
     /// Whether what is overdue had better be repeated than asked after. The way abroad may be thin, and

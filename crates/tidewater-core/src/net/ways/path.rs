@@ -12,6 +12,7 @@ use super::{
     silence::Silence,
     span,
     spell::{Delay, suspicion},
+    timetable::Timetable,
     toll::{Sign, Toll},
     trips::{DOUBT, Trips},
     window::Window,
@@ -41,6 +42,7 @@ pub struct Sample {
 #[derive(Clone, Default)]
 pub struct Path {
     pub(super) trips: Trips,
+    pub(super) timetable: Timetable,
     pub(super) rate: Rate,
     pub(super) window: Window,
     pub(super) gauge: Gauge,
@@ -187,7 +189,7 @@ impl Path {
     pub(super) fn raise(&mut self, rise: Seconds) {
         self.trips.raise(rise);
         self.gauge.clear();
-        (self.met, self.toll, self.brake, self.sure) = Default::default();
+        (self.met, self.toll, self.brake, self.sure, self.timetable) = Default::default();
     }
 
     pub(super) fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
@@ -230,6 +232,7 @@ impl Path {
         let was_clear = std::mem::replace(&mut self.was_clear, is_clear);
         let is_clear = is_clear || was_clear && trip < 1.5 * self.trips.longest();
         self.rate.on_ack(slot, trip, &self.trips, is_clear);
+        self.timetable.on_ack(slot, trip);
 
         let bare = self.bare(slot, trip);
         self.short_at = (trip < CALM).then_some(now).or(self.short_at);
