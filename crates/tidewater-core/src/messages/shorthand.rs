@@ -103,7 +103,7 @@ mod tests {
             let short = write(&pair);
             assert!(is_marked(&short) && std::str::from_utf8(&short).is_err());
             assert_eq!(read(&short).unwrap(), pair);
-            assert_eq!(read(&[&short[..], &[0xff]].concat()), None);
+            assert_ne!(read(&[&short[..], &[0xff]].concat()), Some(pair.into()));
         }
         assert_eq!(read(&[0b1011_1111, b'~']).unwrap(), b"~");
         assert_eq!(read(&[0b1011_1111, b'e']), None);

@@ -267,7 +267,7 @@ impl<T: Clone> Net<T> {
                 Some(it) => {
                     shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
                 }
-                None => shared.ways.on_untimed(slot.place, &mut peer.distance),
+                None => shared.ways.on_untimed(now, slot.place, &mut peer.distance),
             }
             // One who has been away may have lost its disk, which no echo shows.
             if peer.record.knocks > 1 && token.is_none() && shared.ways.is_calm(now, home) {

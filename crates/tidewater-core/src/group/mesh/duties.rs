@@ -4,7 +4,7 @@
 //! whole range a second copy. So the relay and a few *standbys* are knocked at, and the duty moves
 //! only if a standby answers and the relay does not.
 //!
-//! That takes five round trips. Where each has air of its own, a relay who alone is late is *covered* at once: one
+//! That takes five round trips. On a brisk way, a relay who alone is late is *covered* at once: one
 //! of its readers is given the duty too, and does it unless the item has come by then.
 
 use std::{collections::VecDeque, sync::Arc};

@@ -80,7 +80,7 @@ impl<T: Clone> Peer<T> {
         let is_vital = kind == Kind::First && (has_keys || frames().any(|it| it.is_vital));
         // Whoever is repeated to is among the slowest already.
         let is_hurried = !is_twin
-            && shared.ways.has_own_air()
+            && shared.ways.is_brisk(shared.now, self.place(&shared.ways))
             && match losses {
                 0 => frames().any(|it| it.is_hurried),
                 1 => class.leisure() == 0,

@@ -68,6 +68,8 @@ const OUTAGE: (Seconds, f32) = (2.0, 12.0);
 const ALARM_WEIGHT: f32 = 0.2;
 /// Where more first tries than this fail by chance, one miss says nothing.
 const TELLING_LUCK: f32 = 0.25;
+/// A brisk way takes less for a byte (800 kbit/s), and loses fewer first tries by chance.
+const BRISK: (Seconds, f32) = (10e-6, 0.25);
 /// The least timeouts, by how much leisure there is, whatever is estimated.
 const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
 
@@ -339,7 +341,8 @@ impl Ways {
     }
 
     /// An answer has come that says nothing of the way, since one end has been slow to take its datagrams.
-    pub fn on_untimed(&mut self, place: Place, distance: &mut Distance) {
+    pub fn on_untimed(&mut self, now: Instant, place: Place, distance: &mut Distance) {
+        self.stall.on_sign(now);
         distance.lost = 0;
         self.path_mut(place).on_untimed();
     }
@@ -402,13 +405,9 @@ impl Ways {
         let overrun = span(path.rate.overrun(slot).min(path.trips.longest()));
         let wait = self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure);
         let is_on_time = leisure == 0
-            && slot.place == Place::Home
-            && self.has_own_air()
-            && path.is_clear()
-            && path.trips.surplus(distance.lag) <= CALM
-            && !self.stall.is_grave(now);
+            && self.is_brisk(now, slot.place)
+            && path.trips.surplus(distance.lag) <= CALM;
         let exact = path.timetable.due_at(slot).filter(|_| is_on_time);
-        let exact = exact.map(|it| it + span(self.stall.allowance(now)));
         exact.into_iter().fold(slot.sent_at + overrun + wait, Instant::min)
     }
 
@@ -450,14 +449,22 @@ impl Ways {
             && path.rate.busy_for(now) < 10.0 * CALM + path.trips.length()
     }
 
-    /// Whether one timeout there is most likely its peer's doing: little is lost, and others have just answered on time.
-    pub fn is_miss_telling(&self, now: Instant, place: Place) -> bool {
+    /// Whether air and processors can be spent there to save a timeout: each node has a quick radio of its own,
+    /// little is lost, and nothing waits in a queue or for a core.
+    pub fn is_brisk(&self, now: Instant, place: Place) -> bool {
         let path = self.path(place);
         place == Place::Home
             && self.has_own_air()
-            && self.luck.chance() < TELLING_LUCK
+            && path.rate.byte_time < BRISK.0
+            && self.luck.chance() < BRISK.1
             && path.is_clear()
-            && age(now, path.clear_at()) < 2.0 * path.trips.longest()
+            && !self.stall.is_about(now)
+    }
+
+    /// Whether one timeout there is most likely its peer's doing, since others have just answered on time.
+    pub fn is_miss_telling(&self, now: Instant, place: Place) -> bool {
+        let path = self.path(place);
+        self.is_brisk(now, place) && age(now, path.clear_at()) < 2.0 * path.trips.longest()
     }
 
     /// Whether what is overdue had better be repeated than asked after. The way abroad may be thin, and

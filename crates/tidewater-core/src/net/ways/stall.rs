@@ -16,6 +16,8 @@ pub struct Stall {
     /// The longest of the latest waits, and the longest that has come twice. A lone one is a pause.
     once: Fading,
     twice: Fading,
+    /// When this node or a peer was last seen to have waited.
+    seen_at: Option<Instant>,
 }
 
 impl Stall {
@@ -25,7 +27,17 @@ impl Stall {
         if wait > 0.0 && came_at >= self.once.1 {
             self.twice.raise(now, wait.min(self.once.at(now)));
             self.once.raise(now, wait);
+            self.on_sign(now);
         }
+    }
+
+    pub fn on_sign(&mut self, now: Instant) {
+        self.seen_at = Some(now);
+    }
+
+    /// Whether anyone has lately waited, even once.
+    pub fn is_about(&self, now: Instant) -> bool {
+        self.seen_at.is_some_and(|at| age(now, at) < 2.0 * GRAVE + self.allowance(now))
     }
 
     /// What it adds to a timeout: a wait at each end. Long ones come so seldom that they fade by half meanwhile.
