@@ -63,6 +63,7 @@ class Log:
     tries: dict[tuple[str, str], list[Try]] = field(default_factory=lambda: defaultdict(list))
     dials: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     syncs: list[tuple[float, float]] = field(default_factory=list)
+    frames: list[tuple[float, str]] = field(default_factory=list)
 
     def durable_at(self, written_at: float) -> float:
         return self.syncs[min(bisect.bisect(self.syncs, (written_at,)), len(self.syncs) - 1)][1]
@@ -107,6 +108,7 @@ def read_log(path: Path) -> Log:
                 came_at = at - int(waited) / 1e3
             case ["takes", sender, tag, *cargo]:
                 arrival = Arrival(came_at, sender, tag, cargo[-1])
+                log.frames.append((at, " ".join(cargo)))
             case ["has", message]:
                 log.kept.setdefault(message, (at, arrival))
             case ["shows", message]:
@@ -117,6 +119,7 @@ def read_log(path: Path) -> Log:
                 log.tries[to, tag].append(Try(at, calm == "true", int(timeout), int(pace), place.split("(")[0]))
             case ["dials", to]:
                 log.dials[to].append(at)
+                log.frames.append((at, "opening"))
     return log
 
 
@@ -214,6 +217,8 @@ def print_stages(history: Path, logs: dict[str, Log]) -> tuple[float, float]:
         syncs[int(10 * (start - began) / (ended - began))].append(end - start)
     print("p50/p99 by tenth of the load:", *(spread(tenths[it], (0.5, 0.99)) for it in range(10)))
     print("of a sync:", *(spread(syncs[it], (0.5, 0.99)) for it in range(10)))
+    frames = Counter(cargo for log in logs.values() for at, cargo in log.frames if at >= began)
+    print("thousands of frames:", *(f"{cargo} {count // 1000}" for cargo, count in frames.most_common(12)))
     return began, ended
 
 
@@ -244,6 +249,7 @@ def print_report(path: Path) -> None:
         f"seed {report['seed']} set-up {report['setup_s']:.0f}s",
         *(f"{name} " + "/".join(f"{report[name][it]:.0f}" for it in ("p50", "p99", "max")) for name in figures),
         f"air {report['air']['bytes'] / report['air']['floor_bytes']:.2f} unshown {report['never_shown']}",
+        f"datagrams {report['air']['datagrams']}",
         "broken",
         [name for name, promise in report["promises"].items() if promise["broken"]],
     )
