@@ -27,8 +27,8 @@ mod queues;
 mod rate;
 mod silence;
 mod spell;
-mod throng;
 mod stall;
+mod throng;
 mod timetable;
 mod toll;
 mod trips;
@@ -66,8 +66,6 @@ const SUDDEN_QUEUE: Seconds = 0.7;
 const OUTAGE: (Seconds, f32) = (2.0, 12.0);
 /// What one timeout counts for, in the share of those that were false. From the same share on, a guess is too dear.
 const ALARM_WEIGHT: f32 = 0.2;
-/// Where more first tries than this fail by chance, one miss says nothing.
-const TELLING_LUCK: f32 = 0.25;
 /// A brisk way takes less for a byte (800 kbit/s), and loses fewer first tries by chance.
 const BRISK: (Seconds, f32) = (10e-6, 0.25);
 /// The least timeouts, by how much leisure there is, whatever is estimated.
