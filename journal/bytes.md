@@ -1,6 +1,6 @@
 # The bytes of a message
 
-**The problem.** [A run of a million messages](../docs/growth.md#history) showed that each took 815 bytes of disk, for a text of 127 on average. That figure left out the app's
+**The problem.** [A run of a million messages](growth.md#history) showed that each took 815 bytes of disk, for a text of 127 on average. That figure left out the app's
 index, which kept the text again. The aim was under 400.
 
 ## Where they went, and what changed

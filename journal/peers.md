@@ -1,6 +1,6 @@
 # How to compare fairly, and what measuring growth found
 
-Results are in [docs/peers.md](../docs/peers.md) and [docs/growth.md](../docs/growth.md).
+Results are in [beside the peers](peers-figures.md) and [growth](growth.md).
 
 ## A transport for iroh-gossip
 

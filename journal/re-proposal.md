@@ -58,7 +58,7 @@ fewer bytes than a rejoin. A large group now replays up to 64, and at some more 
 Wrong guess: a member who merely lacks one body may as well say
 "rejoin". Each rejoin makes another member who lacks that commit, and storms never ended in 17 seeds of
 25. The first cure was to refer the asker to someone who had it. Now the asker is given the headers, and fetches
-the bodies from anyone. [docs/peers.md](../docs/peers.md) has replay of 400 commits beside a rejoin.
+the bodies from anyone. [The comparison with the peers](peers-figures.md) has replay of 400 commits beside a rejoin.
 
 ## The winner rule
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A ledger was kept whole, loaded whole and fetched whole. [On real nodes](../docs/growth.md#history) each update added 1 KB of memory and 20 µs to a start, and after
+A ledger was kept whole, loaded whole and fetched whole. [On real nodes](growth.md#history) each update added 1 KB of memory and 20 µs to a start, and after
 some 30,000, which is 47 days at the stated rate, a group took no more joins. But who has a seat follows from the whole past of each update, no epoch is ever final,
 and a removal that was made in a split may turn up at any time. So there is no point that all members know to be settled.
 
@@ -77,7 +77,7 @@ After that a start still allocated 51 KB too much. Summaries were one update fur
 which was chosen, by 297 KB. The price is that such a group makes its summary nearly twice as often. Each of these is one run.
 
 A start's time is not asserted. To open a real store and a node took at best 3.0 ms for a new group and 10.9 ms with 15,000 who left (2.5 and 17.5 ms with 50,000), on a busy machine. That is more than twice, though
-[a whole start](../docs/growth.md#history) takes over 20 ms.
+[a whole start](growth.md#history) takes over 20 ms.
 
 Two faults were planted to see the model check fail. With a member that may go by a ledger that is apart, it found a removal undone in 12 steps. With no removals repeated, it found one lost in 6.
 Of 1,200 new small seeds, 44 failed with a summary after every two updates, and 35 without. Of those, 13 and 11 were wrong or stuck, nine of them the same seeds, and all on links with heavy loss.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures how Tidewater grows, and writes one CSV file for each sweep. See docs/growth.md."""
+"""Measures how Tidewater grows, and writes one CSV file for each sweep. See journal/growth.md."""
 
 import argparse
 import csv

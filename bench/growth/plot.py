@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/growth.md from the CSV files of measure.py. Needs matplotlib."""
+"""Draws the plots of journal/growth.md from the CSV files of measure.py. Needs matplotlib."""
 
 import csv
 import sys

@@ -1,4 +1,4 @@
-//! Tidewater beside its peers, in one run. docs/peers.md explains the method and has the results.
+//! Tidewater beside its peers, in one run. journal/peers-figures.md has the method and the results.
 
 mod keys;
 mod spread;

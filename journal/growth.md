@@ -2,7 +2,7 @@
 
 How the wait, bytes, memory, disk and start-up change with a group's size, a node's groups, history
 and load. Each figure is one run, and each table names its commit. **None is of the present code.** All those commits are from before the present
-push, gossip and network layer, and before [the fixes](../journal/second-design-figures.md#what-the-fixes-cost), which cost disk, air and waits.
+push, gossip and network layer, and before [the fixes](second-design-figures.md#what-the-fixes-cost), which cost disk, air and waits.
 
     cargo build --release
     bench/growth/measure.py              # all sweeps, or name some; over half an hour, and 3 GB
@@ -113,7 +113,7 @@ The index has since grown by about a third.
 
 A run of a million gave no figure, since one of its requests timed out on a busy machine. In a group of twenty at the stated rate of updates the store took 284, which a test holds under 300.
 
-**Nor do they grow with joins and removals**, since a ledger is [summarised](../journal/summaries.md#figures). The disk does, by about 1 KB for each, and [start-up does a little](performance.md#lasting) with the number of people who have left.
+**Nor do they grow with joins and removals**, since a ledger is [summarised](summaries.md#figures). The disk does, by about 1 KB for each, and [start-up does a little](../docs/performance.md#lasting) with the number of people who have left.
 Here three members of ten take turns to remove and invite the other seven over and over. One member
 may make about 2,400 updates at once, and is then told to wait. At `2afd357`, on a busy machine:
 

@@ -7,7 +7,7 @@ tables. It is outside the default build, and takes about 30 processor-minutes.
 
 (p2panda-encryption asks for Rust 1.96, and builds with 1.95.) `--side` runs Tidewater or the peers alone.
 All figures are from one run of that command, with seed 1, at commit `ed39982`. Tidewater's keys then came from MLS, and its
-messages took an earlier tree, so all its rows are from before [flat commits](../journal/flat-commits.md) and the present [push](protocol.md#10-the-push-and-the-overlay).
+messages took an earlier tree, so all its rows are from before [flat commits](flat-commits.md) and the present [push](../docs/protocol.md#10-the-push-and-the-overlay).
 **They have not been measured again,** so what is said below of who wins is said of that commit.
 The link is that of [main.toml](../scenarios/main.toml): 20 to 30 ms, 5% loss
 unless a row says otherwise, 1% duplicates, 2,000 kbit/s for each node. Time on the link is virtual.
@@ -16,7 +16,7 @@ unless a row says otherwise, 1% duplicates, 2,000 kbit/s for each node. Time on 
 
 500 members send ten messages a second between them, of 20 to 400 bytes. The first 15 s warm up and the
 next 20 s count. Bytes are all that anyone sent, with IP and UDP headers. iroh-gossip runs with its
-defaults (5 neighbours, an 80 ms graft timeout), and with the fastest of [five settings](../journal/peers.md) that we tried.
+defaults (5 neighbours, an 80 ms graft timeout), and with the fastest of [five settings](peers.md) that we tried.
 
 | senders | loss | | p50 ms | p99 ms | max ms | never shown | bytes a delivery |
 |---|--:|---|--:|--:|--:|--:|--:|
