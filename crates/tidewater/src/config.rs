@@ -38,14 +38,14 @@ pub struct Settings {
     #[arg(long, value_name = "ADDR")]
     pub advertise: Option<SocketAddr>,
     // Unset by default, since only a technician knows it, and it is wrong on a device that travels.
-    // So far it is only shown: nothing is routed by it, so it gains no speed or air, and none was
-    // measured. Set it to label a node that stays put. See `journal/place.md`.
+    // It spares a group the surveys that find its thin links, and shows those that they miss. Set
+    // it on nodes that stay put, where sites share a subnet. See `journal/network-map.md`.
     /// A name for the camp or building that this node stays in. No thin link may lie within one
     #[arg(long, value_name = "NAME")]
     pub site: Option<String>,
-    // Unset by default, since the interfaces have netmasks. The default network layer does not use
-    // it, so no gain was measured. Set it where a netmask is wrong about which addresses are reached
-    // without a router. See `journal/surroundings.md`.
+    // Unset by default, since the interfaces have netmasks. Each subnet is a place, to which one copy
+    // of a message crosses. So set it where a netmask is wider than what is reached without a
+    // router. That gain was not measured. See `journal/surroundings.md`.
     /// The addresses that need no router, such as 10.4.7.0/24 [default: by the netmasks]
     #[arg(long, value_name = "CIDR")]
     pub subnet: Option<IpNet>,

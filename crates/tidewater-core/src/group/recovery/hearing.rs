@@ -405,7 +405,7 @@ fn ledger_wait(
 
 /// Whether a listener finds a member down, of whom nothing has come for so long.
 ///
-/// In a large group listeners take each other's word on who is down, and so a gateway's. In a small
+/// In a large group listeners take each other's word on who is down, so hearsay would do. In a small
 /// one not even this node's own survey will do, since a full pipe drops its soundings.
 fn is_lost(
     cx: &Context,
