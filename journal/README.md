@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, what failed, and why we
 chose. Its figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has later
-ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
+ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The developers, testers, reviewers and second readers that it names were language models.
 
 | on | read | which asks |
 |---|---|---|
@@ -18,8 +18,6 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | epochs | [winner rule](winner-rule.md) | Which branch wins? |
 | | [flat commits](flat-commits.md) | What should a commit be? |
 | messages | [gossip](gossip.md) | How does news reach 500, and how does a member find what it has missed? |
-| | [overlay](overlay.md) | How does a group find out who is there, without every pair asking? |
-| | [place](place.md) | How does a group learn where its thin links are, and spare them? |
 | | [lost messages](lost-messages.md) | Why were some lost, leaked or shown out of order? |
 | | [drafts in backups](drafts-in-backups.md) | What becomes of a message that waited in a backup? |
 | | [the user's own state](own-state.md) | How does what was accepted, blocked and read outlast a disk? |
@@ -38,7 +36,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [network link](network-link.md) | How does the next layer pace, repair and find peers, and what is left to do there? |
 | | [network toll](network-toll.md) | What brakes a link whose queue is too short to show its load, and what does that cost? |
 | | [network finding](network-finding.md) | How is the one link across a split found, and what may that cost? |
-| | [network designs](network-designs.md) | Which of four designs carries a field network best, on a model? |
+| | [network designs](network-designs.md): [backbone](network-designs/backbone.md), [bench](network-designs/bench.md), [direct](network-designs/direct.md), [hardened](network-designs/hardened.md), [trunked](network-designs/trunked.md) | Which of four designs carries a field network best, on a model? |
 | | [network gap](network-gap.md) | Why did the first port trail the model on large networks? |
 | | [network push](network-push.md) | How near can a message to 480 come to what the radios allow? |
 | | [network fields](network-fields.md) | Why did large field networks jam with a right map and no fault? |
@@ -51,14 +49,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
 | | [twelve thousand](twelve-thousand.md) | Do 12,000 real processes keep the promises, and the p99? |
-| | [steady chat](steady-chat.md) | What did the fixes before the release cost? |
-| | [second-design-figures](second-design-figures.md) | What did release 0.1.0 measure on every scenario, and what had its fixes cost? |
-| | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |
-| | [large meshes](large-meshes.md) | How does a large group find its bridges? |
-| | [sparse meshes](sparse-meshes.md) | How does news reach a member who hears only a hub, or one other? |
-| | [bridges](bridges.md) | Why was news slow to cross a cut? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
 | | [store](store.md) | How to sync often to an encrypted database? |
 | | [migrations](migrations.md) | How does a release open the folders of the one before? |
@@ -94,6 +86,10 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules.
 | | [checks of the promises](promise-checks.md) | Which promises break on real processes, pass by pass? |
 | | [two judges](two-judges.md) | What did the third judge see that the others did not, and what may a tap or a schism excuse? |
 | | [peers](peers.md) | How to compare fairly with other systems? |
+| earlier figures | [second-design-figures](second-design-figures.md) | What did release 0.1.0 measure on every scenario, and what had its fixes cost? |
+| | [steady chat](steady-chat.md) | What did the fixes before the release cost? |
+| | [growth](growth.md) | How did waits, bytes, memory and disk grow with size, history and load? |
+| | [beside the peers](peers-figures.md) | How did the first design compare with iroh-gossip, OpenMLS, p2panda and beekem? |
 
 These decisions have been overturned. Each file says at its top what replaced it, and keeps its figures and its mistakes.
 
@@ -110,6 +106,12 @@ These decisions have been overturned. Each file says at its top what replaced it
 | | [sites](sites.md) | How does a group share a thin pipe? |
 | congestion and paths | [links](links.md) | When to send again, and how much at once? |
 | | [thin links](thin-links.md) | Why do small groups still miss the ten seconds at 256 kbit/s? |
+| the network layer | [overlay](overlay.md) | How does a group find out who is there, without every pair asking? |
+| | [place](place.md) | How does a group learn where its thin links are, and spare them? |
+| | [congestion](congestion.md) | How do hundreds of senders share a channel that none of them can measure? |
+| | [large meshes](large-meshes.md) | How does a large group find its bridges? |
+| | [sparse meshes](sparse-meshes.md) | How does news reach a member who hears only a hub, or one other? |
+| | [bridges](bridges.md) | Why was news slow to cross a cut? |
 
 ## Bugs
 

@@ -1,5 +1,7 @@
 # Congestion: sharing a channel that nobody can measure
 
+**Overturned by [the network layer](network-layer.md).** A node now [paces each place](network-link.md), and no longer each peer.
+
 ## The problem
 
 At 94afb9c, 150 nodes that needed a third of one channel filled it with retries for good (`channel.toml`: 17,665 readings never shown).

@@ -1,6 +1,6 @@
 # Gossip: how a member finds what it has missed
 
-**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans, and [the network layer](network-layer.md) has replaced that. The figures and mistakes here are kept.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The network layer
 
-Two layers stand side by side behind [the seam](../docs/seam.md). The one that this file calls the next, in `next`, [is now the default](#the-change-of-default).
-The one that it calls the present or default layer is behind the core's feature `old-mesh`.
+For a while two layers stood side by side behind [the seam](../docs/seam.md). The one that this file calls the next [is today's](#the-change-of-default).
+The one that it calls the present or default layer [has been deleted](#the-old-layer-is-deleted).
 
 ## The problem
 

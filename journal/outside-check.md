@@ -41,7 +41,7 @@ Later commits, from a50bc30 on, are not covered by these runs.
 | 36 | 2% | 18 | 2.6 s | 1.1 s | 27 |
 
 **An independent review of 57b93c2: check 15 was weakened.** The brief allows an update to be refused, and checks 6, 9
-and 14 are as they were, so nothing of the brief's is checked less. But:
+and 14 are as they were, so none of the five promises is checked less. But:
 
 - The API promised that a settled removal is done. The promise and the check were narrowed after a failure whose
   record was lost, so nothing shows that the old check was wrong about that run. That failure is still unexplained.
@@ -190,7 +190,7 @@ and one side's members were nodes 15, 25, 35 and 51.
 
 The removal of 51 fell as documented: its starter and its holder were removed by people who lacked it. The removal of 35 did not. Its holder 51
 was put out by someone who *held* it, and by a removal that fell too. So 51 got its seat back, having dropped a settled removal.
-That follows the rules for [a node that is put out](../docs/protocol.md#taking-updates), and breaks nothing in the brief: the removals were on the losing branch,
+That follows the rules for [a node that is put out](../docs/protocol.md#taking-updates), and breaks no promise: the removals were on the losing branch,
 and their starters were told. But the promises, the API and the threat model of that commit gave a narrower exception than the node has. By this record, a settled removal
 falls if its starter is removed by people who lack it, and every other holder is out by then, *by whichever removal*. The check is unchanged, and the seed was not run again.
 The three documents have been corrected since. The node has not, so the check can fail this way again.
@@ -218,7 +218,7 @@ given the 239 tampered records of both versions: they differ on three, which onl
 workload before it is the same. Two of the new checks have a gap. Check 44 counts the 30 s from the sender's own event, and not from the stopgap's making.
 Check 46 does not confirm that the removal was still unsigned when the backup was made.
 
-Reading the list beside the brief, the README and the promises found what are now its rows 56 to 58. They are not checked here.
+Reading the list beside the README and the promises found what are now its rows 56 to 58. They are not checked here.
 
 ## After the new core: flat commits, push and anti-entropy
 

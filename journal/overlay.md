@@ -1,5 +1,7 @@
 # The overlay: one member measures, and tells the rest
 
+**Overturned by [the network layer](network-layer.md).** Gateways gave way to [heads and trunks](network-map.md), and their word on the missing to [musters and sweeps](network-finding.md).
+
 This replaces the ring of partners in [gossip](gossip.md), the survey in [place](place.md), and the hails and scans in [sparse meshes](sparse-meshes.md).
 All figures are simulated. A range is the least and the most of several seeds.
 

@@ -1,6 +1,6 @@
 # Place: sparing the thin links
 
-**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+**Overturned** by [the overlay](overlay.md), and that by [the network's map](network-map.md). The figures and mistakes here are kept.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Large groups on sparse meshes
 
-**Partly overturned.** [The overlay](overlay.md) has replaced partners, the first survey, hails and scans. The figures and mistakes here are kept.
+**Overturned** by [the overlay](overlay.md), and that by [musters and sweeps](network-finding.md). The figures and mistakes here are kept.
 
 Figures are simulated, one run for each seed. Seeds are those of `swarm --min-members 61 --max-members 140` whose mesh has a cut.
 

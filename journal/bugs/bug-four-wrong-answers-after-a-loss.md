@@ -1,6 +1,6 @@
 # Four wrong answers after a device was lost
 
-**Fixed.** Wrong answers. Found by people who used the app.
+**Fixed.** Wrong answers. Found by using the app.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|

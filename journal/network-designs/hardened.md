@@ -4,7 +4,7 @@
 
 This is the last round of work on its guarantee. **The goal is not met.** Failures where the network has room fell from 25 to 14 in 6,600 fresh seeds. Those with an overloaded channel rose from 40 to 48, which may be noise. The total hardly moved.
 
-"Before" is the build that this round began with. It had already ended most stuck runs: it sends a lost disk's leaf back, withdraws stale answers, and probes a live peer for free.
+"Before" is the build that this work began with. It had already ended most stuck runs: it sends a lost disk's leaf back, withdraws stale answers, and probes a live peer for free.
 
 ## Causes and fixes
 
