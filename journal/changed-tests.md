@@ -1066,3 +1066,7 @@ In both runs, Firefox's report of a WebSocket that can't connect is no longer a 
 ## Photos beside text
 
 The two known issues of `files::links`, on ten senders with no loss and on one slow cell, are plain tests. Their stories and limits are the same.
+
+## A box that grows by a text's length
+
+`mail::two_who_are_never_awake_together_talk_through_a_box…` waits until the box has 12,000 bytes more. In shorthand its two long texts took fewer, and it failed. They are now in capitals, which shorthand leaves alone, so the bytes and the limit are as before.
