@@ -76,12 +76,21 @@ A third of the code is copies of the standard library's sorts and B-trees, one f
 ## 32 bits
 
 Every `as usize` in the core and the API was listed, and those on a peer's numbers read. Two sums could wrap: the count of a set of ranges, and a summary's offset plus its length. Both saturate now.
-The Rust tests have not been run on a 32-bit target, for want of its library. The app's tests are all that has run there.
+Tests were then run once on i686, with overflow checks, on a library built from Debian's source. The vectors, all 367 attacks and 251 of the core's 254 unit tests passed.
+The other three overflow in their own sums of bytes on the air, and were left so. The model checks and one of the nine tests of the fuzz corpus were cut off for time. None of this is in CI, where the count's own test can't fail.
 
 ## The toolchain
 
 `scripts/build-phone.sh` takes Rust's library for browsers from rustup. Failing that it builds it from Debian's source package, or takes conda-forge's.
 The crate is empty for any other target, so a native build needs none of this. It has a target folder of its own, and is built beside the rest.
+
+| route, from nothing, with wasm-bindgen | seconds, on 8 shared cores | processor seconds |
+|---|---|---|
+| rustup | 86 | 510 |
+| conda-forge | 81 | 500 |
+| Debian 12 | 153 | 600 |
+
+Each route's program passed the test of a reload. The app's tests on such nodes took at least 1,290 processor seconds, and 17 minutes on three cores. Firefox was a sixth of that, and found nothing that Chromium did not, so it is now left out of that run.
 
 ## Never tried
 

@@ -35,6 +35,7 @@ test("a device that starts with nobody in reach lists the members, and goes on a
   await base.sees("What you send can be read by Medic 2");
   await base.say("Anyone there?");
   await base.reads("Anyone there?", "Waiting");
+  await base.openGroup("Not sent: open to go on · Anyone there?");
   await base.press("Go on without them");
   await base.reads("Anyone there?", "Sent");
   await base.stopsSeeing("No member has answered");

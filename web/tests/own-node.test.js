@@ -136,10 +136,10 @@ test("days of sleep count towards expiry only if the wall clock and the gate's b
   const { ana, phone, box, boat, group, leave, comeBack } = await camp(t);
   box.cli("group", "keep", "River", "1d");
   await ana.sees("New messages are erased after");
+  // A file that is written meanwhile can't be read.
+  const files = () => until("all are read", () => readFiles(ana.page).catch(() => null));
   const isInAFile = async () =>
-    Object.values(await readFiles(ana.page)).some((it) =>
-      Buffer.from(it, "base64").includes("called Rosa"),
-    );
+    Object.values(await files()).some((it) => Buffer.from(it, "base64").includes("called Rosa"));
   await ana.say("The patient is called Rosa");
   await until("a file has the words", isInAFile);
   await ana.reads("The patient is called Rosa", "Saved");

@@ -223,7 +223,8 @@ function unheard(group) {
 
 const MOST_READERS_NAMED = 12;
 
-const isHeldUp = (group) => group.is_alone || (group.is_in_doubt && group.unheard.length > 0);
+export const isHeldUp = (group) =>
+  group.is_alone || (group.is_in_doubt && group.unheard.length > 0);
 
 function* progress(group) {
   if (group.is_in_doubt) {

@@ -577,6 +577,7 @@ export default {
   onlyOnPage: "Only on this page. It is sent once the page is open and connected.",
   onlyOnOpenPage:
     "Only on this page, and lost if you reload or close it. It is sent once the page is connected.",
+  waitsForTap: "Not sent: open to go on",
   unsentCount: (n) => (n === 1 ? "Not sent" : `${number(n)} not sent`),
   tryAgain: "Tidewater is back, and may have missed that. Try again.",
   groupNotBack: "This device has lost its group. It is sent once that is back and you accept it.",

@@ -586,6 +586,7 @@ export default {
   onlyOnPage: "Solo en esta página. Se enviará cuando esté abierta y conectada.",
   onlyOnOpenPage:
     "Solo en esta página, y se pierde si la recargas o la cierras. Se enviará cuando la página se conecte.",
+  waitsForTap: "Sin enviar: abre para seguir",
   unsentCount: (n) => (n === 1 ? "Sin enviar" : `${number(n)} sin enviar`),
   tryAgain: "Tidewater ha vuelto, y puede que no lo haya recibido. Inténtalo de nuevo.",
   groupNotBack: "Este equipo ha perdido su grupo. Se enviará cuando vuelva y lo aceptes.",

@@ -1,5 +1,6 @@
 // My groups, with what is unread in each; and below them, without a sound, strangers' requests.
 
+import { isHeldUp } from "../conversation/banners.js";
 import { openLog } from "../dialogs/log.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
@@ -12,8 +13,8 @@ import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Badge } from "../widgets/badge.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gist, preview } from "../words/entries.js";
-import { hasSeat } from "../words/network.js";
+import { gist, messageOf, preview } from "../words/entries.js";
+import { deliveryMark, hasSeat } from "../words/network.js";
 import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
 import { isolated } from "../words/text.js";
 import { HealthRow } from "./health.js";
@@ -79,6 +80,10 @@ function secondLine(group) {
   if (group.may_bring_back || waiting > 0) return t.someoneWaits;
   if (!hasSeat(group)) return t.notAMember;
   const { last, unread } = conversationOf(group);
+  if (last?.delivery?.state.waiting) {
+    const why = isHeldUp(group) ? t.waitsForTap : deliveryMark(group, last.delivery).short;
+    return `${why} · ${gist(messageOf(last).content)}`;
+  }
   const { content } = draftOf(group.id);
   const isLeftOff = content.text.trim() && !unread && group.id !== state.route.group;
   return isLeftOff ? t.draft(gist(content)) : last && preview(group, last);

@@ -38,7 +38,7 @@ export async function blankPage(context, link) {
   return page;
 }
 
-/** All of an origin's private files, by their paths, in base 64. No worker may have them. */
+/** All of an origin's private files, by their paths, in base 64. */
 export const readFiles = (page) =>
   page.evaluate(async () => {
     const all = {};

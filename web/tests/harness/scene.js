@@ -22,9 +22,13 @@ const LAUNCH = {
   Firefox: () => firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX }),
 };
 
+// With nodes inside, Firefox is left out, since it adds a fifth to the time. It has tests of its own
+// there. Set BROWSERS=all after a change to the worker or its files. See `journal/browser-node.md`.
+const BROWSERS = INSIDE && process.env.BROWSERS !== "all" ? ["Chromium"] : Object.keys(LAUNCH);
+
 /** Declares a test once for each browser. Any other test runs in Chromium. */
 export function testInEachBrowser(name, body) {
-  for (const browser of Object.keys(LAUNCH))
+  for (const browser of BROWSERS)
     test(`${name}, in ${browser}`, (t) => body(Object.assign(t, { browser })));
 }
 
