@@ -91,6 +91,8 @@ The crate is empty for any other target, so a native build needs none of this. I
 | Debian 12 | 153 | 600 |
 
 Each route's program passed the test of a reload. The app's tests on such nodes took at least 1,290 processor seconds, and 17 minutes on three cores. Firefox was a sixth of that, and found nothing that Chromium did not, so it is now left out of that run.
+In a whole run of the checks on 32 cores, the phone's build took 143 s beside a native one of 325, and those tests 470 s on eight cores, after the app's other tests. That made it over 20 minutes,
+so they are in the default run of `scripts/test.sh` and not in CI. CI keeps the tests of the desk and of what a browser does to its node.
 
 ## Never tried
 
