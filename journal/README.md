@@ -45,6 +45,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [network map](network-map.md) | How does a group know who is where, and cross a thin link once? |
 | | [network hostile](network-hostile.md) | What can one liar do to the network layer, and what bounds ARP? |
 | | [network pulls](network-pulls.md) | How does a member find and fetch what the push has missed? |
+| | [network blindness](network-blindness.md) | How does a node tell a queue from a split, or from a longer route? |
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
