@@ -4,7 +4,6 @@
 //! who are behind it meanwhile probed and sounded the silent, it would grow to its limit and stay there. But a node
 //! that is really cut off hears nothing. So one that tries many in vain also sounds those whom it last heard, as
 //! *controls*. While they have no echo it is *blind*, and sounds the more, the longer it has heard nothing at all.
-//! If it goes on hearing several, it takes their silence for a queue.
 
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
@@ -35,8 +34,6 @@ pub struct Sight {
     pub is_blind: bool,
     /// Whom to sound now.
     pub control: Option<PersonId>,
-    /// The queue that must stand.
-    pub queue: Option<Duration>,
 }
 
 impl Blindness {
@@ -81,8 +78,7 @@ impl Blindness {
         if self.controls.is_none() && (is_needless || self.unchecked.take(now, 1)) {
             return Sight::default();
         }
-        let [heard_at, company_at] =
-            self.sources.map(|it| it.map(|(_, at)| at).unwrap_or_default());
+        let heard_at = self.sources[0].map(|(_, at)| at).unwrap_or_default();
         let controls = self.controls.get_or_insert(Controls {
             first_at: now,
             last_at: now,
@@ -92,13 +88,8 @@ impl Blindness {
         let (waited, quiet) = (now - controls.first_at, now - controls.first_at.max(heard_at));
         let doublings =
             tuning::DOUBLINGS_IN_A_QUEUE * quiet.div_duration_f32(ways.shared_queue(now));
-        // A few can't make a long queue, and a node that has slept has given nobody time.
-        let may_queue = ways.luck.crowd > 2 * tuning::FEW_PEERS && ways.woke_at < controls.first_at;
-        let is_sure = may_queue
-            && controls.count > ways.luck.tries()
-            && company_at > controls.first_at + waited / 3;
         let is_blind = controls.soundings as f32 >= doublings.exp2();
-        let mut sight = Sight { is_blind, control: None, queue: is_sure.then_some(waited) };
+        let mut sight = Sight { is_blind, control: None };
 
         if controls.count == 0 || now - controls.last_at >= trip.max(waited / 2) {
             (controls.last_at, controls.count) = (now, controls.count.saturating_add(1));

@@ -143,9 +143,8 @@ impl<T: Clone> Net<T> {
     /// Notes a try that may well be in vain, and says whether this node is blind.
     pub(super) fn check_sight(&mut self, now: Instant) -> bool {
         let (ways, trip) = (&self.table.shared.ways, 3 * self.round_trip() / 2);
-        let Sight { is_blind, control, queue } = self.knocks.blindness.on_try(now, ways, trip);
+        let Sight { is_blind, control } = self.knocks.blindness.on_try(now, ways, trip);
         control.inspect(|&it| self.knock_at_each(now, it, false, None));
-        queue.inspect(|&it| self.table.shared.ways.on_blind(now, it));
         is_blind
     }
 

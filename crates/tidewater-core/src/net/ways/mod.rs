@@ -46,7 +46,7 @@ pub use pace::Price;
 use path::{Path, Sample};
 use places::Places;
 pub use places::{Label, Place};
-use queues::{Exit, HALF_LIFE, LONGEST_QUEUE};
+use queues::{Exit, HALF_LIFE};
 pub use silence::Errand;
 use silence::Silence;
 use spell::Spell;
@@ -127,7 +127,7 @@ pub struct Ways {
     spell: Spell,
     pace: Pace,
     pub started_at: Option<Instant>,
-    pub woke_at: Instant,
+    woke_at: Instant,
     /// When any silent way was last tried.
     tried_at: Instant,
     /// Of all ways abroad together.
@@ -239,17 +239,6 @@ impl Ways {
         }
         distance.lost_since = if distance.lost == 0 { now } else { distance.lost_since };
         (slot.is_counted, distance.lost) = (true, distance.lost.saturating_add(1));
-    }
-
-    /// Neighbours who are heard have not answered for so long, so that is the queue at home. A few can't make a long one.
-    pub fn on_blind(&mut self, now: Instant, time: Duration) {
-        let queue = time.as_secs_f32().min(8.0 * self.luck.longest_guess()).min(LONGEST_QUEUE);
-
-        let path = self.path_mut(Place::Home);
-        path.is_guessed = true;
-        path.gauge.peak.raise(now, queue);
-        path.brake.on_queue(now, queue);
-        path.sure.on_queue(now, queue);
     }
 
     /// It has drawn an answer after this `trip`, from a peer at `home` who may have been away.

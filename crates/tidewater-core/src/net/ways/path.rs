@@ -66,8 +66,6 @@ pub struct Path {
     pub(super) brake: Brake,
     /// For what presses, which heeds only the toll, and the queue that no longer route can explain.
     pub(super) sure: Brake,
-    /// Whether both go by silence alone.
-    pub(super) is_guessed: bool,
     /// When a message last left while it was braked, and when the next may.
     pub(super) rest: (Instant, Instant),
     /// The share of its latest timeouts whose acks came after all.
@@ -213,9 +211,6 @@ impl Path {
 
     /// Someone has answered who was slow for a reason of its own, or of this node's.
     pub(super) fn on_untimed(&mut self) {
-        if std::mem::take(&mut self.is_guessed) {
-            (self.brake, self.sure, self.gauge.peak) = Default::default();
-        }
         self.hush.0 = 0;
         self.silence = Default::default();
         self.earn(true);
@@ -249,9 +244,6 @@ impl Path {
         self.toll.add(now, Sign { lateness, queue: sure, loss }, luck);
         let toll = self.toll.at(now);
         (self.met, self.hush.0) = ((queue + toll).min(LONGEST_QUEUE), 0);
-        if is_prompt && std::mem::take(&mut self.is_guessed) {
-            (self.brake, self.sure, self.gauge.peak) = Default::default();
-        }
 
         self.brake.on_queue(now, self.met);
         self.sure.on_queue(now, sure);
