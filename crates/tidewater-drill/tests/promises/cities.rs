@@ -45,3 +45,17 @@ fn five_seconds_into_a_split_no_author_gives_its_message_to_relays_beyond_it(see
     let p99 = p99_ms_from(&report, 10);
     assert!(p99 < 220.0, "the p99 was {p99} ms");
 }
+
+/// Each fifth of the backbone is cut off in turn, so one of them has the root of the trunks.
+#[test]
+#[should_panic(expected = "a reader in reach waited")]
+fn known_issue_a_cut_off_hub_holds_up_nobody_else_for_three_seconds() {
+    for hub in 0..5 {
+        let (from, to) = (30 * hub, 30 * hub + 30);
+        let rest = Vec::from_iter((0..from).chain(to..150).map(|it| it.to_string())).join(",");
+        let cut =
+            format!("[[event]]\nat_s = 5\ndo = 'partition'\nsides = ['{from}..{to}', '{rest}']");
+        let longest = play(1, &format!("{SPRAWL}{cut}")).shown_ms.max.unwrap();
+        assert!(longest < 3000.0, "a reader in reach waited {longest} ms");
+    }
+}
