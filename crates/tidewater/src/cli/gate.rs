@@ -184,9 +184,9 @@ pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Resul
 }
 
 /// Every phone has to come to a desk before the end, so it is said well ahead.
-pub fn expiry_warning(client: &Client, now: jiff::Timestamp) -> Option<String> {
+pub fn expiry_warning(client: &Client) -> Option<String> {
     let end = client.get::<GateStatus>("/v1/gate").ok()?.gate?.expires_unix_s?;
-    (end - now.as_second() < RENEWAL_NOTICE_S).then(|| {
+    (end - jiff::Timestamp::now().as_second() < RENEWAL_NOTICE_S).then(|| {
         format!("phones can't use this gate after {}; see `tidewater desk renew`", date(end))
     })
 }

@@ -25,7 +25,7 @@ mod site;
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, Once},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
 };
 
 use anyhow::Context;
@@ -124,7 +124,8 @@ pub struct Gate {
     site: watch::Sender<Option<Site>>,
     handout: watch::Sender<Option<Site>>,
     names: watch::Sender<Option<Names>>,
-    thread: Once,
+    /// The port that its thread was started for. That may take a moment to let go of it.
+    held_port: OnceLock<u16>,
 }
 
 impl Gate {
@@ -136,9 +137,19 @@ impl Gate {
         listen: SocketAddr,
     ) -> Arc<Gate> {
         let (saved, offers, routers, site, handout, names) = Default::default();
-        let (camp, thread) = (Camp::new(node, discovery, listen), Once::new());
-        let gate =
-            Gate { folder, identity, camp, saved, offers, routers, site, handout, names, thread };
+        let (camp, held_port) = (Camp::new(node, discovery, listen), OnceLock::new());
+        let gate = Gate {
+            folder,
+            identity,
+            camp,
+            saved,
+            offers,
+            routers,
+            site,
+            handout,
+            names,
+            held_port,
+        };
         let gate = Arc::new(gate);
         if let Err(error) = gate.resume() {
             tracing::warn!("phones are not served as before: {error}");
@@ -292,8 +303,8 @@ impl Gate {
 
     /// Finds out whether `address` can be bound, and which port it gets if that is 0.
     fn try_out(&self, address: SocketAddr) -> Result<SocketAddr, Refusal> {
-        let is_held =
-            self.site.borrow().as_ref().is_some_and(|it| it.address.port() == address.port());
+        let is_held = self.held_port.get() == Some(&address.port())
+            || self.site.borrow().as_ref().is_some_and(|it| it.address.port() == address.port());
         let trial = if is_held { (address.ip(), 0).into() } else { address };
         let bound = TcpListener::bind(trial).and_then(|it| it.local_addr());
         let bound = bound.map_err(|error| Refusal::Address(address, error))?;
@@ -315,7 +326,7 @@ impl Gate {
         self.names
             .send_replace(is_on_a_link.then(|| Names { names: saved.names(), ip: address.ip() }));
         if is_open {
-            self.thread.call_once(|| self.clone().spawn());
+            self.held_port.set(address.port()).is_ok().then(|| self.clone().spawn());
         } else {
             *self.camp.guests() = guests::Guests::default();
         }

@@ -174,3 +174,38 @@ fn guests_are_told_of_each_other_and_one_who_falls_silent_is_given_up() {
     });
     assert_eq!(desk.cli(&["nearby"]), "Nobody was found.");
 }
+
+#[test]
+fn a_desk_hands_out_the_certificate_whose_fingerprint_it_shows_also_after_a_renewal() {
+    let (desk, _, _home) = desk();
+    let fetch = |command: &[&str]| {
+        let shown = serde_json::from_str::<GateStatus>(&desk.cli(command)).unwrap().desk.unwrap();
+        let link = shown.trust_link.unwrap();
+        let url = format!("http://127.0.0.1:{}tidewater.crt", link.rsplit(':').next().unwrap());
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let expected = shown.fingerprint.unwrap().replace(':', "");
+        eventually("it is handed out", || {
+            let der = agent.get(&url).call().and_then(|mut it| it.body_mut().read_to_vec());
+            der.is_ok_and(|it| {
+                hex::encode_upper(<sha2::Sha256 as sha2::Digest>::digest(it)) == expected
+            })
+        });
+        expected
+    };
+    assert_ne!(fetch(&["desk", "--json"]), fetch(&["desk", "renew", "--json"]));
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn the_doctor_warns_of_a_certificate_only_as_its_end_draws_near() {
+    let (desk, _, _home) = desk();
+    let mut key: serde_json::Value = desk.api.get("/v1/gate/key").unwrap();
+    key["address"] = json!(ANY_PORT[1]);
+    let warns = [600, 750].map(|days| {
+        let later = crate::shim::Shimmed::with_clock(days * 24 * 3600);
+        later.node.api.put::<GateStatus>("/v1/gate", &key).unwrap();
+        let said = later.program().arg("doctor").output().unwrap().stdout;
+        String::from_utf8(said).unwrap().contains("desk renew")
+    });
+    assert_eq!(warns, [false, true]);
+}

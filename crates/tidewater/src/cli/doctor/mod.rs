@@ -133,7 +133,7 @@ impl Findings {
         self.examine_network(&Network::of(&client, me.id, &groups, &warnings)?);
         self.examine_groups(&groups);
         self.examine_kit(&client);
-        if let Some(advice) = super::gate::expiry_warning(&client, jiff::Timestamp::now()) {
+        if let Some(advice) = super::gate::expiry_warning(&client) {
             self.add(Level::Warning, "gate", advice);
         }
         Ok(())
