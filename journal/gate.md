@@ -19,6 +19,8 @@ A box is often the camp's router too, with DNS, a metrics collector and an admin
 
 The box's own other ports, loopback, multicast and ports below 1024 are not even asked. Proofs belong to the lent port, so a phone that wakes has them still.
 
+On loopback, in a debug build on a busy machine, a round trip to the box's node took 0.53 ms through the gate and 0.23 ms without (medians of 400), and a new line 4.7 ms.
+
 A pass from the desk, without which a gate would refuse a guest, was left out. Every box would have to check it, and a stranger on the Wi-Fi can mostly send to the mesh without a gate.
 
 ## One name in every camp
@@ -42,6 +44,7 @@ The app's name stays, and with it the storage. So any box can found a new desk, 
 
 The phone calls three times with one code: to show its owner the name, to be certified, and to be added. With one call its groups would get a card with no name or certificate.
 The desk adds only to groups that it is in, for the reason in [rosters](rosters.md#giving-it-again), and leaves the rest in the same `joins.csv`.
+At first an enrolled phone could take the next person's code, and so had both people's groups. A card with another name is now refused.
 The roster's column is "Phone only", since "Phone" holds numbers in most.
 
 ## Mail from a phone that is hardly awake

@@ -23,6 +23,26 @@ Ranking them last takes away the waits for a head who is asleep. But each sleep 
 who serves it, so the mesh goes on knocking, mustering and asking who hears them: twice the datagrams of a group that is awake, for half the messages.
 With a host, one member notices. The 980 ms is a single message among 592 readings, so the last row's gain in that column is chance.
 
+## On other seeds
+
+The others' p99 in ms, on seeds 11, 12 and 13, simulated at `69bbdbc5`. Every promise held. None of this section was measured again after the later changes to the network layer.
+
+| | nobody sleeps | the mesh is not told | as built |
+|---|---|---|---|
+| cells, half | 76, 75, 76 | 3,475, 2,342, 1,814 | 85, 74, 79 |
+| flat, half | 155, 154, 149 | 341, 312, 380 | 149, 144, 166 |
+| bridged cells, half | 90, 90, 91 | 2,797, 2,881, 2,860 | 70, 84, 84 |
+| cells, 9 in 10 | 76, 75, 76 | 4,844, 11,290, 16,304 | 71, 71, 71 |
+| cells, half, with a split and seven others killed | 90, 72, 82 | 4,458, 3,274, 2,221 | **3,073, 180, 93** |
+
+The last row is a miss. With a whole access point killed in both cases, seeds 11 to 16 gave 75 to 825 ms without sleepers (median 89), and 76 to 712 with them (median 224).
+There were fewer messages over 250 ms with sleepers, 62 against 80, but among 3,200 messages against 5,500.
+
+On 120 real processes, seed 21 for 90 s, the others' p99 was 91 ms and every promise held. There was no such run without sleepers.
+
+The swarm's scenarios of up to 30 nodes, from seeds 770000 to 771100, were given sleepers: every even node, awake for 3 s in 30. Of 999, 13 failed, and 12 if the mesh was not told.
+Nine missed the ten seconds, as 770169 and 770708 do. Four still had a message unsent or unshown when the drain ended (770613, 770698, 770738, 770796), against one, and all four cleared in a drain of 200 s. They were not traced.
+
 ## How the others know
 
 | option | why not, or why |
@@ -46,5 +66,5 @@ of the quiet phase, when all sixty wake at once. The median is 51 ms. It stays b
 
 - A group with no sleeper: nothing. The history of `smoke.toml` is the same byte for byte.
 - An access point with only sleepers has no head, so each of them who is awake gets a copy of its own across the link. One member there who stays on ends that.
-- A sleeper bridges no split. If it is the only member who hears both sides, they may stay apart until another does.
+- A sleeper sweeps a split only if it is awake when its host is told of that. Without that much, one who alone heard both sides left them apart for over ten seconds in 1 of 24 runs.
 - Where fewer than three members stay on, *saved* waits for phones to be awake together.

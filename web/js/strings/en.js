@@ -1051,6 +1051,8 @@ export default {
     out_of_reach: "Your Tidewater device is out of reach. Get on its Wi-Fi, and try again.",
     bad_desk_code: "This code is too old, or is another desk's. Ask the desk for a new one.",
     desk_code_taken: "Another phone has used this code. Tell the desk at once.",
+    phone_has_owner:
+      "This phone has another name already. If it is yours, the names must be the same. If it has been handed on, report it lost, and clear this site's data first.",
     bad_gate_key: "This file is no key for a box. Save it again at the desk.",
     no_gate_key: "Load a key from the desk first.",
     bad_code: "This code has been used, or is too old. Run “tidewater pair” again.",

@@ -1072,6 +1072,8 @@ export default {
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",
     bad_desk_code: "Este código ha caducado o es de otra mesa. Pide uno nuevo en la mesa.",
     desk_code_taken: "Otro teléfono ha usado este código. Avisa a la mesa de inmediato.",
+    phone_has_owner:
+      "Este teléfono ya tiene otro nombre. Si es tuyo, los nombres deben coincidir. Si ha cambiado de manos, dalo por perdido y borra antes los datos de este sitio.",
     bad_gate_key: "Este archivo no es una clave de puerta. Guárdala de nuevo en la mesa.",
     no_gate_key: "Carga primero una clave de la mesa.",
     bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",

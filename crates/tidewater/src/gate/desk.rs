@@ -202,7 +202,17 @@ impl Gate {
         };
         let mut admission = None;
         if let Some(card) = application.card {
-            let (id, is_done) = (read_card(&card)?.id, application.is_admitted);
+            let (api::Contact { id, name, .. }, is_done) =
+                (read_card(&card)?, application.is_admitted);
+            // One key would have two people's groups. A card that has no name yet has the start of its ID.
+            if name != format!("{id:?}")
+                && key(&name) != key(&offer.recruit.name)
+                && offer.taken.is_none()
+            {
+                let advice =
+                    "this phone has another name already, and may be in that person's groups";
+                return Err(conflict("phone_has_owner", advice));
+            }
             if offer.taken.is_none() {
                 offer.taken = Some((id, self.admit(offer, card.clone()).await?));
             }

@@ -118,6 +118,12 @@ fn without_an_organisation_a_phone_gets_its_name_and_groups_and_only_its_latest_
     ana.send(group, "here");
     desk.await_inbox(&["here"]);
     assert!(desk.read().contains("Ana"));
+    let next: Value = desk.api.post("/v1/desk/enrolments", json!({ "name": "Luis" })).unwrap();
+    let code = next["link"].as_str().unwrap().split_once('=').unwrap().1;
+    assert_eq!(
+        apply(&desk, json!({ "code": code, "card": ana.me().card }))["error"],
+        "phone_has_owner"
+    );
     for code in [seen["link"].as_str().unwrap().split_once('=').unwrap().1, ""] {
         assert_eq!(apply(&desk, json!({ "code": code }))["error"], "bad_desk_code");
     }

@@ -205,7 +205,9 @@ fn the_doctor_warns_of_a_certificate_only_as_its_end_draws_near() {
         let later = crate::shim::Shimmed::with_clock(days * 24 * 3600);
         later.node.api.put::<GateStatus>("/v1/gate", &key).unwrap();
         let said = later.program().arg("doctor").output().unwrap().stdout;
-        String::from_utf8(said).unwrap().contains("desk renew")
+        let said = String::from_utf8(said).unwrap();
+        assert!(!said.contains("in no group"), "{said}");
+        said.contains("desk renew")
     });
     assert_eq!(warns, [false, true]);
 }

@@ -131,7 +131,9 @@ impl Findings {
             self.add(if is_grave { Level::Problem } else { Level::Warning }, check, advice);
         }
         self.examine_network(&Network::of(&client, me.id, &groups, &warnings)?);
-        self.examine_groups(&groups);
+        let is_box =
+            client.get::<tidewater_core::api::Mail>("/v1/mail").is_ok_and(|it| it.bag.is_some());
+        self.examine_groups(&groups, is_box);
         self.examine_kit(&client);
         if let Some(advice) = super::gate::expiry_warning(&client) {
             self.add(Level::Warning, "gate", advice);
@@ -139,8 +141,8 @@ impl Findings {
         Ok(())
     }
 
-    fn examine_groups(&mut self, groups: &[Group]) {
-        if groups.iter().all(|group| group.standing == Standing::Out) {
+    fn examine_groups(&mut self, groups: &[Group], is_box: bool) {
+        if !is_box && groups.iter().all(|group| group.standing == Standing::Out) {
             let advice = "this node is in no group, so it has nobody to talk to; give a member \
                           your card (`tidewater card`), or create a group";
             self.add(Level::Warning, "groups", advice);

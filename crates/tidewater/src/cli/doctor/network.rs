@@ -61,6 +61,7 @@ struct Missing {
 /// Why someone is out of reach, as far as can be told from here.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
+    Asleep,
     Filtered,
     NoAddress,
     NoRelay,
@@ -136,6 +137,7 @@ impl Network {
         let addresses = &whereabouts.addresses;
         let has = |is_ipv4| self.own.addresses.iter().any(|own| own.is_ipv4() == is_ipv4);
         match () {
+            () if whereabouts.sleeps => Cause::Asleep,
             () if *is_nearby => Cause::Filtered,
             () if addresses.is_empty() => Cause::NoAddress,
             () if !whereabouts.relays.is_empty() => Cause::NoRelay,
@@ -149,6 +151,9 @@ impl Network {
     fn explain(&self, cause: Cause, example: &Missing) -> String {
         let (port, at) = (self.listen.port(), list(&example.whereabouts.addresses));
         match cause {
+            Cause::Asleep => {
+                "probably asleep; a phone answers only while its app is open".to_owned()
+            }
             Cause::Filtered => format!(
                 "announced on this network, and not answering; unless they have just left, open UDP \
                  port {port} in the firewalls at both ends, and let the access point's clients \
@@ -470,6 +475,10 @@ mod tests {
             })
         };
         assert!(of(&["192.0.2.9"], false, true).starts_with("Ana: announced on this network"));
+        let whereabouts = identity::Whereabouts { sleeps: true, ..at("192.0.2.9").into() };
+        let phone =
+            Missing { name: "Ben".into(), whereabouts, is_nearby: true, last_heard_ms_ago: None };
+        assert!(complaints(|n| n.missing.push(phone)).starts_with("Ben: probably asleep"));
         assert!(of(&[], false, false).starts_with("Ana: no address is known"));
         assert!(of(&["192.168.8.2"], true, false).starts_with("Ana: behind NAT"));
         assert!(of(&["[200::1]"], false, false).contains("has no IPv6"));
