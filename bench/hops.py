@@ -63,7 +63,6 @@ class Log:
     tries: dict[tuple[str, str], list[Try]] = field(default_factory=lambda: defaultdict(list))
     dials: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     syncs: list[tuple[float, float]] = field(default_factory=list)
-    frames: list[tuple[float, str]] = field(default_factory=list)
 
     def durable_at(self, written_at: float) -> float:
         return self.syncs[min(bisect.bisect(self.syncs, (written_at,)), len(self.syncs) - 1)][1]
@@ -78,15 +77,13 @@ class Reading(NamedTuple):
 
 
 class Usage(NamedTuple):
-    """The machine's counters: processor ticks in all, in the drill and stolen, and what the disks were asked."""
+    """The machine's counters: processor ticks in all, in the drill and stolen, and the disks' sectors and flushes."""
 
     at: float
     busy: int
     drill: int
     stolen: int
-    writes: int
     sectors: int
-    discards: int
     flushes: int
 
 
@@ -108,7 +105,6 @@ def read_log(path: Path) -> Log:
                 came_at = at - int(waited) / 1e3
             case ["takes", sender, tag, *cargo]:
                 arrival = Arrival(came_at, sender, tag, cargo[-1])
-                log.frames.append((at, " ".join(cargo)))
             case ["has", message]:
                 log.kept.setdefault(message, (at, arrival))
             case ["shows", message]:
@@ -119,7 +115,6 @@ def read_log(path: Path) -> Log:
                 log.tries[to, tag].append(Try(at, calm == "true", int(timeout), int(pace), place.split("(")[0]))
             case ["dials", to]:
                 log.dials[to].append(at)
-                log.frames.append((at, "opening"))
     return log
 
 
@@ -217,8 +212,6 @@ def print_stages(history: Path, logs: dict[str, Log]) -> tuple[float, float]:
         syncs[int(10 * (start - began) / (ended - began))].append(end - start)
     print("p50/p99 by tenth of the load:", *(spread(tenths[it], (0.5, 0.99)) for it in range(10)))
     print("of a sync:", *(spread(syncs[it], (0.5, 0.99)) for it in range(10)))
-    frames = Counter(cargo for log in logs.values() for at, cargo in log.frames if at >= began)
-    print("thousands of frames:", *(f"{cargo} {count // 1000}" for cargo, count in frames.most_common(12)))
     return began, ended
 
 
@@ -226,19 +219,17 @@ def read_usage(drill: int) -> Usage:
     ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
     own = Path(f"/proc/{drill}/stat").read_text().split()
     disks = [[int(it) for it in path.read_text().split()] for path in Path("/sys/block").glob("*/stat")]
-    writes, sectors, discards, flushes = (sum(disk[column] for disk in disks) for column in (4, 6, 11, 15))
+    sectors, flushes = (sum(disk[column] for disk in disks) for column in (6, 15))
     busy = sum(ticks[:3] + ticks[5:7])
-    return Usage(time.time() * 1e3, busy, int(own[13]) + int(own[14]), ticks[7], writes, sectors, discards, flushes)
+    return Usage(time.time() * 1e3, busy, int(own[13]) + int(own[14]), ticks[7], sectors, flushes)
 
 
 def print_usage(usages: list[Usage]) -> None:
-    gains = (b - a for a, b in zip(usages[0], usages[-1], strict=True))
-    ms, busy, drill, stolen, writes, sectors, discards, flushes = gains
+    ms, busy, drill, stolen, sectors, flushes = (b - a for a, b in zip(usages[0], usages[-1], strict=True))
     cores = 1e3 / os.sysconf("SC_CLK_TCK") / ms
     print(
         f"cores: busy {busy * cores:.1f} drill {drill * cores:.1f} stolen {stolen * cores:.1f};",
-        f"disk: {sectors * 0.512 / ms:.0f} MB/s {1e3 * writes / ms:.0f} writes/s",
-        f"{1e3 * discards / ms:.0f} discards/s {1e3 * flushes / ms:.0f} flushes/s",
+        f"disk: {sectors * 0.512 / ms:.0f} MB/s {1e3 * flushes / ms:.0f} flushes/s",
     )
 
 
@@ -249,7 +240,6 @@ def print_report(path: Path) -> None:
         f"seed {report['seed']} set-up {report['setup_s']:.0f}s",
         *(f"{name} " + "/".join(f"{report[name][it]:.0f}" for it in ("p50", "p99", "max")) for name in figures),
         f"air {report['air']['bytes'] / report['air']['floor_bytes']:.2f} unshown {report['never_shown']}",
-        f"datagrams {report['air']['datagrams']}",
         "broken",
         [name for name, promise in report["promises"].items() if promise["broken"]],
     )

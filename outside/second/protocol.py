@@ -13,7 +13,6 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 import blake3
-import shorthand
 from encoding import BOOL, BYTES, I32, STRING, U16, U32, U64, UNIT, Refused
 from encoding import array, choice, decode, listof, mapped, optional, record, require, sequence
 
@@ -226,18 +225,12 @@ class Epoch:
 
 
 def plaintext_of(body):
-    plaintext = BODY.encode(body) + (EXTENSIONS.encode(body["extensions"]) if "extensions" in body else b"")
-    stream = io.BytesIO(plaintext)
-    return BYTES.encode(shorthand.write(BYTES.read(stream))) + stream.read() if "shorthand" in body else plaintext
+    return BODY.encode(body) + (EXTENSIONS.encode(body["extensions"]) if "extensions" in body else b"")
 
 
 def body_in(plaintext):
-    """It has `extensions` only if there are some, and `shorthand` only if it is in that."""
+    """It has `extensions` only if there are some."""
     stream = io.BytesIO(plaintext)
-    if shorthand.is_marked(text := BYTES.read(stream)):
-        require(not shorthand.is_marked(text := shorthand.read(text)), "shorthand stands for UTF-8")
-        return body_in(BYTES.encode(text) + stream.read()) | {"shorthand": True}
-    stream.seek(0)
     body = BODY.read(stream)
     if rest := stream.read():
         body["extensions"] = decode(EXTENSIONS, rest)

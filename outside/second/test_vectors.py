@@ -31,11 +31,6 @@ def header(serials=SERIALS, **changes):
     return protocol.make_header(SEEDS[0], KEY, serials, **fields | dict(keep_s=86_400) | changes)
 
 
-def in_shorthand(epoch):
-    body = next(messages(epoch))[0]
-    return body | dict(content=body["content"] | dict(text=bytes(range(32, 127)).decode() + "\né"), shorthand=True)
-
-
 def messages(epoch):
     """The three of them, each with its body."""
     run, earlier = b"\x05" * 5, dict(run=b"\x06" * 5, count=9)
@@ -134,7 +129,6 @@ class Vectors(unittest.TestCase):
             "full_message_id": epoch.open_message(KEY, full_message)[1],
             "extended_message": extended,
             "extended_message_id": epoch.open_message(KEY, extended)[1],
-            "shorthand": protocol.plaintext_of(in_shorthand(self.epoch)),
         } | ledger_vectors()
         self.assertEqual(made.keys(), VECTORS.keys())
         for name, data in made.items():
@@ -159,9 +153,6 @@ class Vectors(unittest.TestCase):
             self.assertRaises(Refused, mail.open_bundle, data, ("Group", GROUP), *bob)
         for data in damaged(VECTORS["stick"]):
             self.assertRaises(Refused, list, mail.bundles_in(data))
-
-    def test_it_reads_the_nodes_shorthand(self):
-        self.assertEqual(protocol.body_in(VECTORS["shorthand"]), in_shorthand(self.epoch))
 
     def test_a_list_of_extensions_that_is_empty_cut_short_or_too_long_does_not_open(self):
         body = next(messages(self.epoch))[0]

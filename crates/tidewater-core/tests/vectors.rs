@@ -124,7 +124,6 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 3] {
         set_back_s: 0,
         retry_tag: None,
         extensions: Vec::new(),
-        is_in_shorthand: false,
     };
     let full_envelope = Envelope {
         number: Number { count: 1000, ..number },
@@ -150,18 +149,6 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 3] {
     let extended_envelope = Envelope { number: Number { count: 3, ..number }, ..envelope.clone() };
     let extended = (extended_envelope, Body { extensions, ..body.clone() });
     [(envelope, body), (full_envelope, full_body), extended]
-}
-
-fn in_shorthand() -> Body {
-    let [(_, body), ..] = messages(&child());
-    let text = (' '..='~').chain(['\n', 'é']).collect();
-    Body { content: Content { text, ..Content::default() }, is_in_shorthand: true, ..body }
-}
-
-#[test]
-fn the_node_reads_the_documents_shorthand() {
-    let plaintext = HEXLOWER.decode(documented()["shorthand"].as_bytes()).unwrap();
-    assert_eq!(Body::from_plaintext(&plaintext), Some(in_shorthand()));
 }
 
 fn child() -> Epoch {
@@ -250,7 +237,6 @@ fn the_node_makes_the_documents_vectors() {
         ("formers", formers()),
         ("extended_message", codec::encode(&extended)),
         ("extended_message_id", extended_id.0.into()),
-        ("shorthand", in_shorthand().to_plaintext()),
     ];
     let made = made.map(|(name, bytes)| (name, HEXLOWER.encode(&bytes)));
     made.iter().for_each(|(name, hex)| println!("{name} {hex}"));

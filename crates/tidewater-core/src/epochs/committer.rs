@@ -25,8 +25,6 @@ pub(crate) struct Facts {
     pub awaits_news: bool,
     /// Whether a message is waiting at the gate.
     pub is_blocked: bool,
-    /// Whether a queue stands, in which a commit may take many seconds to spread.
-    pub is_jammed: bool,
 }
 
 /// What to do.
@@ -97,15 +95,12 @@ impl Committer {
         if facts.parent.is_none() {
             ready_at = ready_at.max(wait.began_at + tuning::ROOT_WAIT);
         }
-        // In a jam all would have had their turn before the first one's commit came, and each rival prolongs it.
-        let steps = |rank: usize| (1.0 + rank as f32).log2() * f32::from(facts.is_jammed);
-        let delay = |rank| delay(trip, rank).max(tuning::RANK_STEP.at(trip).mul_f32(steps(rank)));
-        let mut due_at = ready_at + delay(wait.rank);
+        let mut due_at = ready_at + delay(trip, wait.rank);
 
         // A member who makes or claims one useless head after another must not silence the rest.
         self.blocked = facts.is_blocked.then(|| self.blocked.unwrap_or((now, wait.rank)));
         if let Some((since, rank)) = self.blocked {
-            due_at = due_at.min(since + tuning::GIVE_UP.at(trip) + delay(rank));
+            due_at = due_at.min(since + tuning::GIVE_UP.at(trip) + delay(trip, rank));
         }
         if due_at <= now || has_started && facts.is_entered && !facts.awaits_head {
             *self = Committer::default();
@@ -156,7 +151,6 @@ mod tests {
             awaits_head: false,
             awaits_news: false,
             is_blocked: false,
-            is_jammed: false,
         }
     }
 

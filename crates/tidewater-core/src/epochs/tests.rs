@@ -107,7 +107,6 @@ impl Member {
             may_commit: true,
             is_fetching: false,
             has_message,
-            is_jammed: false,
             is_lost: &|_| false,
             rank: &|| None,
         };
@@ -152,8 +151,8 @@ impl Member {
     }
 
     fn take_leaves_of(&mut self, other: &Member) -> usize {
-        let summary = self.keys.leaves.summary(&self.keys.book, [1; 8], true);
-        let leaves = other.keys.leaves.beyond(&other.keys.book, &summary, u16::MAX);
+        let summary = self.keys.leaves.summary(&self.keys.book, [1; 8]);
+        let leaves = other.keys.leaves.beyond(&other.keys.book, &summary);
         self.with(|keys, local| keys.take_leaves(local, &leaves, Source::Member(other.id())));
         leaves.len()
     }

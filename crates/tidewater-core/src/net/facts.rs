@@ -80,11 +80,6 @@ impl<T: Clone> Net<T> {
         self.table.get(person).map_or(Place::Home, |peer| peer.home(self.ways()))
     }
 
-    /// Whether a group has found it in this node's place.
-    pub fn is_labelled_home(&self, person: PersonId) -> bool {
-        self.table.labels.get(&person).is_some_and(|it| it.name.is_none())
-    }
-
     /// Whose window and brake it takes.
     pub(crate) fn lane(&self, person: PersonId) -> Place {
         self.table.get(person).map_or(Place::Home, |peer| peer.lane(self.ways()))

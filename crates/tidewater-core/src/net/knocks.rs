@@ -11,7 +11,6 @@ use std::{
 
 use super::{
     Class, Echo, Event, Net,
-    blindness::{Blindness, Sight},
     bucket::Bucket,
     peer::{Kind, Parcel, Peer},
     route::Way,
@@ -48,7 +47,6 @@ pub struct Knocks<T> {
     spare: (Instant, PersonId),
     /// When a peer was last found to have started anew.
     pub restart_at: Option<Instant>,
-    pub blindness: Blindness,
     rng: Entropy,
 }
 
@@ -63,7 +61,6 @@ impl<T> Knocks<T> {
             restart_at,
             allowance: Bucket::new(tuning::SOUNDINGS),
             sweeps: Bucket::new(tuning::SUBNET_SOUNDINGS),
-            blindness: Blindness::new(),
             rng,
         }
     }
@@ -107,13 +104,6 @@ impl<T: Clone> Net<T> {
         ways.is_calm(now, place) || ways.rested_at(now, place, Class::Request) <= now
     }
 
-    /// The same for one that can wait, which takes the node's turn where many are trying.
-    pub fn has_turn_to_knock(&mut self, now: Instant, person: PersonId) -> bool {
-        let place = self.lane(person);
-        self.may_knock(now, person)
-            && self.table.shared.ways.take_turn_in_throng(now, place, u8::MAX)
-    }
-
     /// Pays for one at a peer's place. Hundreds may miss the same few people at once.
     pub fn admits_knock(&mut self, now: Instant, person: PersonId) -> bool {
         let place = self.lane(person);
@@ -125,33 +115,15 @@ impl<T: Clone> Net<T> {
         self.knock_at_each(now, person, is_padded, Some(token));
     }
 
-    /// The latest time since which datagrams have come from several addresses.
-    pub fn company_at(&self) -> Option<Instant> {
-        self.knocks.blindness.company_at()
-    }
-
     /// Whether a peer has been sounded within this time, and has not echoed.
     pub fn has_missed_sounding(&self, now: Instant, person: PersonId, time: Duration) -> bool {
         self.table.get(person).and_then(|it| it.record.sounded_at).is_some_and(|at| now - at < time)
     }
 
-    /// Sounds a peer, and says whether it could. That takes room in the allowance, and a node that is not blind.
+    /// Sounds a peer, and says whether the allowance had room for that.
     pub fn sound(&mut self, now: Instant, person: PersonId) -> bool {
-        !self.check_sight(now) && self.sound_anyway(now, person)
-    }
-
-    /// Notes a try that may well be in vain, and says whether this node is blind.
-    pub(super) fn check_sight(&mut self, now: Instant) -> bool {
-        let (ways, trip) = (&self.table.shared.ways, 3 * self.round_trip() / 2);
-        let Sight { is_blind, control } = self.knocks.blindness.on_try(now, ways, trip);
-        control.inspect(|&it| self.knock_at_each(now, it, false, None));
-        is_blind
-    }
-
-    fn sound_anyway(&mut self, now: Instant, person: PersonId) -> bool {
         let is_allowed = self.knocks.allowance.take(now, 1);
         if is_allowed {
-            self.knocks.blindness.on_sounding();
             self.table.change(person, |peer, _| peer.record.sounded_at = Some(now));
             self.knock_at_each(now, person, false, None);
         }
@@ -232,8 +204,7 @@ impl<T: Clone> Net<T> {
         let missed =
             self.knocks.latest.remove(&from).and_then(|index| self.knocks.get(index, from));
         let missed = missed.filter(|&it| !self.has_missed_sounding(now, it, 2 * self.round_trip()));
-        let missed = missed.filter(|&it| !self.ways().is_jammed(now, self.lane(it)));
-        missed.map(|person| self.sound_anyway(now, person));
+        missed.map(|person| self.sound(now, person));
     }
 
     /// Returns whose echo it is, if it is one.
@@ -244,7 +215,7 @@ impl<T: Clone> Net<T> {
         site: Option<SiteLabel>,
         held: Duration,
     ) -> Option<PersonId> {
-        let Knock { person, token, mut slot, is_padded, .. } = self.knocks.remove(index)?;
+        let Knock { person, token, slot, is_padded, .. } = self.knocks.remove(index)?;
         let trip = self.table.shared.trip_since(slot.sent_at);
         let on_the_way = self.table.shared.on_the_way(trip, held);
         let trip = trip.checked_sub(held).unwrap_or(trip);
@@ -259,18 +230,11 @@ impl<T: Clone> Net<T> {
             } else if !is_vain {
                 peer.record.undercut = peer.record.undercut.or(undercut);
             }
-            shared.ways.proven_at = shared.ways.proven_at.max(slot.sent_at);
-            // No sounding counts as lost, so those that get through must not pass for a way that loses nothing.
-            slot.misses.take_if(|_| token.is_none());
             match on_the_way.filter(|_| !is_vain || undercut.is_none()) {
                 Some(it) => {
                     shared.ways.on_trip(now, (home, &mut peer.distance), (slot, it), was_away)
                 }
-                None => shared.ways.on_untimed(now, slot.place, &mut peer.distance),
-            }
-            // One who has been away may have lost its disk, which no echo shows.
-            if peer.record.knocks > 1 && token.is_none() && shared.ways.is_calm(now, home) {
-                peer.make_sure(now);
+                None => shared.ways.on_untimed(slot.place, &mut peer.distance),
             }
             (peer.echoed_at, peer.record.knocks, peer.record.sounded_at) = (Some(now), 0, None);
             peer.trip = peer.trip.filter(|_| is_padded).or(Some(trip));
@@ -303,21 +267,15 @@ impl<T: Clone> Net<T> {
         }
         for person in new {
             // Many start together.
-            let span = tuning::KNOCK_LAP / 2 + 2 * self.ways().shared_queue(now);
-            let first_at = now + span * u32::from(person.0[0]) / 256;
+            let first_at = now + tuning::KNOCK_LAP * u32::from(person.0[0]) / 512;
             self.table.change(person, |peer, _| peer.watch.set(Some(first_at)));
         }
     }
 
     /// Or else one lossy link, or a dead watcher, might be a wiped node's only chance.
     fn take_spare_turn(&mut self, now: Instant, is_alert: bool) {
-        // Each knock at someone who has restarted costs a handshake, and hundreds may share the link.
-        let is_alone = self.ways().luck.crowd <= crate::tuning::MOST_LOOKED_AFTER;
         let is_fit = |it: &&Peer<T>| {
             it.route.is_known
-                && (is_alone
-                    || !it.lane(self.ways()).is_elsewhere()
-                    || self.watched.contains(&it.id))
                 && it.is_neighbour()
                 && (is_alert || !self.watched.contains(&it.id))
                 && self.ways().is_calm(now, it.lane(self.ways()))

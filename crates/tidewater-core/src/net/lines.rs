@@ -85,7 +85,7 @@ impl Lines {
         let (mut best, mut opens_at) = (None, None::<Instant>);
         let is_spare = self.turns.is_multiple_of(SPARE_TURN);
         for (&(place, class), line) in &self.lines {
-            let Some(at) = ways.opens_at(now, place, class, line.peers.len()) else { continue };
+            let Some(at) = ways.opens_at(now, place, class) else { continue };
             if at > now {
                 opens_at = Some(opens_at.map_or(at, |it| it.min(at)));
             } else if let Some(&first) = line.peers.first() {
@@ -112,7 +112,7 @@ impl Lines {
         let is_open = |&class: &Class| {
             turns.1[class as usize].is_some()
                 && ways.rested_at(now, turns.0, class) <= now
-                && (is_idle || ways.opens_at(now, turns.0, class, 0).is_some_and(|at| at <= now))
+                && (is_idle || ways.opens_at(now, turns.0, class).is_some_and(|at| at <= now))
         };
         CLASSES.into_iter().find(is_open).map(|class| self.turn(person, turns.0, class))
     }

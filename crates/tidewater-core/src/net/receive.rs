@@ -8,7 +8,6 @@ use super::{
     Event, Net,
     frames::packet::Packet,
     peer::{Kind, Parcel, Peer},
-    relay::Waiting,
     route::{Forward, Hop, Way},
     search::Interest,
     session::{
@@ -33,13 +32,10 @@ impl<T: Clone> Net<T> {
     pub fn receive_as(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]) {
         self.set_time(now);
         (self.routers, self.table.shared.waited) = (arrival.routers(), arrival.waited);
-        let came_at = self.table.shared.came_at();
-        self.table.shared.ways.stall.on_read(now, came_at);
         if bytes.len() <= MAX_DATAGRAM_BYTES
             && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {
             self.stats.datagrams_received += 1;
-            self.knocks.blindness.on_datagram(now, arrival.from);
             self.stats.bytes_received += bytes.len() as u64;
         } else {
             self.stats.datagrams_rejected += 1;
@@ -149,12 +145,7 @@ impl<T: Clone> Net<T> {
         match owner.map(|peer| (peer.id, peer.is_up())) {
             Some((person, is_up)) => {
                 if length == noise::KNOCK_BYTES {
-                    self.table.change(person, |peer, it| {
-                        peer.watch.on_knock(now, it.ways.shared_queue(now))
-                    });
-                }
-                if way.hops().is_none() && self.lane(person) == Place::Home {
-                    self.knocks.blindness.on_neighbour(now, person);
+                    self.table.change(person, |peer, _| peer.watch.on_knock(now));
                 }
                 (!is_up).then(|| self.search.hurry(now, person));
             }
@@ -228,12 +219,6 @@ impl<T: Clone> Net<T> {
             self.search.on_relayed(now, person);
         }
         self.search.on_found(now, person);
-        if way.hops().is_none() && self.lane(person) == Place::Home {
-            self.knocks.blindness.on_neighbour(now, person);
-        }
-        for Waiting { behind, ahead, datagram, .. } in self.relay.take_waiting(now, person) {
-            self.pass_on(&ahead, Forward { behind, ahead: Vec::new(), datagram: &datagram });
-        }
     }
 
     /// Learns what lies between this node and a peer who has been heard.
@@ -253,15 +238,13 @@ impl<T: Clone> Net<T> {
             return self.on_datagram(now, &Way::Relayed(forward.behind), forward.datagram);
         }
         for route in self.relay.route(now, from, &forward, &mut self.table, &mut self.search) {
-            self.pass_on(&route, forward.clone());
+            let (&next, ahead) = route.split_first()?;
+            let onward = Forward { ahead: ahead.to_vec(), ..forward.clone() };
+            if let Some((to, bytes)) = self.carry(next, onward) {
+                let parcel = Parcel { way: Way::Direct(to), bytes, kind: Kind::Forwarded };
+                self.table.shared.enqueue(parcel);
+            }
         }
-        Some(())
-    }
-
-    fn pass_on(&mut self, route: &[Hop], forward: Forward) -> Option<()> {
-        let (&next, ahead) = route.split_first()?;
-        let (to, bytes) = self.carry(next, Forward { ahead: ahead.to_vec(), ..forward })?;
-        self.table.shared.enqueue(Parcel { way: Way::Direct(to), bytes, kind: Kind::Forwarded });
         Some(())
     }
 

@@ -152,13 +152,8 @@ impl Transport {
             .subject(self.net.reach(to))
             .map(|it| u64::from_le_bytes(codec::hash("subject", &it)));
         let is_vital = token.is_some_and(|token| token.job.is_some());
-        let is_hurried = match frame {
-            Frame::Relay(_, _, duty) => duty.wants_receipt || !duty.readers.is_empty(),
-            _ => matches!(frame, Frame::Talk(_, Talk::Receipt(..))),
-        };
         let is_digest = matches!(frame, Frame::Talk(_, Talk::Hello(_) | Talk::Ask(..)));
-        self.unsent
-            .push((to, Outgoing { class, bytes, subject, is_vital, is_hurried, is_digest, token }));
+        self.unsent.push((to, Outgoing { class, bytes, subject, is_vital, is_digest, token }));
     }
 
     /// Sends a frame that is no group's, and so waits for no group's writes.
@@ -179,11 +174,11 @@ impl Transport {
         self.send(to, Class::Request, &Frame::Ping, None);
     }
 
-    /// Whether there has been no try at a session with someone.
-    pub fn is_untried(&self, person: PersonId) -> bool {
-        self.net.reach(person) == Reach::Unknown
-            && self.net.heard_at(person).is_none()
-            && !self.net.has_frames_for(person)
+    /// Opens a session with someone, if that has not been tried.
+    pub fn meet(&mut self, person: PersonId) {
+        if self.net.reach(person) == Reach::Unknown && self.net.heard_at(person).is_none() {
+            self.ping(person);
+        }
     }
 
     /// Has someone looked for, for a while. `is_eager` says that they lack news.
@@ -326,13 +321,10 @@ impl Transport {
     }
 
     /// A neighbour seeks a relay to someone with whom this node has had no dealings. If a ledger or a
-    /// card has named them, they are looked for.
+    /// card has named them, its next probe has them looked for.
     pub fn on_sought(&mut self, hop: Hop) {
         let known = self.book.acquaintance_from(hop.least()).filter(|&it| Hop::of(it) == hop);
-        if let Some(person) = known {
-            self.introduce(person);
-            self.net.seek_for_another(self.now, person);
-        }
+        known.into_iter().for_each(|person| self.introduce(person));
     }
 
     /// Tells the network where someone is, if it has forgotten or never knew.

@@ -7,7 +7,7 @@ impl Transport {
     /// Knocks, unless the brake forbids it.
     pub fn knock(&mut self, group: GroupId, peer: PersonId) {
         self.introduce(peer);
-        if self.net.has_turn_to_knock(self.now, peer) {
+        if self.net.may_knock(self.now, peer) {
             self.survey(group, peer, false);
         }
     }
@@ -32,14 +32,13 @@ impl Transport {
         self.introduce(peer);
         let (net, now) = (&mut self.net, self.now);
         net.has_missed_sounding(now, peer, rest)
-            || (!is_unpaced || net.has_turn_to_knock(now, peer) && net.admits_knock(now, peer))
+            || (!is_unpaced || net.may_knock(now, peer) && net.admits_knock(now, peer))
                 && net.sound(now, peer)
     }
 
-    /// Whether no queue stands on the way to someone, nor for processors. For this node: to anyone said to be at home.
+    /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
     pub fn is_calm(&self, peer: PersonId) -> bool {
         !self.net.ways().is_congested(self.now, self.net.lane(peer))
-            && !self.net.ways().stall.is_grave(self.now)
             && (peer != self.me || self.net.ways().is_calm_astray(self.now))
     }
 }

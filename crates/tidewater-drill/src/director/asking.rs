@@ -97,7 +97,6 @@ impl Witness {
                             bytes,
                             subject: None,
                             is_vital: false,
-                            is_hurried: false,
                             is_digest: false,
                             token: None,
                         };

@@ -67,32 +67,3 @@ fn messages_of_several_authors_do_not_wait_for_each_other_in_one_relays_radio() 
         assert!(report.shown_ms.p50.unwrap() < 120.0, "{:?}", report.shown_ms);
     }
 }
-
-/// The reference link.
-const RADIOS: &str = "link = { delay_ms = 20, jitter_ms = 10, loss = 0.05, node_kbit_s = 2000 }";
-
-#[test]
-fn relays_who_die_in_a_burst_hold_up_their_readers_for_little_more_than_a_loss_would() {
-    let deaths = "nodes = 60
-        duration_s = 24
-        groups = [{ name = 'all', size = 60 }]
-        event = [
-            { at_s = 0, do = 'messages', group = 'all', count = 160, over_s = 20, by = '0..50' },
-            { at_s = 21, do = 'destroy', nodes = '54..60' },
-            { at_s = 21, do = 'messages', group = 'all', count = 60, over_s = 3, by = '0..50' },
-        ]";
-    for report in play(&format!("{RADIOS}\n{deaths}")) {
-        assert!(report.shown_ms.p99.unwrap() < 250.0, "{:?}", report.shown_ms);
-    }
-}
-
-#[test]
-fn one_loss_does_not_put_off_saved_by_a_timeout() {
-    let team = "nodes = 6
-        duration_s = 60
-        groups = [{ name = 'all', size = 6 }]
-        event = [{ at_s = 0, do = 'messages', group = 'all', count = 600, over_s = 60 }]";
-    for report in play(&format!("{RADIOS}\n{team}")) {
-        assert!(report.saved_ms.p99.unwrap() < 100.0, "{:?}", report.saved_ms);
-    }
-}

@@ -186,7 +186,6 @@ fn a_thief_neither_cancels_its_victims_order_nor_answers_anothers() {
         set_back_s: 0,
         retry_tag: None,
         extensions,
-        is_in_shorthand: false,
     };
     let sealed =
         Sealed::new(&forger.identity, &under.epoch, under.key(), forger.envelope(under, 1), &body);

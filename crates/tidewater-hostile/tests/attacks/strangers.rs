@@ -149,7 +149,6 @@ fn empty_body() -> Body {
         sent_at_unix_s: 0,
         set_back_s: 0,
         retry_tag: None,
-        is_in_shorthand: false,
     }
 }
 

@@ -260,7 +260,6 @@ fn chat_goes_on_under_a_flood_of_replayed_openings() {
                 bytes: [].into(),
                 subject: None,
                 is_vital: false,
-                is_hurried: false,
                 is_digest: false,
                 token: None,
             };

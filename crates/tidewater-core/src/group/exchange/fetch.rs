@@ -147,7 +147,7 @@ impl Fetch {
                 Yield::Spent
             }
             (Want::Epoch(_), _) => Yield::Retry,
-            (&mut Want::Leaves { digest, .. }, Answer::Leaves(leaves)) => {
+            (&mut Want::Leaves(digest), Answer::Leaves(leaves)) => {
                 on_leaves(cx, common, peer, digest, &leaves)
             }
             (Want::Messages(pull), Answer::Shelves(total, page)) => {
@@ -207,10 +207,7 @@ impl Fetch {
                 Request::Ledger(keys.book.bookmark(cx.me, peer))
             }
             Want::Past => Request::Past(keys.book.past_bookmark(peer)),
-            &mut Want::Leaves { firsts, .. } => Request::Leaves(
-                keys.leaves.summary(&keys.book, cx.rng.random(), firsts > 0),
-                firsts,
-            ),
+            Want::Leaves(_) => Request::Leaves(keys.leaves.summary(&keys.book, cx.rng.random())),
             &mut Want::Epoch(which) => {
                 Request::Epoch(which, keys.asker(&mut cx.local(), self.is_explicit))
             }
@@ -502,7 +499,7 @@ pub fn is_open(cx: &Context, common: &Common) -> impl Fn(&Want) -> bool + Copy +
         // It takes up the disk as messages do, and a joiner's key must not wait behind it.
         Want::Past => takes_messages && (has_head || is_out || is_past_pressing),
         Want::Places(..) => has_head,
-        Want::Leaves { .. } => !is_entering,
+        Want::Leaves(_) => !is_entering,
         _ => true,
     }
 }
@@ -518,7 +515,7 @@ pub fn is_needed(
     match want {
         Want::Ledger(theirs) => !sync.ledgers.is_exhausted(me, &keys.book, *theirs),
         Want::Updates(updates) => !keys.book.holds_all(updates),
-        Want::Leaves { digest, .. } => {
+        Want::Leaves(digest) => {
             *digest != keys.leaves.digest(&keys.book) && !sync.spent_leaves.contains(digest)
         }
         Want::Head(tag) => heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&peer)),

@@ -221,7 +221,7 @@ impl Hellos {
             echo,
             reminder,
             yours: echo.map_or_else(Vec::new, |_| common.mail.inbox.latest_ends(&cx.records, peer)),
-            pool: self.hearing.pool_for(&keys.book, peer),
+            pool: self.listening().and_then(|it| it.pool(keys.book.seats().standing())),
             // Its own ledger may show one who is parted nothing amiss, so it is told.
             you_stand: common.seats(peer) && !self.presence.is_parted(peer),
             is_wanted: common.quota.footing() != Footing::Request,

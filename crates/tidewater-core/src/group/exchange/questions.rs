@@ -80,8 +80,8 @@ fn reply(
         {
             Answer::Busy
         }
-        Request::Leaves(summary, firsts) if is_member => {
-            Answer::Leaves(keys.leaves.beyond(&keys.book, summary, *firsts))
+        Request::Leaves(summary) if is_member => {
+            Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
         }
         Request::Places(epoch) if is_member => return mesh::serve_places(cx, common, *epoch, &[]),
         Request::Claims(epoch, prints) if is_member => {
@@ -125,7 +125,7 @@ fn reply(
         },
         // The ledger that names the asker may be on its way.
         Request::Names(_) if common.mesh.is_fetching(cx.view(), &[Topic::Ledger]) => Answer::Busy,
-        Request::Leaves(..)
+        Request::Leaves(_)
         | Request::Places(_)
         | Request::Claims(..)
         | Request::Names(_)

@@ -55,7 +55,7 @@ pub fn inventory(
         state: state(cx, common),
         notices: cx.organisation.summary(),
         bookmark: keys.book.bookmark(cx.me, PersonId::default()),
-        leaves: keys.leaves.summary(&keys.book, salt, true),
+        leaves: keys.leaves.summary(&keys.book, salt),
         head: keys.head.tag(),
         floor: shelves.get(tuning::SHELVES_LISTED - 1).map(|it| it.epoch),
         files: wanted.map(|it| it.label.id()).take(tuning::FILES_LISTED).collect(),

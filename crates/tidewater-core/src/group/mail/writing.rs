@@ -114,7 +114,7 @@ impl News {
     pub fn of(cx: &Context, common: &Common, class: &Class) -> Option<News> {
         let (keys, theirs) = (&common.keys, class.have[0].clone());
         let is_due = keys.book.heads().iter().any(|it| !theirs.bookmark.landmarks.contains(it))
-            || !keys.leaves.beyond(&keys.book, &theirs.leaves, u16::MAX).is_empty()
+            || !keys.leaves.beyond(&keys.book, &theirs.leaves).is_empty()
             || cx.organisation.beyond(&theirs.notices).next().is_some();
         let bookmark = Bookmark { resume: None, start: None, ..theirs.bookmark.clone() };
         is_due.then(|| News { to: class.people.clone(), theirs, bookmark, has_begun: false })
@@ -142,9 +142,8 @@ impl News {
             let is_last = !page.heads.is_empty();
             letter.enclose(&Enclosure::Ledger(page));
             if is_last {
-                let lacking = common
-                    .seats(eldest)
-                    .then(|| leaves.beyond(book, &self.theirs.leaves, u16::MAX));
+                let lacking =
+                    common.seats(eldest).then(|| leaves.beyond(book, &self.theirs.leaves));
                 letter.enclose(&Enclosure::Leaves(lacking.unwrap_or_default()));
                 return true;
             }

@@ -24,11 +24,6 @@ pub trait Topical: Sized {
         false
     }
 
-    /// Whether its answer often meets the `other` too, so that behind a queue they are asked for in turn.
-    fn overlaps(&self, _other: &Self) -> bool {
-        false
-    }
-
     /// Whether one peer's later word of the `other` takes its place.
     fn is_like(&self, other: &Self) -> bool {
         self.topic() == other.topic()
@@ -277,11 +272,9 @@ impl<W: Topical> Asker<W> {
         let (mut free_at, mut patience) = (Instant::default(), lead.want.patience());
         for other in self.leads.iter().filter(|it| it.is_member == lead.is_member) {
             if let State::AskedAt(at) = other.state
-                && (other.want.topic() == lead.want.topic()
-                    || other.want.overlaps(&lead.want) && peers.may_queue())
+                && other.want.topic() == lead.want.topic()
             {
-                (other.peer != lead.peer || other.want.topic() != lead.want.topic())
-                    .then_some(())?;
+                (other.peer != lead.peer).then_some(())?;
                 let is_sound = || !peers.is_mute(lead.peer, at);
                 let is_nearer = || peers.is_abroad(other.peer) && !peers.is_abroad(lead.peer);
                 if lead.want.is_pressing()

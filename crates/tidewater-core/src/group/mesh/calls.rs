@@ -48,13 +48,9 @@ impl Calls {
             let sign_at = |&it: &PersonId| ring.sign_at(cx, it).max(link::knocked_at(cx, it));
             let last = ring.others().iter().filter_map(sign_at).max();
             let last = last.unwrap_or(self.check_at.map_or(cx.now, |_| Instant::default()));
-            // While others are heard, one knock that is late or lost is the likelier cause, in each of a node's groups.
-            let laps = 1 + u32::from(link::company_at(cx) > Some(last + tuning::LONGEST_HUSH / 2));
-            let longest = tuning::LONGEST_HUSH * laps + link::shared_queue(cx) / 2;
-            let is_hushed = last + longest <= cx.now;
-            self.check_at = Some(if is_hushed { cx.now } else { last } + longest);
-            // Behind a queue knocks are thinned out, so their lack says nothing.
-            return is_hushed && !(link::is_braked(cx));
+            let is_hushed = last + tuning::LONGEST_HUSH <= cx.now;
+            self.check_at = Some(if is_hushed { cx.now } else { last } + tuning::LONGEST_HUSH);
+            return is_hushed;
         }
         false
     }

@@ -116,9 +116,7 @@ impl Census {
             self.lot_at =
                 cx.now + if is_troubled { tuning::BUSY_ROUND } else { tuning::RESTLESS_ROUND };
             // Where much is lost by chance, a check would part one place into many.
-            // So would one behind a queue on the air that all share, which it would add to.
-            let is_blurred = link::is_noisy(cx) || link::is_braked(cx) && !is_troubled;
-            if cx.rng.random_ratio(1, odds) && !is_blurred {
+            if cx.rng.random_ratio(1, odds) && !link::is_noisy(cx) {
                 self.note(Occasion::Check);
             }
         }
@@ -145,15 +143,10 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     let Some((survey, _)) = census.survey.as_mut().filter(|it| it.0.due_at <= cx.now) else {
         return;
     };
-    let is_dear = places.count() > tuning::COMPANY && (mesh.is_in_use || survey.has_met_queue());
-    if mesh.is_in_use || is_dear {
+    if mesh.is_in_use {
         survey.set_pace(pace(cx, false));
     }
-    is_dear.then(|| survey.skimp());
     let people = survey.step(cx.now, cx.view().trips(1), &mut cx.rng);
-    let abroad = people.iter().filter(|&&it| is_dear && !places.are_together(cx.me, it)).count();
-    let gap = (tuning::SURVEY_GAPS.0 * places.count() as u32).min(tuning::SURVEY_GAPS.1);
-    survey.due_at = survey.due_at.max(cx.now + gap * abroad as u32);
     people.iter().for_each(|&person| link::knock(cx, *id, person));
     let Some((survey, stage)) = census.survey.take_if(|_| people.is_empty()) else { return };
     census.occasion = None;
@@ -191,12 +184,7 @@ fn begin(
     let turn = (has_room && (is_calm || !*is_in_use || places.digest().serials == 0))
         .then(|| turn(cx, places, head))
         .flatten();
-    // Each claim moves trunks, so in traffic many places take their turns one by one.
-    let is_busy = *is_in_use && places.count() > tuning::FEW && is_open(cx, places);
-    let before = || (0..places.of(cx.me).unwrap_or(0)).filter(|&it| places.is_orphan(it)).count();
-    let line =
-        || tuning::SURVEY_TURN.at(Duration::ZERO) * if is_busy { before() as u32 } else { 0 };
-    census.turn_at = turn.map(|wait| census.turn_at.unwrap_or_else(|| cx.now + wait + line()));
+    census.turn_at = turn.map(|wait| census.turn_at.unwrap_or(cx.now + wait));
     let turn = census.turn_at.take_if(|at| *at <= cx.now).map(|_| Occasion::Orphan);
     let mut survey = Survey::new(cx.now, pace(cx, false));
     match census.occasion.take().max(turn).filter(|_| {
@@ -292,7 +280,7 @@ fn turn(cx: &Context, places: &Places, head: &Epoch) -> Option<Duration> {
     let (me, home, author) = (cx.me, places.around(cx.me), head.header.author);
     (is_open(cx, places) || places.count() > 2 && head.roster.len() >= tuning::FEWEST_CHARTED)
         .then_some(())?;
-    places.of(me).filter(|&it| it < tuning::MOST_PLACES_CHARTED && places.is_orphan(it))?;
+    places.of(me).filter(|&it| it < tuning::MOST_PLACES_MEASURED && places.is_orphan(it))?;
     let is_blank = places.digest().serials == 0 && is_open(cx, places);
     // Whoever has invited a crowd is the first to know of it.
     let rank = home.iter().position(|&it| it == me)? + usize::from(is_blank);
@@ -319,13 +307,6 @@ fn chart(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> (
     let mut abroad = Vec::from_iter((0..places.count()).filter(|&it| Some(it) != places.of(me)));
     abroad.sort_by_key(|&place| Reverse(places.members(place).len()));
     let mut most = tuning::MOST_PLACES_MEASURED;
-    // Among many, a claim has room for few ways, and the nearest would only join neighbours into islands.
-    // But the senior place of each island, of whatever size, has all its own seniors outside.
-    if let Some(home) = places.of(me).filter(|&it| places.is_orphan(it) && !is_open(cx, places))
-        && places.count() > tuning::MOST_TRIPS
-    {
-        abroad.retain(|&it| it < home.max(tuning::FEW));
-    }
     // A new trunk would lead to one of the nearest.
     if let Some(home) = places.of(me).filter(|&it| !places.is_orphan(it)) {
         abroad.sort_by_key(|&it| {
@@ -347,8 +328,7 @@ fn chart(cx: &mut Context, places: &Places, is_whole: bool, is_quiet: bool) -> (
             // The two may be one, which a split has parted.
             survey.add(members.clone().sample(&mut cx.rng, tuning::FEW));
         }
-        let many = if is_quiet { tuning::MOST_TRIPS } else { tuning::FEW };
-        let count = if places.count() > many { 1 } else { 2 };
+        let count = if places.count() > tuning::MOST_TRIPS { 1 } else { 2 };
         let echoes = match is_quiet {
             _ if link::is_routed(cx) => 1,
             true => knocks.div_ceil(count),

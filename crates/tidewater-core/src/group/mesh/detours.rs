@@ -41,8 +41,6 @@ pub struct Detours {
     turn: usize,
     /// Those of whom it has asked. For anyone else it does not rest long.
     asked: BTreeSet<PersonId>,
-    /// Those abroad for whom an item was held in vain. They will have to fetch, and their place does so once.
-    lapsed: BTreeSet<PersonId>,
     /// What others have asked of this node, and when.
     questions: BTreeMap<PersonId, (Vec<PersonId>, Instant)>,
 }
@@ -150,10 +148,8 @@ impl Detours {
             due.extend(new.into_iter().map(|copy| (parcel.clone(), copy)));
         }
         held.retain(|it| {
-            let is_alive = now - it.since < tuning::PUSH_LIFE / if it.is_sent { 1 } else { 2 };
-            let missed = it.copies.iter().map(|it| it.to).take_while(|_| !is_alive && !it.is_sent);
-            self.lapsed.extend(missed.filter(|&it| places.are_joined(cx.me, it)));
-            is_alive && !it.copies.is_empty()
+            !it.copies.is_empty()
+                && now - it.since < tuning::PUSH_LIFE / if it.is_sent { 1 } else { 2 }
         });
         self.due_at =
             held.last().map(|it| now + pause(cx, it.copies[0].to).max((now - it.since) / 4));
@@ -274,15 +270,11 @@ impl Detours {
     pub fn on_sign(&mut self, person: PersonId) {
         self.helpers.remove(&person);
         self.asked.remove(&person);
-        if self.lapsed.remove(&person) {
-            self.on_restarted(person);
-        }
     }
 
     /// Forgets those who have left.
     pub fn on_members(&mut self, is_member: impl Fn(PersonId) -> bool) {
         self.asked.retain(|&it| is_member(it));
-        self.lapsed.retain(|&it| is_member(it));
         self.helpers.retain(|&reader, helper| is_member(reader) && is_member(*helper));
     }
 }

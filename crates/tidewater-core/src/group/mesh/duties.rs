@@ -3,9 +3,6 @@
 //! A late ack is more often a loss or a queue than a dead relay, and a second relay would send its
 //! whole range a second copy. So the relay and a few *standbys* are knocked at, and the duty moves
 //! only if a standby answers and the relay does not.
-//!
-//! That takes five round trips. On a brisk way, a relay who alone is late is *covered* at once: one
-//! of its readers is given the duty too, and does it unless the item has come by then.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -15,7 +12,7 @@ use super::{link, places::Places, push::Copy, ring::Ring};
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
-    seam::{Parcel, View},
+    seam::Parcel,
     time::Instant,
     tuning,
 };
@@ -27,7 +24,6 @@ struct Job {
     copy: Copy,
     begun_at: Instant,
     doubt: Option<Doubt>,
-    is_covered: bool,
 }
 
 /// A duty whose relay is silent, though a standby answers.
@@ -94,8 +90,7 @@ impl Duties {
     /// A relay has pushed an item back, with those of its duty whom it does not hear.
     pub fn take_back(&mut self, parcel: &Parcel, relay: PersonId) {
         // Only once, or two who hear nobody else would pass it to and fro.
-        let is_its = |it: &Copy| it.to == relay || it.readers.contains(&relay);
-        let at = self.jobs.iter().position(|it| it.parcel.id == parcel.id && is_its(&it.copy));
+        let at = self.jobs.iter().position(|it| (it.parcel.id, it.copy.to) == (parcel.id, relay));
         let served = self.served.iter_mut().find(|it| it.id == parcel.id && !it.is_taken_back);
         if let Some((job, served)) = at.and_then(|at| self.jobs.remove(at)).zip(served) {
             served.is_taken_back = true;
@@ -110,7 +105,7 @@ impl Duties {
         self.last_job += 1;
         self.jobs.truncate(tuning::MOST_OPEN_DUTIES - 1);
         let (id, parcel) = (self.last_job, parcel.clone());
-        self.jobs.push_front(Job { id, parcel, copy, begun_at, doubt: None, is_covered: false });
+        self.jobs.push_front(Job { id, parcel, copy, begun_at, doubt: None });
         id
     }
 
@@ -123,23 +118,6 @@ impl Duties {
         }
     }
 
-    /// The copies that cover the duties which have come into doubt.
-    pub fn cover(&mut self, cx: &Context, places: &Places) -> Vec<(Arc<Parcel>, Copy)> {
-        let cover = |Job { parcel, copy, doubt, is_covered, .. }: &mut Job| {
-            let doubt =
-                doubt.as_mut().filter(|it| !it.is_lost && !std::mem::replace(is_covered, true))?;
-            (link::is_alone_late(cx, copy.to) && places.are_together(cx.me, copy.to))
-                .then_some(())?;
-            // One who is up needs no handshake.
-            let near = copy.readers.iter().filter(|&&it| places.are_together(cx.me, it));
-            let &to = near.min_by_key(|&&it| cx.view().reach(it))?;
-            // Its twin may yet be acknowledged.
-            doubt.due_at = cx.now + link::timeout(cx, copy.to);
-            Some((parcel.clone(), Copy::among(to, copy.readers.iter().copied())))
-        };
-        self.jobs.iter_mut().filter_map(cover).collect()
-    }
-
     /// Looks into the doubts that are due.
     pub fn poll(
         &mut self,
@@ -148,7 +126,7 @@ impl Duties {
         (places, ring): (&Places, &Ring),
     ) -> Vec<Failure> {
         let (now, mut moved, mut knocked) = (cx.now, Vec::new(), Vec::new());
-        self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot, .. }| {
+        self.jobs.retain_mut(|Job { id, parcel, copy, begun_at, doubt: slot }| {
             let is_alive = now - *begun_at < tuning::PUSH_LIFE;
             let Some(doubt) = slot.as_mut().filter(|it| it.due_at <= now && is_alive) else {
                 return is_alive;
@@ -196,9 +174,7 @@ impl Duties {
                 let mut people = vec![copy.to; usize::from(link::tries(cx) / 2).clamp(2, 6)];
                 people.truncate(if is_dear { people.len() / 2 } else { people.len() });
                 people.extend(next);
-                // Its whole region may be cut off, and the more wait behind that, the more a knock is worth.
-                let worth = (copy.readers.len() / tuning::FEW).min(2 * tuning::STANDBYS);
-                let count = if is_dear { worth.max(count / 4) } else { count };
+                let count = if is_dear { count / 4 } else { count };
                 people.extend(copy.readers.iter().copied().sample(&mut cx.rng, count));
                 people.into_iter().for_each(|person| link::try_knock(cx, group, person));
                 knocked.push(copy.to);

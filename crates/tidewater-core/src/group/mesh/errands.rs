@@ -1,6 +1,6 @@
 //! Reaching the people whom the state names: those who must answer, and those with open accounts.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -38,9 +38,11 @@ pub fn ask_around(
     let mut near = ring.heap(cx, places, |_| true);
     near.truncate(1);
     near.extend(ring.partners.iter().chain(&ring.bridges));
-    if common.mesh.is_large() {
-        near.extend(further(cx, common, hellos.listening(), &near));
-    }
+    // A small place has too few to ask.
+    let more = ring.others().iter().filter(|it| !near.contains(it) && !ring.is_absent(cx, **it));
+    let more = Vec::from_iter(more.take(tuning::LISTEN_PEERS.saturating_sub(ring.partners.len())));
+    near.extend(more);
+    near.extend(hellos.listening().map(|it| overdue(cx, common, it)).unwrap_or_default());
     let everyone = if common.mesh.is_large() { &near } else { ring.others() };
     let owed = hellos.listening().into_iter().flat_map(|it| it.owed());
     let mut asked: Vec<_> =
@@ -49,11 +51,7 @@ pub fn ask_around(
     asked.extend(near.iter().filter(|_| needs_answers && !is_waiting).choose(&mut cx.rng));
     asked.extend(hellos.presence.doubted().choose(&mut cx.rng));
     // A claim runs out unless it is repeated.
-    let claimants = || common.keys.claims.all().map(|(member, _)| member);
-    let is_fresh_word =
-        |it| common.mesh.gossip.greeted_at(it).is_some_and(|at| cx.now - at < tuning::STORM_REST);
-    let can_wait = common.mesh.is_jammed && claimants().any(is_fresh_word);
-    asked.extend(claimants().filter(|_| !can_wait).choose(&mut cx.rng));
+    asked.extend(common.keys.claims.all().map(|(member, _)| member).choose(&mut cx.rng));
     asked.extend(stand_ins);
     asked.sort_unstable();
     asked.dedup();
@@ -64,16 +62,6 @@ pub fn ask_around(
             && common.knows(it)
     };
     let mut unreached = Vec::from_iter(asked.iter().copied().filter(is_unreached));
-    // Where much is lost it takes minutes to use up the tries of dozens behind a cut, so a few are sought sooner.
-    let is_overdue = hellos.listening().is_some_and(|it| it.waited() > tuning::LISTEN_LIMITS.0);
-    let is_unmet = |it: &PersonId| {
-        net.reach(*it) != Reach::Up
-            && !is_unreached(it)
-            && link::is_calm(cx, *it)
-            && common.doubt.as_ref().is_some_and(|doubt| doubt.awaits(*it))
-    };
-    let count = if is_overdue { 2 * tuning::TRIED_GUIDES } else { 0 };
-    unreached.extend(asked.iter().copied().filter(is_unmet).take(count));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     let wait = keep_to_window(cx, common, hellos, &mut asked);
@@ -107,15 +95,10 @@ fn keep_to_window(
     let is_calm = cx.transport.yields_until().is_none() && link::is_calm(cx, cx.me);
     let is_dear = |it: PersonId| hellos.awaits(it) && !(is_calm && places.are_together(cx.me, it));
     let is_busy = |&it: &PersonId| {
-        hellos.awaits(it)
-            && link::has_frame_for(cx, it, |it| it.is_hello)
-            && net.reach(it) < Reach::Suspect
+        hellos.awaits(it) && link::has_frame_for(cx, it, |_| true) && net.reach(it) < Reach::Suspect
     };
     let busy = Vec::from_iter(ring.others().iter().copied().filter(is_busy));
-    // A doubt has hundreds to ask, and among many places few of those at a time are behind any one link.
-    let is_spread = common.is_in_doubt() && common.mesh.is_widespread();
-    let least = if is_spread { tuning::ASKED_AT_ONCE } else { tuning::LISTENED_AT_ONCE };
-    let room = (least + common.mesh.prompt_answers)
+    let room = (tuning::LISTENED_AT_ONCE + common.mesh.prompt_answers)
         .saturating_sub(busy.iter().filter(|&&it| is_dear(it)).count());
     let dear =
         Vec::from_iter(asked.extract_if(.., |it| is_dear(*it) && net.reach(*it) < Reach::Down));
@@ -126,65 +109,53 @@ fn keep_to_window(
         (tuning::ASKED_AT_ONCE + common.mesh.prompt_answers).saturating_sub(busy.len());
     asked.extend(cheap.iter().take(cheap_room));
     let has_more = dear.len() > room || cheap.len() > cheap_room;
-    // Those who have been found go before those who may be out of reach.
-    let (found, rest): (Vec<_>, Vec<_>) =
-        dear.into_iter().partition(|&it| net.reach(it) == Reach::Up && common.is_in_doubt());
-    let left = room.saturating_sub(found.len());
-    asked.extend(found.into_iter().sample(&mut cx.rng, room));
-    asked.extend(rest.into_iter().sample(&mut cx.rng, left));
+    asked.extend(dear.into_iter().sample(&mut cx.rng, room));
     if has_more { pause / 2 } else { tuning::RESTLESS_ROUND }
 }
 
 /// A peer has answered the listening. Each prompt answer makes room for one more question at a time, so a
 /// node that has to hear hundreds soon fills its link. Late ones take that back.
 pub fn on_answered(cx: &Context, mesh: &mut Mesh, peer: PersonId) {
-    let limit = tuning::PROMPT_ANSWER.max(3 * link::pace_at_home(cx, 0).1);
-    let is_prompt = mesh.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < limit);
-    let is_unlucky = link::is_lossy(cx) && link::is_calm(cx, peer) && link::is_calm(cx, cx.me);
-    mesh.prompt_answers = match is_prompt || is_unlucky {
+    let is_prompt =
+        mesh.gossip.greeted_at(peer).is_some_and(|at| cx.now - at < tuning::PROMPT_ANSWER);
+    mesh.prompt_answers = match is_prompt {
         true => (mesh.prompt_answers + 1).min(2 * tuning::ASKED_AT_ONCE),
         false => mesh.prompt_answers * 3 / 4,
     };
 }
 
-/// Whom a member of a large group asks besides its neighbours, who are `near`. If whole places have started
-/// together, each would dial abroad. So that is left to whoever has met someone sure there, and its pool serves the rest.
-fn further(
-    cx: &Context,
-    common: &Common,
-    listening: Option<&Listening>,
-    near: &[PersonId],
-) -> Vec<PersonId> {
+/// Whom to ask for those who are overdue. If a whole place has started together, its first few members
+/// hear from abroad, and then are sure enough for the rest.
+fn overdue(cx: &Context, common: &Common, listening: &Listening) -> Vec<PersonId> {
+    let (Mesh { places, ring, .. }, mut overdue) = (&common.mesh, listening.overdue().to_vec());
+    let is_abroad = |it: &PersonId| !places.are_together(cx.me, *it);
+    match envoys(cx, common, listening) {
+        Some(envoys) if envoys.contains(&cx.me) => {
+            let abroad = ring
+                .others()
+                .iter()
+                .copied()
+                .filter(|it| is_abroad(it) && !ring.is_absent(cx, *it));
+            overdue.extend(abroad.take(tuning::LISTEN_PEERS));
+        }
+        Some(envoys) => {
+            overdue.retain(|it| !is_abroad(it));
+            overdue.extend(envoys);
+        }
+        None => {}
+    }
+    overdue
+}
+
+/// Those first few, once the nearest have had time to answer, and until they have had too long.
+fn envoys(cx: &Context, common: &Common, listening: &Listening) -> Option<Vec<PersonId>> {
     let Mesh { places, ring, .. } = &common.mesh;
-    let is_home = |it: &PersonId| !places.are_joined(cx.me, *it) || ring.is_lonely;
-    let is_fit = |it: &PersonId| *it != cx.me && !near.contains(it) && !ring.is_absent(cx, *it);
-    let count = tuning::LISTEN_PEERS.saturating_sub(ring.partners.len());
-    let Some(listening) = listening else {
-        return places.outwards(cx.me).filter(is_fit).take(count).collect();
-    };
-    let at_home = ring.others().iter().copied().filter(is_home);
-    let mut people = Vec::from_iter(at_home.filter(is_fit).take(count));
-    let (sure, fellows): (Vec<_>, Vec<_>) =
-        listening.voices().partition(|it| it.1 || listening.is_newcomer);
-    // Nobody else accounts for a place that is gone.
-    let is_mine = |it: &&PersonId| {
-        is_home(it)
-            || fellows.is_empty()
-            || listening.has_answered(**it)
-            || ring.missing.contains(it)
-    };
-    people.extend(listening.overdue().iter().filter(is_mine));
-    if listening.has_sample() || common.is_in_doubt() {
-        return people;
-    }
-    if fellows.is_empty() && !sure.is_empty() {
-        let asked = BTreeSet::from_iter(near.iter().chain(&people)).len();
-        let count = tuning::LISTEN_PEERS.saturating_sub(asked);
-        people.extend(places.outwards(cx.me).filter(is_fit).filter(|it| !is_home(it)).take(count));
-    } else if let Some(&(bridge, _)) = sure.iter().find(|it| ring.bridges.contains(&it.0)) {
-        people.extend(places.outwards(bridge).filter(is_fit).take(tuning::LISTEN_PEERS - 1));
-    }
-    people
+    let there = places.around(cx.me).iter().copied().filter(|&it| !ring.is_absent(cx, it));
+    let is_time =
+        (tuning::RESTLESS_ROUND..tuning::LISTEN_LIMITS.1 * 3 / 4).contains(&listening.waited());
+    let is_crowd = common.mesh.is_large() && places.count() > 1 && !listening.is_newcomer;
+    (is_time && is_crowd && !common.is_in_doubt())
+        .then(|| there.take(tuning::LISTEN_PEERS).collect())
 }
 
 /// A node in doubt has to reach even those whom only one member hears. The head has probably found
@@ -243,14 +214,15 @@ pub fn is_pooled(cx: &Context, common: &Common, hellos: &Hellos, peer: PersonId)
     let is_heard = |it: &Listening| {
         it.awaits(peer)
             && it.has_answered(peer)
+            && envoys(cx, common, it).is_none_or(|it| !it.contains(&peer))
             && !it.overdue().iter().chain(it.owed()).any(|&it| it == peer)
     };
     let is_parent =
         || ring.head.is_some() && ring.heap(cx, places, |_| true).first() == Some(&peer);
     common.mesh.is_large()
         && hellos.listening().is_some_and(is_heard)
-        && (hellos.listening().is_some_and(Listening::has_sample)
-            || !ring.bridges.contains(&peer) && !is_parent())
+        && !ring.bridges.contains(&peer)
+        && !is_parent()
 }
 
 /// A question is repeated until it arrives, so one who is slow is not asked in every round. Only a
@@ -323,8 +295,7 @@ pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<Per
     if !common.seats(cx.me) {
         members.sort_by_cached_key(|&it| {
             let shared = Reverse(common.mail.archive.total_for(it).count);
-            let nearness = (!link::is_at_home(cx, it), net.reach(it), link::timeout(cx, it));
-            (net.reach(it) >= Reach::Suspect, shared, nearness)
+            (net.reach(it) >= Reach::Suspect, shared, net.reach(it), link::timeout(cx, it))
         });
         members.truncate(tuning::SUCCESSORS);
         return members;
@@ -339,9 +310,7 @@ pub fn own_accounts(cx: &Context, common: &Common, open: &[PersonId]) -> Vec<Per
         (place(it) + members.len() - place(&cx.me)) % members.len() < tuning::SUCCESSORS
     };
     let mesh = &common.mesh;
-    // Its own place has probably seen to it, so a link that is needed is left alone.
-    let is_senior = !mesh.is_widespread()
-        || mesh.places.of(cx.me) < Some(tuning::COMPANY) && !mesh.pulse.is_recovering(cx.now);
-    let is_near = |it: &&PersonId| is_senior || link::is_at_home(cx, **it);
+    let is_senior = !mesh.is_widespread() || mesh.places.of(cx.me) < Some(tuning::COMPANY);
+    let is_near = |it: &&PersonId| is_senior || link::is_routed(cx) && !net.is_abroad(**it);
     open.iter().filter(is_near).filter(is_next).copied().collect()
 }

@@ -111,8 +111,7 @@ impl Finding {
         trips.sort_by(|a, b| {
             survey.routers(a.1).cmp(&survey.routers(b.1)).then(a.0.total_cmp(&b.0))
         });
-        let told = (tuning::MOST_TRIPS.pow(2) / places.count())
-            .clamp(tuning::FEWEST_TRIPS, tuning::MOST_TRIPS);
+        let told = (tuning::MOST_TRIPS.pow(2) / places.count()).min(tuning::MOST_TRIPS);
         let trip = |(time, it): (Option<f32>, PersonId)| {
             let time = time.map(|it| (it / TRIP_UNIT.as_secs_f32()) as u16);
             (it, Trip { to: 0, check: places.check(it), routers: survey.routers(it), time })

@@ -2,7 +2,7 @@
 //!
 //! When a crowd is invited, each member would fetch the first leaf of every other. That is more than
 //! minutes of chat, and only saves a reader one request for a key. So once a large group is in use,
-//! first leaves are left out of what members compare and ask for. They are fetched seldom, and from abroad by the page.
+//! first leaves are left out of what members compare, and are fetched seldom.
 
 use std::cell::Cell;
 
@@ -48,7 +48,10 @@ impl Leaves {
             return count;
         }
         let held = standing.iter().filter(|&&it| leaves.get(it).is_some());
-        let first = held.clone().filter_map(|&it| leaves.get(it)).filter(|it| it.is_first());
+        let first = held
+            .clone()
+            .filter_map(|&it| leaves.get(it))
+            .filter(|it| (it.serial, it.revision) == (0, 0));
         let refreshes = leaves.refreshes(book).wrapping_sub(first.count() as u32);
         let count = Count { refreshes, missing: standing.len() - held.count() };
         self.count.set(Some((state, count)));
@@ -74,14 +77,8 @@ pub fn put_off_refetch(cx: &Context, Common { keys, mesh, .. }: &mut Common) -> 
     None
 }
 
-/// How many first leaves may come with the refreshed ones that are asked of a peer.
-pub fn firsts(cx: &Context, common: &Common, peer: PersonId) -> u16 {
-    let is_refetch = common.is_in_doubt() && common.mesh.places.are_together(cx.me, peer);
-    if is_eager(common) || is_refetch { u16::MAX } else { 0 }
-}
-
-/// How many to fetch from this peer though nobody waits for them, if it is time for that.
-pub fn take_turn(cx: &mut Context, common: &mut Common, peer: PersonId) -> Option<u16> {
+/// Whether to fetch first leaves from this peer now, though nobody waits for them.
+pub fn is_turn(cx: &mut Context, common: &mut Common, peer: PersonId) -> bool {
     let Common { keys, mesh, .. } = common;
     let missing = mesh.leaves.count(keys).missing;
     let bytes = missing * tuning::LEAF_BYTES + 3 * mesh.ring.others().len();
@@ -90,9 +87,7 @@ pub fn take_turn(cx: &mut Context, common: &mut Common, peer: PersonId) -> Optio
         + tuning::IDLE_ROUND
         + std::time::Duration::from_secs_f32(2.0 * span * cx.rng.random::<f32>());
     let is_due = *mesh.leaves.turn_at.get_or_insert(next_at) <= cx.now;
-    let has_room = link::is_calm(cx, peer) && !mesh.pulse.was_troubled(cx.now);
-    (is_due && missing > 0 && has_room).then_some(())?;
-    let is_near = mesh.places.are_together(cx.me, peer);
-    mesh.leaves.turn_at = (!is_near).then(|| cx.now + tuning::IDLE_ROUND);
-    Some(if is_near { u16::MAX } else { tuning::RANGE as u16 })
+    let is_turn = is_due && missing > 0 && link::is_calm(cx, peer);
+    mesh.leaves.turn_at = mesh.leaves.turn_at.filter(|_| !is_turn);
+    is_turn
 }

@@ -41,19 +41,6 @@ pub fn is_routed(cx: &Context) -> bool {
     cx.transport.net.ways().places.is_routed
 }
 
-/// Whether a subnet or some group's map has a peer in this node's place.
-pub fn is_at_home(cx: &Context, peer: PersonId) -> bool {
-    let net = &cx.transport.net;
-    let subnet = |it| Some(super::sites::subnet(cx, it));
-    match is_routed(cx) {
-        true => {
-            let theirs = crate::seam::View::listed_at(&cx.view(), peer).and_then(subnet);
-            cx.own.profile().whereabouts.addresses.iter().any(|&it| subnet(it) == theirs)
-        }
-        false => net.is_labelled_home(peer),
-    }
-}
-
 /// When anything last came from a peer with no relay between.
 pub fn met_at(cx: &Context, peer: PersonId) -> Option<Instant> {
     cx.transport.net.met_at(peer)
@@ -64,11 +51,6 @@ pub fn knocked_at(cx: &Context, peer: PersonId) -> Option<Instant> {
     cx.transport.net.knocked_at(peer)
 }
 
-/// The latest time since which datagrams have come from several, of any group or none.
-pub fn company_at(cx: &Context) -> Option<Instant> {
-    cx.transport.net.company_at()
-}
-
 /// The datagrams in a row that a peer must miss before that is more than chance.
 pub fn tries(cx: &Context) -> u8 {
     cx.transport.net.ways().luck.tries()
@@ -77,16 +59,6 @@ pub fn tries(cx: &Context) -> u8 {
 /// Whether much is lost by chance.
 pub fn is_lossy(cx: &Context) -> bool {
     cx.transport.net.ways().luck.calm_losses > 0.5
-}
-
-/// When the latest datagram left that anyone has answered.
-pub fn proven_at(cx: &Context) -> Instant {
-    cx.transport.net.ways().proven_at
-}
-
-/// The queue that may stand on shared air with no sign of it yet.
-pub fn shared_queue(cx: &Context) -> Duration {
-    cx.transport.net.ways().shared_queue(cx.now)
 }
 
 /// How long an answer from this peer may take now.
@@ -100,20 +72,14 @@ pub fn echo_wait(cx: &Context, peer: PersonId) -> Duration {
     timeout(cx, peer).min(3 * usual).max(crate::tuning::ECHO_WAITS.0)
 }
 
-/// Whether a queue surely stands on the way to a peer, or for processors. A cut or a longer route often passes for a lesser one.
+/// Whether a queue surely stands on the way to a peer. A cut or a longer route often passes for a lesser one.
 pub fn is_jammed(cx: &Context, peer: PersonId) -> bool {
-    let ways = cx.transport.net.ways();
-    ways.is_jammed(cx.now, cx.transport.net.lane(peer)) || ways.stall.is_grave(cx.now)
+    cx.transport.net.ways().is_jammed(cx.now, cx.transport.net.lane(peer))
 }
 
 /// Whether no queue stands on the way to a peer.
 pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
-}
-
-/// Whether acks from those at home have lately met a queue.
-pub fn is_braked(cx: &Context) -> bool {
-    cx.transport.net.ways().is_congested(cx.now, crate::net::Place::Home)
 }
 
 /// Whether a queue stands on the way to some who are said to be at home, and not to the others.
@@ -122,14 +88,10 @@ pub fn has_strays(cx: &Context) -> bool {
     !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
 }
 
-/// Whether each node seems to have a radio of its own.
+/// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
 pub fn has_own_air(cx: &Context) -> bool {
-    cx.transport.net.ways().has_own_air()
-}
-
-/// Whether a peer's first miss is a sign that it is gone.
-pub fn is_alone_late(cx: &Context, peer: PersonId) -> bool {
-    cx.transport.net.ways().is_miss_telling(cx.now, cx.transport.net.lane(peer))
+    let is_in_cell = is_routed(cx) || cx.transport.surroundings.site.is_some();
+    !is_in_cell && cx.transport.net.ways().path(crate::net::Place::Home).is_long()
 }
 
 /// Whether this node has air of its own, where a fifth of all first tries fail by chance.
@@ -141,16 +103,6 @@ pub fn is_noisy(cx: &Context) -> bool {
 pub fn backlog(cx: &Context) -> Duration {
     let (net, class) = (&cx.transport.net, crate::net::Class::Live);
     net.wait_in(class).max(2 * net.waited_in(cx.now, class))
-}
-
-/// The part of that which is for its bytes alone.
-pub fn queued(cx: &Context) -> Duration {
-    cx.transport.net.wait_in(crate::net::Class::Live)
-}
-
-/// The longest queue that has lately stood at home.
-pub fn queue_at_home(cx: &Context) -> Duration {
-    cx.transport.net.ways().path(crate::net::Place::Home).peak(cx.now)
 }
 
 /// How long so many bytes take to leave for someone at home, and the least round trip there.
@@ -203,10 +155,7 @@ pub fn pardon(cx: &mut Context, peer: PersonId) {
 pub fn set_places(cx: &mut Context, places: &Places) {
     let all = Vec::from_iter((0..places.count()).map(|place| places.members(place)));
     let size = all.iter().map(|members| members.len()).sum();
-    // A joiner is a place of its own until it is sorted, and would take its neighbours to be abroad.
-    let is_sorted = places.label(cx.me) != Default::default()
-        || places.around(cx.me).len() > crate::tuning::FEW;
-    for members in all.into_iter().filter(|_| places.digest().serials > 0 && is_sorted) {
+    for members in all.into_iter().filter(|_| places.digest().serials > 0) {
         let senior = members.first().filter(|_| !members.contains(&cx.me));
         let name = senior.map(|it| u16::from_le_bytes([it.0[0], it.0[1]]));
         members.iter().for_each(|&it| cx.transport.net.relabel(it, size, name));
@@ -271,11 +220,8 @@ impl Peers for Transport {
 
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
         let net = &self.net;
-        let wait = net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into();
-        // The link repeats a request and its answer. Behind a queue a second would only follow those.
-        let is_coming = net.reach(peer) == Reach::Up && !self.is_calm(peer);
         asked_at.max(net.fed_at(peer).unwrap_or_default())
             + net.time_to_send(net.lane(peer), crate::net::Class::Request, 0)
-            + wait.max(crate::tuning::SOLE_ANSWER.1 * is_coming.into())
+            + net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into()
     }
 }

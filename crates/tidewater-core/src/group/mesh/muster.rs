@@ -130,7 +130,6 @@ impl Muster {
 /// Takes the next step, if one is due.
 pub fn poll(cx: &mut Context, common: &mut Common) {
     let (now, head) = (cx.now, common.keys.head.tag());
-    let is_out = common.mesh.is_large() && !common.seats(cx.me);
     widen(cx, &mut common.mesh);
     let Mesh { muster, ring, sweep, gossip, .. } = &mut common.mesh;
     if muster.head.0 != head {
@@ -156,8 +155,8 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     let misses_many = muster.is_expecting || is_unexplained && 4 * ring.missing.len() > others;
     let patience = || now + tuning::BUSY_ROUND.mul_f32(0.5 + cx.rng.random::<f32>() / 2.0);
     muster.impatient_at = misses_many.then(|| muster.impatient_at.unwrap_or_else(patience));
-    // The ring of so few takes in everyone. And nobody would heed the list of one who is out.
-    if others <= tuning::COMPANY || is_out {
+    // The ring of so few takes in everyone.
+    if others <= tuning::COMPANY {
         (muster.call, muster.due, muster.impatient_at) = Default::default();
     }
     if muster.step_at().is_some_and(|at| at <= now) {
@@ -222,16 +221,6 @@ fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
 }
 
 impl Call {
-    /// How many of its people this pass takes in.
-    fn width(&self) -> usize {
-        match (self.stage, self.passes) {
-            (Stage::Seniors, 0) => 1,
-            (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::COMPANY,
-            (Stage::Company, 1) => tuning::CHECKED_SAMPLE,
-            _ => usize::MAX,
-        }
-    }
-
     fn new(
         cx: &mut Context,
         Mesh { places, ring, gossip, muster, .. }: &Mesh,
@@ -300,7 +289,12 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         common.mesh.muster.is_expecting |= passed >= tuning::FEW;
         return conclude(cx, common, Vec::new());
     }
-    let width = call.width();
+    let width = match (call.stage, call.passes) {
+        (Stage::Seniors, 0) => 1,
+        (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::COMPANY,
+        (Stage::Company, 1) => tuning::CHECKED_SAMPLE,
+        _ => usize::MAX,
+    };
     let left = call.people.iter().copied().enumerate().take(width).skip(call.next);
     let mut left = left.filter(|it| !is_heard(cx, it.1));
     let batch = Vec::from_iter(left.by_ref().take(tuning::FEW));
@@ -308,12 +302,11 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
     if let Some(&(last, person)) = batch.last() {
         let wait = link::echo_wait(cx, person);
         // Behind a queue silence says nothing, so it waits for that to end.
-        let refused =
-            batch.iter().find(|it| link::is_jammed(cx, it.1) || !link::sound(cx, it.1, wait));
-        call.next = refused.map_or(last + 1, |it| it.0);
-        call.due_at = match (refused.is_none(), is_last) {
-            (false, _) if link::is_jammed(cx, person) => now + tuning::RESTLESS_ROUND,
-            (false, _) => now + wait / 2,
+        let is_sent =
+            batch.iter().all(|it| !link::is_jammed(cx, it.1) && link::sound(cx, it.1, wait));
+        call.next = if is_sent { last + 1 } else { call.next };
+        call.due_at = match (is_sent, is_last) {
+            (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
             (true, false) => {
                 now + tuning::SWEEP_GAPS[usize::from(!link::is_calm(cx, person))]
@@ -323,8 +316,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         return Some(call);
     }
     let silent = Vec::from_iter(call.people.iter().copied().filter(|&it| !is_heard(cx, it)));
-    // However much is lost, a pass that adds nobody has left few out. One who is listed by chance ends the
-    // sweep as a heal would, so a group that can afford it makes three.
+    // However much is lost, a pass that adds nobody has left few out.
     let is_whole = width >= call.people.len();
     let is_done = is_whole && std::mem::replace(&mut call.silent, silent.len()) == silent.len();
     (call.passes, call.next) = (call.passes.saturating_add(1), 0);
@@ -335,9 +327,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         _ if silent.len() < 2 || tuning::SPLIT_SHARE * silent.len() <= call.people.len() => {
             return conclude(cx, common, Vec::new());
         }
-        _ if !is_done || call.stage == Stage::All && call.passes < 3 && !mesh.is_large() => {
-            return Some(call);
-        }
+        _ if !is_done => return Some(call),
         Stage::Sample if call.people.len() < ring.others().len() => Stage::All,
         _ => {
             // One who is heard here, and missed on this side, is on the other.

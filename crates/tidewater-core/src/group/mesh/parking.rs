@@ -40,11 +40,6 @@ impl Parking {
         self.parked.iter().map(|&(.., bytes)| tuning::DECODED_BYTE_WEIGHT * bytes as u64).sum()
     }
 
-    /// Whether others wait for any of them.
-    pub fn has_duty(&self) -> bool {
-        self.parked.iter().any(|(_, pushed, _)| !pushed.duty.readers.is_empty())
-    }
-
     /// Whether any push waits for this.
     pub fn needs(&self, need: &Need) -> bool {
         self.parked.iter().any(|(awaited, ..)| awaited == need)

@@ -254,16 +254,6 @@ impl Places {
         self.trunks()?.towards(from, to, is_there)
     }
 
-    /// All members from this one's place outwards, by the trunks that lie between.
-    pub fn outwards(&self, person: PersonId) -> impl Iterator<Item = PersonId> {
-        let (home, count) = (self.of(person), self.count());
-        let order = std::iter::once_with(move || match home.zip(self.trunks()) {
-            Some((home, trunks)) => trunks.outwards(home),
-            None => Vec::from_iter((0..count).map(|it| (it + home.unwrap_or(0)) % count)),
-        });
-        order.flatten().flat_map(|it| self.members(it)).copied()
-    }
-
     /// What a trip to this member has to carry, to count.
     pub fn check(&self, person: PersonId) -> u8 {
         self.members.get(&person).map_or(0, Member::check)

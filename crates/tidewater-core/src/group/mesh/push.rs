@@ -71,10 +71,6 @@ pub fn plan(
     let turn = match parcel.item {
         // It passes all that waits, and each further hop may first have to fetch what it builds on.
         Item::Commit(..) => tuning::LONGEST_TURN + cx.transport.trips(3),
-        // Another relay would use the same air, and need sessions. Copies that wait here share datagrams.
-        _ if link::is_braked(cx) && !link::has_own_air(cx) => {
-            tuning::LONGEST_SEND_WAIT.saturating_sub(2 * link::queued(cx))
-        }
         _ => tuning::LONGEST_TURN.saturating_sub(link::backlog(cx)),
     };
     // Whoever follows this node may hear nobody else.
@@ -206,7 +202,8 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
         if passes_one(first) { &mut passing } else { &mut copies }
             .push(Copy::among(heads[&first], all));
     }
-    copies.extend(pass_by(cx, mesh, passing));
+    // They all take one trunk.
+    copies.extend(fold(passing, 0));
     copies.sort_by_key(|copy| std::cmp::Reverse(copy.readers.len()));
     // Each who is handed them hands them on, which many places can't afford. Routers lead everywhere or nowhere.
     let ways = match places.is_divisible(cx.me) {
@@ -216,26 +213,6 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     };
     copies.iter_mut().take(ways).for_each(|copy| copy.readers.extend(&left));
     (copies, left)
-}
-
-/// Merges the copies for the branches behind a silent place, since they all take one trunk.
-///
-/// Its neighbours may well be cut off with it. So no large branch waits behind another, and the small
-/// ones go first to whoever has been heard last.
-fn pass_by(cx: &Context, mesh: &Mesh, mut branches: Vec<Copy>) -> Vec<Copy> {
-    let all: usize = branches.iter().map(|it| it.readers.len()).sum();
-    let is_large = |it: &mut Copy| it.readers.len() > tuning::FEW.max(all / tuning::FEW);
-    let mut copies = Vec::from_iter(branches.extract_if(.., is_large));
-    let heard_at = |it: &Copy| {
-        let signs = it.readers.iter().chain([&it.to]).filter_map(|&it| mesh.ring.sign_at(cx, it));
-        signs.max()
-    };
-    let half = branches.split_off(branches.len() / 2);
-    for mut half in [half, branches] {
-        half.sort_by_cached_key(|it| std::cmp::Reverse(heard_at(it)));
-        copies.extend(Copy::merged(half));
-    }
-    copies
 }
 
 /// Those to whom this node would send a short item for this roster, as its origin or as a relay.

@@ -19,7 +19,6 @@ use crate::{
 #[derive(Default)]
 pub struct Receipts {
     query_at: Option<Instant>,
-    hurried_at: Instant,
     wait: Duration,
     /// The members who were last asked whom else they hear, and whom they have named.
     guides: BTreeMap<PersonId, Option<Vec<PersonId>>>,
@@ -30,25 +29,9 @@ impl Receipts {
         self.query_at
     }
 
-    fn is_due(&mut self, cx: &Context, has_unsaved: bool) -> bool {
-        if !has_unsaved {
-            (self.query_at, self.guides) = Default::default();
-        } else if self.query_at.is_none() {
-            self.hurry(cx);
-        }
-        // No ack has come since the copies left. If all have spoken at once, questions would only add to that queue.
-        let is_unproven = link::proven_at(cx) < self.hurried_at;
-        let proven_by = self.hurried_at + link::shared_queue(cx);
-        if is_unproven && cx.now < proven_by && self.query_at.is_some_and(|at| at <= cx.now) {
-            self.query_at = Some(proven_by.min(cx.now + self.wait));
-        }
-        self.query_at.is_some_and(|at| at <= cx.now)
-    }
-
     /// Someone has come into reach, or has been sent something new: ask for receipts soon.
     pub fn hurry(&mut self, cx: &Context) {
         self.wait = least_wait(cx);
-        self.hurried_at = if self.query_at.is_none() { cx.now } else { self.hurried_at };
         self.query_at =
             Some(self.query_at.map_or(cx.now + self.wait, |at| at.min(cx.now + self.wait)));
     }
@@ -112,11 +95,15 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     // Where the lot would take minutes, one in reach is not enough: it may never give a receipt.
     let enough = if common.mesh.is_large() { tuning::RECEIPTS_ASKED } else { 1 };
     let Common { id, keys, mail, mesh: Mesh { places, ring, gossip, receipts, .. }, .. } = common;
-    if !receipts.is_due(cx, mail.outbox.has_unsaved()) {
+    if !mail.outbox.has_unsaved() {
+        (receipts.query_at, receipts.guides) = Default::default();
+    } else if receipts.query_at.is_none() {
+        receipts.hurry(cx);
+    }
+    if receipts.query_at.is_none_or(|at| cx.now < at) {
         return;
     }
     let (mut longest, mut is_cut_off) = (tuning::RECEIPT_WAITS.1, ring.is_lonely);
-    let is_braked = link::is_braked(cx);
     let named = Vec::from_iter(receipts.guides.values().flatten().flatten().copied());
     mail.outbox.turn_page(&cx.records, &keys.keyring, cx.now);
     let wanted = mail.outbox.wanted_receipts(cx.now).into_iter();
@@ -160,19 +147,16 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
             if cx.transport.view().reach(holder) == Reach::Down {
                 cx.transport.seek(holder, true);
-            } else if (places.are_joined(cx.me, holder) || is_braked)
-                && waiting >= tuning::RECEIPTS_ASKED - 1
-            {
+            } else if places.are_joined(cx.me, holder) && waiting >= tuning::RECEIPTS_ASKED - 1 {
                 longest = tuning::RECEIPT_WAITS.0;
             } else {
                 let query = epoch.map_or(Talk::Query(run), |it| Talk::QueryShelf(run, it));
                 cx.transport.talk(holder, Class::Live, *id, query);
                 // Until then its copy may be in a queue.
-                let least = (super::settling_time(cx) / 2).min(tuning::RECEIPT_WAITS.0);
-                if receipts.wait >= if is_braked { tuning::RECEIPT_WAITS.1 } else { least } {
+                if receipts.wait >= (super::settling_time(cx) / 2).min(tuning::RECEIPT_WAITS.0) {
                     gossip.tell(holder, cx.now);
                 }
-                longest = if is_braked { longest } else { tuning::RECEIPT_WAITS.0 };
+                longest = tuning::RECEIPT_WAITS.0;
             }
         }
     }
@@ -233,6 +217,5 @@ fn latest(
 fn least_wait(cx: &Context) -> Duration {
     (cx.transport.trips(tuning::RECEIPT_TRIPS).max(2 * link::timeout(cx, cx.me))
         + link::backlog(cx))
-    .max(tuning::RECEIPT_WAITS.0 * (link::is_braked(cx)).into())
     .min(tuning::RECEIPT_WAITS.1)
 }

@@ -25,15 +25,13 @@ use crate::{
 pub struct Shunned {
     /// With whether the group has been told.
     people: BTreeMap<PersonId, bool>,
-    /// Those whom a muster has not heard, in order of ID.
-    unheard: Vec<PersonId>,
     /// Whether that has given this node other relays, with whom it may have no session.
     pub has_changed: bool,
 }
 
 impl Shunned {
     pub fn has(&self, person: PersonId) -> bool {
-        self.people.contains_key(&person) || self.unheard.binary_search(&person).is_ok()
+        self.people.contains_key(&person)
     }
 
     /// This node has found a member unfit.
@@ -49,12 +47,6 @@ impl Shunned {
         }
     }
 
-    /// These, in order of ID, are said to be beyond a split, and no others are.
-    pub fn heed_list(&mut self, unheard: &[PersonId]) {
-        (self.unheard, self.has_changed) =
-            (unheard.to_vec(), self.has_changed || self.unheard != unheard);
-    }
-
     /// Those of whom the group has yet to be told. A run of losses makes a member silent, and seldom down.
     pub fn take_news(&mut self, cx: &Context, roster: &Roster) -> Positions {
         let untold = |(&it, is_told): (&PersonId, &mut bool)| {
@@ -66,7 +58,6 @@ impl Shunned {
 
     /// A member has spoken. Says whether it was shunned.
     pub fn on_sign(&mut self, person: PersonId) -> bool {
-        _ = self.unheard.binary_search(&person).map(|at| self.unheard.remove(at));
         self.people.remove(&person).is_some()
     }
 
@@ -89,12 +80,7 @@ pub fn count(cx: &Context, mesh: &Mesh, author: PersonId) -> usize {
     if author == cx.me && link::has_own_air(cx) {
         return tuning::RANGE;
     }
-    let bytes = mesh.pulse.bytes_per_s(cx.now);
-    let stripes = bytes / tuning::STRIPE_BYTES_PER_S;
-    // One relay alone can gather the most, so on shared air it is left as much as its radio has room for.
-    // Gathered copies take about half the time.
-    let busy = link::pace_at_home(cx, bytes as usize * tuning::RANGE / 2).0.as_secs_f32();
-    1 + if link::has_own_air(cx) { stripes } else { stripes.min(busy) } as usize
+    1 + (mesh.pulse.bytes_per_s(cx.now) / tuning::STRIPE_BYTES_PER_S) as usize
 }
 
 /// An author's relay among the first `count` of these. It is drawn by a hash of the pair, so that

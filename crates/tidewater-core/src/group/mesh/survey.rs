@@ -77,25 +77,6 @@ impl Survey {
         self.pace = pace;
     }
 
-    /// Makes do with one echo of each who stands for a place. Dozens of heads may be knocking across one thin link.
-    pub fn skimp(&mut self) {
-        let mut left = BTreeMap::new();
-        for (&person, gauge) in self.gauges.iter_mut().filter(|it| it.1.wanted > 1) {
-            gauge.wanted = 1;
-            left.insert(person, gauge.trips.is_empty());
-        }
-        self.pass.retain(|it| left.get_mut(it).is_none_or(std::mem::take));
-    }
-
-    /// Whether an echo has taken far longer than another from the same person.
-    pub fn has_met_queue(&self) -> bool {
-        let is_uneven = |it: &Gauge| match it.trips[..] {
-            [least, .., most] => most > 2.0 * least + tuning::SURVEY_GAPS.1.as_secs_f32(),
-            _ => false,
-        };
-        self.gauges.values().any(is_uneven)
-    }
-
     /// Has nobody count as silent before so many tries. Where none echo, it can't tell how much is lost.
     pub fn insist(&mut self, tries: usize) {
         self.least_tries = tries;

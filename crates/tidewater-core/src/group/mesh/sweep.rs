@@ -143,13 +143,8 @@ fn take(
     mut people: Vec<PersonId>,
 ) {
     let sleepers = Vec::from_iter(mesh.followers(cx).filter(|&it| mesh.places.sleeps(it)));
-    let Mesh { ring, places, sweep, gossip, shunned, .. } = mesh;
+    let Mesh { ring, places, sweep, gossip, .. } = mesh;
     people.sort_unstable();
-    // It may be many seconds until its own knocks bear that out, but anyone else will do as a relay.
-    if link::has_own_air(cx) {
-        shunned.heed_list(&people);
-        gossip.have_round_by(cx.now + tuning::RESTLESS_ROUND.mul_f32(cx.rng.random()));
-    }
     let is_wide = people.iter().any(|&it| places.are_joined(cx.me, it));
     let is_there = |it| {
         people.binary_search(&it).is_err()
@@ -224,9 +219,8 @@ pub fn on_end(cx: &mut Context, common: &mut Common, from: PersonId, id: u16) {
 }
 
 fn end(cx: &mut Context, common: &mut Common, from: PersonId) {
-    let Mesh { sweep, ring, muster, shunned, .. } = &mut common.mesh;
+    let Mesh { sweep, ring, muster, .. } = &mut common.mesh;
     let Some(list) = sweep.list.take() else { return };
-    shunned.heed_list(&[]);
     for &peer in list.children.iter().chain(&list.parent).filter(|&&it| it != from) {
         cx.transport.talk(peer, Class::Keys, common.id, Talk::Mesh(MeshTalk::Heard(list.id)));
     }

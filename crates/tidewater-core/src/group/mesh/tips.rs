@@ -50,11 +50,7 @@ pub fn on_fetched(cx: &Context, common: &mut Common, from: PersonId, messages: &
     peers.dedup();
     for peer in peers.into_iter().filter(|&it| it != from) {
         let wait = link::timeout(cx, peer) * u32::from(!link::is_calm(cx, peer));
-        // Each tip costs six datagrams, so behind a queue those of several answers go as one.
-        let wait = wait.max(link::queue_at_home(cx) * tuning::GATHERED_QUEUES);
-        let at = cx.now + wait.min(tuning::RESTLESS_ROUND);
-        let next = mesh.tips.0.get(&peer).into_iter().flatten().map(|it| it.0);
-        plan(cx, mesh, peer, messages, next.fold(at, Instant::min));
+        plan(cx, mesh, peer, messages, cx.now + wait.min(tuning::RESTLESS_ROUND));
     }
     // The round is for elders.
     mesh.gossip.have_round_by(cx.now + tuning::BUSY_ROUND);
@@ -63,11 +59,7 @@ pub fn on_fetched(cx: &Context, common: &mut Common, from: PersonId, messages: &
 /// This message has been pushed here, by way of the places of these people or on to them.
 pub fn on_pushed(cx: &Context, mesh: &mut Mesh, message: Place, served: &[PersonId]) {
     let is_served = |it| served.iter().any(|&other| mesh.places.are_together(it, other));
-    // A map that has just been measured may lead over a cut.
-    let is_doubted = cx.now - mesh.pulse.mapped_at < tuning::HALF_LIFE
-        && super::census::is_open(cx, &mesh.places)
-        && mesh.places.count() <= tuning::FEW;
-    let is_open = |&it: &PersonId| (is_doubted || !is_served(it)) && link::is_calm(cx, it);
+    let is_open = |&it: &PersonId| !is_served(it) && link::is_calm(cx, it);
     for bridge in Vec::from_iter(mesh.ring.bridges.iter().copied().filter(is_open)) {
         // Those of a second or a few share a tip. The ring of heads takes each trunk twice.
         let span = if mesh.places.count() > tuning::FEW {

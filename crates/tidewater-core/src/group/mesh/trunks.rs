@@ -74,9 +74,6 @@ impl Trunks {
                 for &next in &left {
                     costs[end * count + next] +=
                         terrain.shared(end, other, next) * tuning::CROWDING_PRICE * degrees[end];
-                    if terrain.leads_through(end, other, next) {
-                        costs[end * count + next] += tuning::BACKTRACK_PRICE.as_secs_f32();
-                    }
                 }
             }
         }
@@ -104,16 +101,6 @@ impl Trunks {
         let own = places.iter().position(|&it| it == home).unwrap_or(0);
         places.rotate_left(own);
         places.split_off(1)
-    }
-
-    /// All places, by how many trunks lie between them and this one.
-    pub fn outwards(&self, home: Place) -> Vec<Place> {
-        let (up, mut places) = (self.lineage(home), Vec::from_iter(0..self.0.len()));
-        places.sort_by_cached_key(|&place| {
-            let down = self.lineage(place);
-            up.len() + down.len() - 2 * down.iter().filter(|it| up.contains(it)).count()
-        });
-        places
     }
 
     /// A place, and all above it.
@@ -164,15 +151,6 @@ impl Terrain {
         self.way(from, to).0 + self.way(from, to).1
     }
 
-    /// Whether the way from one place to `b` seems to lead through `a`. A trunk from there would spare a link, and burden none.
-    fn leads_through(&self, from: Place, a: Place, b: Place) -> bool {
-        let [first, whole, rest] = [self.way(from, a), self.way(from, b), self.way(a, b)];
-        let shortest = tuning::UPLINK_TRIPS.0.as_secs_f32();
-        (first.1, whole.1, rest.1) == (0.0, 0.0, 0.0)
-            && first.0 >= shortest
-            && whole.0 - rest.0 > (first.0 - self.blur.max(shortest * 2.0 / 3.0)).max(first.0 / 2.0)
-    }
-
     /// Two ways from one place share half of what they are longer than the way between their ends.
     fn shared(&self, from: Place, a: Place, b: Place) -> f32 {
         let [one, other, between] = [self.way(from, a), self.way(from, b), self.way(a, b)];
@@ -220,14 +198,6 @@ mod tests {
             [1, 2, 3, 4].map(|from| trunks.towards(from, 0, |_| true)),
             [0, 1, 2, 3].map(Some)
         );
-    }
-
-    #[test]
-    fn a_place_near_a_crowded_hub_carries_nothing_for_others() {
-        let cells =
-            [(0, 0), (0, 6), (1, 6), (1, 30), (1, 8), (1, 8), (0, 22), (0, 16), (0, 22), (0, 12)];
-        let trunks = draw(&cells, 1);
-        assert!((1..5).all(|leaf| !trunks.0.contains(&leaf)), "{:?}", trunks.0);
     }
 
     #[test]

@@ -16,7 +16,6 @@ use crate::{
     ids::{PersonId, Run},
     ledger::{LedgerDigest, book::Book},
     messages::tally::Tally,
-    positions::Positions,
     seam::{Class, GroupOutput, GroupView, Output, Reach, View},
     sync::{
         Topic, Want,
@@ -41,10 +40,6 @@ pub struct Hearing {
     leavers: Leavers,
     /// The ledger by which it last worked out whom to hear.
     ledger: Option<LedgerDigest>,
-    /// Some who have listened at the same time, each with its challenge.
-    fellows: BTreeMap<PersonId, Run>,
-    /// The pool with which it ended, and the ledger then. That is older than any later start, so only those get it.
-    last_pool: Option<(LedgerDigest, Box<[Positions; 4]>)>,
 }
 
 impl Hearing {
@@ -57,8 +52,6 @@ impl Hearing {
             would_be_over: false,
             leavers: Leavers::default(),
             ledger: None,
-            fellows: BTreeMap::new(),
-            last_pool: None,
         }
     }
 
@@ -74,24 +67,6 @@ impl Hearing {
     /// What an answer must echo.
     pub fn challenge(&self) -> Run {
         self.challenge
-    }
-
-    /// What this node has pooled, if that is of any use to a peer.
-    pub fn pool_for(&self, book: &Book, peer: PersonId) -> Option<[Positions; 4]> {
-        if let Some(listening) = &self.listening {
-            return listening.pool(book.seats().standing());
-        }
-        let (ledger, pool) = self.last_pool.as_ref()?;
-        (*ledger == book.digest() && self.fellows.contains_key(&peer)).then(|| (**pool).clone())
-    }
-
-    /// Notes whether a member listens, and for which start.
-    fn on_fellow(&mut self, peer: PersonId, challenge: Option<Run>) {
-        let is_same = self.fellows.remove(&peer) == challenge;
-        if is_same || self.listening.is_some() && self.fellows.len() < tuning::MOST_HEARD_IN_PERSON
-        {
-            self.fellows.extend(challenge.map(|it| (peer, it)));
-        }
     }
 
     /// Begins to listen. `is_blank` says that the group was not on the disk.
@@ -135,9 +110,6 @@ impl Hearing {
         ledger: Sighting,
         hello: &Hello,
     ) {
-        if !common.is_small() {
-            self.on_fellow(ledger.peer, hello.listening);
-        }
         let Some(listening) = &mut self.listening else { return };
         if hello.echo == Some(self.challenge) {
             let voice = hello.listening.map_or(Voice::Sure, |_| Voice::Listening);
@@ -157,10 +129,6 @@ impl Hearing {
             && common.seats(ledger.peer)
         {
             listening.on_pool(book.seats().standing(), pool);
-            // It has enough already.
-            if pool[3].within(book.seats().standing().len()).count() > tuning::LISTEN_PEERS - 1 {
-                self.fellows.remove(&ledger.peer);
-            }
         }
     }
 
@@ -330,24 +298,13 @@ impl Hearing {
         self.would_be_over = is_due
             && advance.is_ahead()
             && listening.would_be_over(cx.now, &facts, |it| advance.has_assent_of(it));
-        let fellows = self.share_pool(&keys.book, is_over && is_due);
         let has_ended = self.listening.take_if(|_| is_over && is_due).is_some();
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }
-        fellows.into_iter().for_each(|it| common.emit(cx, GroupOutput::TellAgain(it)));
         self.conclude(cx, common, has_ended);
         follow_up(cx, common, &asked, is_turn_to_pool);
         has_ended
-    }
-
-    /// Keeps the pool of a listening that `ends`. Returns its fellows when the pool has just become enough.
-    fn share_pool(&mut self, book: &Book, ends: bool) -> Vec<PersonId> {
-        let Some(listening) = &mut self.listening else { return Vec::new() };
-        let has_news = listening.take_news() || ends && !listening.has_sample();
-        let pool = (has_news || ends).then(|| listening.pool(book.seats().standing()));
-        self.last_pool = pool.flatten().map(|it| (book.digest(), it.into()));
-        self.fellows.keys().copied().filter(|_| has_news && self.last_pool.is_some()).collect()
     }
 
     /// Puts away what the listening has needed, if it `has_ended`.

@@ -7,8 +7,8 @@
 //! One member at least must be heard, however long that takes.
 //!
 //! A large group can't afford that for each start. There, it is enough to hear a few who are *sure*,
-//! which is to say not listening themselves. When many have started together those are far away, or there
-//! are none. So listeners with the same ledger pool what they have found, until that is enough in either way.
+//! which is to say not listening themselves. When all have started together there are none, so
+//! listeners with the same ledger pool what they have found.
 //!
 //! A *newcomer* has had no earlier life in the group, and so has forgotten nothing. For it a few who
 //! are listening too are enough, or a crowd that is invited together would wait for its slowest.
@@ -104,9 +104,6 @@ pub struct Listening {
     answers: BTreeMap<PersonId, Answer>,
     /// In a large group, what this listener and others have found.
     pool: BTreeMap<PersonId, Finding>,
-    /// How many of those were sure, as far as that matters, and whether the others have yet to be told so.
-    pooled_sure: usize,
-    has_news: bool,
     /// How long it will have waited when they are next asked.
     pool_after: Duration,
     /// Those whom it is waiting for, once they are overdue.
@@ -134,8 +131,6 @@ impl Listening {
             asked_after: Duration::ZERO,
             answers: BTreeMap::new(),
             pool: BTreeMap::new(),
-            pooled_sure: 0,
-            has_news: false,
             pool_after: Duration::ZERO,
             overdue: Vec::new(),
             waited: Duration::ZERO,
@@ -220,22 +215,6 @@ impl Listening {
         self.answers.contains_key(&member)
     }
 
-    /// The members who have answered this start, and whether each was sure.
-    pub fn voices(&self) -> impl Iterator<Item = (PersonId, bool)> {
-        let seated = self.answers.iter().filter(|it| it.1.voice > Voice::Out);
-        seated.map(|(&person, it)| (person, it.voice == Voice::Sure))
-    }
-
-    /// Whether the pool has enough who were sure.
-    pub fn has_sample(&self) -> bool {
-        self.pooled_sure >= tuning::LISTEN_PEERS
-    }
-
-    /// Whether it has come to that since the last call.
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news) && self.has_sample()
-    }
-
     /// The pool, by positions among those who stand.
     pub fn pool(&self, standing: &[PersonId]) -> Option<[Positions; 4]> {
         let positions = |finding| {
@@ -305,15 +284,11 @@ impl Listening {
         let (heard, sure) = (count(Voice::Listening), count(Voice::Sure));
         let is_large = facts.members.len() > tuning::MOST_HEARD_IN_PERSON;
         let sure = if is_large && self.is_newcomer { heard } else { sure };
+        let is_sample_enough = is_large && sure >= tuning::LISTEN_PEERS;
         // One who has started by itself, as a joiner has, meets no listener to pool with.
-        if is_large && heard > sure {
+        if is_large && !is_sample_enough && heard > sure {
             self.add_to_pool(facts);
         }
-        let is_pooled_sure = |it: &&PersonId| self.pool.get(it) == Some(&Finding::Sure);
-        let pooled_sure = facts.members.iter().filter(is_pooled_sure).take(tuning::LISTEN_PEERS);
-        let pooled_sure = pooled_sure.count();
-        self.has_news |= std::mem::replace(&mut self.pooled_sure, pooled_sure) < pooled_sure;
-        let is_sample_enough = is_large && sure.max(pooled_sure) >= tuning::LISTEN_PEERS;
         let (owing, silent) = self.unaccounted(facts);
         let has_all = owing.is_empty() && (silent.is_empty() || is_sample_enough);
         let has_sure = sure > 0 || self.pool.values().any(|&it| it == Finding::Sure);

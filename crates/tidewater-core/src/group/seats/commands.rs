@@ -453,11 +453,7 @@ fn summary_period(cx: &Context, common: &Common) -> usize {
     // Where hardly anyone has joined, nobody is going on by themselves.
     let has_joined = || {
         let standing = common.keys.book.seats().standing();
-        standing
-            .iter()
-            .filter_map(|&it| common.keys.leaves.get(it))
-            .nth(standing.len() / 8)
-            .is_some()
+        8 * standing.iter().filter_map(|&it| common.keys.leaves.get(it)).count() > standing.len()
     };
     let is_split = common.mesh.was_split(cx.now) && has_joined();
     // Anyone can feign a split, by seating keys that never answer.

@@ -304,7 +304,6 @@ mod tests {
             bytes: [0; 10].into(),
             subject: Some(subject),
             is_vital: false,
-            is_hurried: false,
             is_digest: true,
             token: None,
         }

@@ -124,7 +124,7 @@ impl<T: Clone> Peer<T> {
         let trip = shared.trip_since(flight.slot.sent_at);
         let on_the_way = held.and_then(|held| shared.on_the_way(trip, held));
         if held.is_some() && on_the_way.is_none() {
-            shared.ways.on_untimed(now, flight.slot.place, &mut self.distance);
+            shared.ways.on_untimed(flight.slot.place, &mut self.distance);
         } else if let Some(on_the_way) = on_the_way.filter(|_| is_on_route) {
             let home = if flight.is_direct { self.home(&shared.ways) } else { self.relayed() };
             let was_away = self.was_away(&shared.ways);

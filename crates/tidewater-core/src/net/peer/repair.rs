@@ -121,9 +121,6 @@ impl<T: Clone> Peer<T> {
             self.sessions.is_wanted = false;
             return;
         }
-        if shared.ways.is_miss_telling(now, place) {
-            self.outbox.report_late();
-        }
         let is_flying = |piece: &Piece| {
             let mut others = self.flights.iter().filter(|it| matches!(it.fate, Fate::Flying(_)));
             others.any(|it| it.slot.takes_room() && it.pieces.contains(piece))
@@ -238,11 +235,6 @@ impl<T: Clone> Peer<T> {
             (doubt.rounds, doubt.refusals) = (doubt.rounds.saturating_add(1), 0);
             let backoff =
                 if is_relay { Duration::ZERO } else { self.backoff(shared, &doubt, timeout) };
-            // Nobody is silent sooner than a sudden queue allows, so what can wait has its tries spread over that.
-            let spread = shared.ways.sudden_queue().max(shared.ways.shared_queue(now))
-                / shared.ways.luck.patience().min(shared.ways.luck.tries() + 2).into();
-            let backoff =
-                backoff.max(spread.saturating_sub(timeout) * (class >= Class::Request).into());
             let is_pressing = class <= Class::Keys && !self.record.is_silent;
             let most = if is_pressing { tuning::LONGEST_KEY_WAIT } else { Duration::MAX };
             (doubt.due_at, doubt.probe_at) = (now + timeout, now + (timeout + backoff).min(most));
@@ -276,10 +268,6 @@ impl<T: Clone> Peer<T> {
         } else {
             (class <= Class::Keys && !self.record.is_silent).into()
         };
-        let is_vital = self.outbox.iter().any(|it| it.is_vital) && !self.record.is_silent;
-        if !is_vital && !ways.take_turn_in_throng(now, place, self.record.strikes) {
-            return false;
-        }
         std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
             || (is_there || ways.admits_try(now, place, errand, self.record.strikes))
                 && (ways.pay(now, place, price) || doubt.rounds < free_rounds)
@@ -342,9 +330,7 @@ impl<T: Clone> Peer<T> {
             } else if let Some(opening) = self.open(shared, None) {
                 shared.enqueue(opening);
             }
-            if !self.is_trunk(place, class) {
-                shared.ways.rest(now, place, class, 0, 0);
-            }
+            shared.ways.rest(now, place, class, 0, 0);
         }
         count
     }

@@ -27,9 +27,7 @@ impl<T: Clone> Peer<T> {
             true => self.open(shared, Some(turn.class))?,
             false => self.send_frames(shared, turn.class)?,
         };
-        if !self.is_trunk(place, turn.class) {
-            shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
-        }
+        shared.ways.rest(now, place, turn.class, parcel.bytes.len(), turn.waiting);
         if turn.class == Class::Bulk {
             shared.ways.on_bulk_sent(now, place, parcel.bytes.len());
         }
@@ -39,14 +37,6 @@ impl<T: Clone> Peer<T> {
             }
         }
         Some(parcel)
-    }
-
-    /// Whether it is sent messages for a whole place abroad. Such pairs are few, so their windows are brake enough.
-    /// With the most acks they are the first to see a jam, and would leave the link to those who don't.
-    pub(super) fn is_trunk(&self, place: Place, class: Class) -> bool {
-        place.is_elsewhere()
-            && matches!(class, Class::Urgent | Class::Live)
-            && self.outbox.iter().any(|it| it.is_vital)
     }
 
     fn send_frames(&mut self, shared: &mut Shared, class: Class) -> Option<Parcel> {
@@ -78,17 +68,9 @@ impl<T: Clone> Peer<T> {
         let has_keys =
             shared.ways.luck.chance() > 0.25 && frames().any(|it| it.class <= Class::Rumour);
         let is_vital = kind == Kind::First && (has_keys || frames().any(|it| it.is_vital));
-        // Whoever is repeated to is among the slowest already.
-        let is_hurried = !is_twin
-            && shared.ways.is_brisk(shared.now, self.place(&shared.ways))
-            && match losses {
-                0 => frames().any(|it| it.is_hurried),
-                1 => class.leisure() == 0,
-                _ => false,
-            };
         let (number, bytes) = self.seal(shared, &way, &pieces, false)?;
         let parcel = Parcel { way, bytes, kind };
-        if (is_vital || is_hurried)
+        if is_vital
             && (has_keys || parcel.bytes.len() < tuning::SAFE_BYTES)
             && self.is_worth_a_twin(shared)
         {
@@ -108,7 +90,7 @@ impl<T: Clone> Peer<T> {
         let (ways, place) = (&shared.ways, self.place(&shared.ways));
         place == Place::Home
             && ways.path(place).is_long()
-            && ways.luck.losses.max(ways.luck.calm_losses) > 0.02
+            && ways.luck.losses > 0.02
             && ways.is_calm(shared.now, place)
     }
 
@@ -151,7 +133,6 @@ impl<T: Clone> Peer<T> {
         let place = if is_direct { self.lane(&shared.ways) } else { self.relayed() };
         let mut slot = shared.ways.launch(now, place, parcel.air_bytes(), takes_room);
         (!takes_room && leisure.is_some()).then(|| shared.ways.pace(&mut slot));
-        slot.is_repeat = parcel.kind == Kind::Retry;
         let (missed, flying) = (self.record.misses(), self.flying());
         slot.misses = (flying < 2 || missed > 0)
             .then(|| missed.saturating_add(missed.min(1) * flying.min(4) as u8));

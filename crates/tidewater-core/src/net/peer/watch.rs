@@ -4,8 +4,6 @@
 //! is unknown there. It also makes the knocker a *ward*, who is missed if its knocks stop. So one small
 //! datagram a lap looks after both ends, and only a loss costs more.
 
-use std::time::Duration;
-
 use super::{Kind, Parcel, Peer};
 use crate::{
     net::{Class, session::noise, table::Shared, tuning},
@@ -34,10 +32,9 @@ impl Watch {
         self.knock_at = first_at.map(|at| self.knock_at.unwrap_or(at));
     }
 
-    /// It has knocked, and so is a ward. Its next knock may meet a `queue`, and so may everyone's.
-    pub fn on_knock(&mut self, now: Instant, queue: Duration) {
-        let lap = tuning::KNOCK_LAP + (queue * 3 / 4).max(tuning::KNOCK_LAP / 16);
-        (self.knocked_at, self.missed_at) = (Some(now), Some(now + lap));
+    /// It has knocked, and so is a ward.
+    pub fn on_knock(&mut self, now: Instant) {
+        (self.knocked_at, self.missed_at) = (Some(now), Some(now + tuning::KNOCK_LAP * 17 / 16));
     }
 }
 
@@ -70,14 +67,6 @@ impl<T: Clone> Peer<T> {
             self.begin_doubt(now);
         } else if is_due {
             self.knock_at_session(shared, self.watch.knock_at.is_some());
-        }
-    }
-
-    /// Has it probed, unless it has lately shown that it still has its session.
-    pub fn make_sure(&mut self, now: Instant) {
-        let is_quiet = self.heard_at.is_none_or(|at| now - at > tuning::PATH_LOYALTY);
-        if is_quiet && self.has_session() && self.is_idle() {
-            self.begin_doubt(now);
         }
     }
 

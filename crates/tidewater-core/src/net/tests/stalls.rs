@@ -75,20 +75,3 @@ fn handshakes_with_nodes_that_wait_for_a_core_show_no_queue() {
     }
     assert!((2..NODES).all(|node| mesh.frames(node).len() == 1));
 }
-
-#[test]
-fn nodes_that_all_wait_for_a_core_repeat_little() {
-    for period in [400, 1500].map(ms) {
-        let mut mesh = Mesh::acquainted(NODES);
-        mesh.naps.fill((period, true));
-        for turn in 0..300 {
-            for from in 0..NODES {
-                mesh.send(from, (from + 1 + turn % (NODES - 1)) % NODES, Class::Live, vec![0; 40]);
-            }
-            mesh.run(ms(100));
-        }
-        let sent = mesh.nets[0].stats.sent;
-        let needless = sent.retries.datagrams + sent.probes.datagrams;
-        assert!(needless < 150, "{period:?}: {needless} for 300 frames");
-    }
-}

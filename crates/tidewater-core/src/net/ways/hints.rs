@@ -7,11 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CALM, CONGESTED, Place, Seconds, Ways, age,
-    distance::LONGEST,
-    queues::HALF_LIFE,
-    spell::suspicion,
-    trips::{DOUBT, Trips},
+    CALM, CONGESTED, Place, Seconds, Ways, age, distance::LONGEST, queues::HALF_LIFE,
+    spell::suspicion, trips::Trips,
 };
 use crate::time::Instant;
 
@@ -77,13 +74,10 @@ impl Ways {
             if is_news { encode(queue, UNITS.0) } else { 0 }
         };
         let ((chance, run), nibble) = (self.luck.own(), |it: f32| (it.round() as u8).min(15));
-        // The route may have grown since. Those who start would pass the old one round, and each brake for a minute.
-        let is_borne_out = age(now, self.prompt_at) < DOUBT / 2.0;
         Hints {
             queues: [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())]
                 .map(fresh),
-            least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1)
-                * u8::from(is_borne_out),
+            least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1),
             losses: nibble(chance / UNITS.2) << 4 | nibble(2.0 * (run - 1.0)),
         }
     }
@@ -138,17 +132,14 @@ impl Ways {
         let (is_young, is_stale) = (self.is_young(now), age(now, self.prompt_at) > HALF_LIFE);
         let home = self.path_mut(Place::Home);
         let own = home.trips.least;
-        // Most of its neighbours may have started in the same jam, so one who knows better is enough.
-        let said = if is_young { low } else { high };
         if (is_stale || low < CALM) && low > 2.0 * own && suspicion(own) < 0.5 {
             home.raise((low - own).min(LONGEST));
             self.spell = Default::default();
         } else if home.trips.former.map_or(is_young, |_| home.trips.shortest() == own)
-            && own > 1.5 * said + CALM
+            && own > 1.5 * high + CALM
             && suspicion(low) > 0.5
         {
-            home.trips = Trips::of(said);
-            own.is_finite().then(|| self.luck.forget_chance());
+            home.trips = Trips::of(high);
         }
     }
 

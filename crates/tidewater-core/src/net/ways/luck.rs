@@ -3,7 +3,7 @@
 //! Losses come in runs, so there are two figures: how often a first try fails, and for how many tries
 //! that goes on. A full queue shows in the first, and a fading radio mostly in the second.
 
-use super::{Seconds, spell::SPILL};
+use super::Seconds;
 
 /// The most first tries that are taken to fail by chance: 30% each way.
 pub const WORST_LUCK: f32 = 0.52;
@@ -68,17 +68,6 @@ impl Luck {
     pub(super) fn is_past_chance(&self) -> bool {
         let Mean(share, count) = self.failures[0];
         share > WORST_LUCK + 0.8 / count.sqrt()
-    }
-
-    /// Whether far more fail than did while acks were prompt.
-    pub(super) fn is_spilling(&self) -> bool {
-        self.failures[0].0 > SPILL.0 + 1.2 * self.chance()
-    }
-
-    /// The acks that were taken for prompt have met a queue, so their losses were no chance.
-    pub(super) fn forget_chance(&mut self) {
-        self.failures[1] = Luck::default().failures[1];
-        self.sum_up();
     }
 
     /// The longest queue that is made of losses which chance might explain.

@@ -6,13 +6,11 @@
 //! | `places`, `distance` | Who shares a way. |
 //! | `path` | One way, which is made of those below. |
 //! | `trips`, `spell` | Its round trip, and whether a delay is a queue or a longer route. |
-//! | `timetable` | When the acks of a fan-out are due. |
 //! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
 //! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
 //! | `luck` | What is lost by chance. |
-//! | `stall` | How long this node waits for a processor. |
 //! | `hints` | What neighbours have met. |
-//! | `brake`, `pace`, `silence`, `throng` | How little is sent behind a queue, and into silence. |
+//! | `brake`, `pace`, `silence` | How little is sent behind a queue, and into silence. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
@@ -27,9 +25,6 @@ mod queues;
 mod rate;
 mod silence;
 mod spell;
-mod stall;
-mod throng;
-mod timetable;
 mod toll;
 mod trips;
 mod window;
@@ -64,10 +59,6 @@ const CONGESTED: Seconds = 0.06;
 const SUDDEN_QUEUE: Seconds = 0.7;
 /// No run of losses by chance lasts longer than this, and so many round trips.
 const OUTAGE: (Seconds, f32) = (2.0, 12.0);
-/// What one timeout counts for, in the share of those that were false. From the same share on, a guess is too dear.
-const ALARM_WEIGHT: f32 = 0.2;
-/// A brisk way takes less for a byte (800 kbit/s), and loses fewer first tries by chance.
-const BRISK: (Seconds, f32) = (10e-6, 0.25);
 /// The least timeouts, by how much leisure there is, whatever is estimated.
 const FLOORS: [Seconds; 4] = [0.03, 0.065, 0.25, 0.35];
 
@@ -92,11 +83,7 @@ pub struct Slot {
     /// When its train began, and all the bytes that had been sent there with it.
     train: Instant,
     end: u64,
-    /// The bytes of its train that it is behind.
-    behind: f32,
     pub sent_at: Instant,
-    /// Whether an earlier copy may have come, and have given its peer's radio work.
-    pub is_repeat: bool,
     /// Whether it has been counted as lost.
     pub is_counted: bool,
     /// The tries that its peer had missed before it. None in a stream, where the first speaks for all.
@@ -119,7 +106,6 @@ pub struct Ways {
     pub places: Places,
     pub bulk: bulk::Bulk,
     pub luck: Luck,
-    pub stall: stall::Stall,
     paths: BTreeMap<Place, Path>,
     unknown: Path,
     exit: Exit,
@@ -132,9 +118,6 @@ pub struct Ways {
     tried_at: Instant,
     /// Of all ways abroad together.
     silence: Silence,
-    throng: throng::Throng,
-    /// When the latest datagram left that has been answered, by anyone.
-    pub proven_at: Instant,
     /// When anyone at home last answered promptly.
     prompt_at: Instant,
     /// When the latest that was so answered had left, and where in its burst.
@@ -196,24 +179,13 @@ impl Ways {
     /// It has been acknowledged.
     pub fn on_acked(&mut self, slot: Slot) {
         self.land(slot);
-        self.proven_at = self.proven_at.max(slot.sent_at);
-        let path = self.path_mut(slot.place);
-        path.rate.landed += slot.bytes;
-        path.false_alarms += ALARM_WEIGHT * f32::from(slot.is_counted && slot.takes_room());
+        self.path_mut(slot.place).rate.landed += slot.bytes;
     }
 
     /// A later one has been acknowledged, and it has not.
     pub fn on_lost(&mut self, slot: Slot) {
-        let chance = self.luck.chance();
         let path = self.path_mut(slot.place);
         path.rate.on_lost(slot, &path.trips);
-        if slot.place.is_elsewhere() && slot.misses.is_none() {
-            path.window.on_lost(chance);
-        }
-        if slot.misses.is_none() {
-            self.paths.entry(slot.place).and_modify(|it| it.trips.spell.on_lost(&self.luck));
-            self.spell.on_lost(&self.luck);
-        }
     }
 
     /// Its ack is overdue. That counts as a loss only once its peer answers again, since the dead say
@@ -227,7 +199,6 @@ impl Ways {
     ) {
         let path = self.paths.entry(slot.place).or_default();
         path.window.land(*slot);
-        path.false_alarms *= 1.0 - ALARM_WEIGHT * f32::from(slot.takes_room());
         if slot.sent_at >= path.acked_at() {
             path.silence.on_miss(slot.sent_at, distance.lost == 0);
         }
@@ -258,9 +229,6 @@ impl Ways {
         let bare = self.path(home).bare(slot, trip);
         let is_prompt = self.path(home).trips.is_prompt(bare);
         let is_outage = misses > 0.0 && age(now, distance.lost_since) > OUTAGE.0 + OUTAGE.1 * trip;
-        if home.is_elsewhere() {
-            self.throng.on_answer(now);
-        }
         // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
         let is_telling = !(matches!(home, Place::Relayed(_))
             || (was_away || is_outage) && self.path(home).lateness(bare) < 1.0);
@@ -328,8 +296,7 @@ impl Ways {
     }
 
     /// An answer has come that says nothing of the way, since one end has been slow to take its datagrams.
-    pub fn on_untimed(&mut self, now: Instant, place: Place, distance: &mut Distance) {
-        self.stall.on_sign(now);
+    pub fn on_untimed(&mut self, place: Place, distance: &mut Distance) {
         distance.lost = 0;
         self.path_mut(place).on_untimed();
     }
@@ -375,12 +342,6 @@ impl Ways {
         if is_astray { Place::Astray } else { place }
     }
 
-    /// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
-    pub fn has_own_air(&self) -> bool {
-        let is_in_cell = self.places.is_routed || self.places.surroundings.site.is_some();
-        !is_in_cell && self.path(Place::Home).is_long()
-    }
-
     /// The least round trip at home, or else to some other place.
     pub fn nearest(&self) -> Option<Duration> {
         self.paths.values().find_map(Path::least)
@@ -390,12 +351,9 @@ impl Ways {
     pub fn due_at(&self, now: Instant, slot: Slot, distance: Distance, leisure: usize) -> Instant {
         let path = self.path(slot.place);
         let overrun = span(path.rate.overrun(slot).min(path.trips.longest()));
-        let wait = self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure);
-        let is_on_time = leisure == 0
-            && self.is_brisk(now, slot.place)
-            && path.trips.surplus(distance.lag) <= CALM;
-        let exact = path.timetable.due_at(slot).filter(|_| is_on_time);
-        exact.into_iter().fold(slot.sent_at + overrun + wait, Instant::min)
+        slot.sent_at
+            + overrun
+            + self.wait(now, (slot.place, distance), (slot.ahead, slot.bytes), leisure)
     }
 
     /// How long an answer from there may take, with the brake at the other end.
@@ -407,20 +365,6 @@ impl Ways {
     /// The queue that may stand with no sign of it yet. A few can't make a long one.
     pub fn sudden_queue(&self) -> Duration {
         span(SUDDEN_QUEUE.min(self.luck.longest_guess()))
-    }
-
-    /// The one that to ask after the silent would add to. That takes air which is shared, by who knows how many.
-    /// A long way that has met no queue of late is taken to be the node's own.
-    pub fn shared_queue(&self, now: Instant) -> Duration {
-        let (home, is_in_cell) = (
-            self.path(Place::Home),
-            self.places.is_routed || self.places.surroundings.site.is_some(),
-        );
-        let is_own = !is_in_cell
-            && home.least().is_some()
-            && home.is_long()
-            && home.queued_at.is_none_or(|at| now - at > tuning::SEARCH_LIFE);
-        span(SUDDEN_QUEUE.min(3.0 * self.luck.longest_guess()) * f32::from(!is_own))
     }
 
     pub fn pause(&self, now: Instant, place: Place) -> Duration {
@@ -436,31 +380,11 @@ impl Ways {
             && path.rate.busy_for(now) < 10.0 * CALM + path.trips.length()
     }
 
-    /// Whether air and processors can be spent there to save a timeout: each node has a quick radio of its own,
-    /// little is lost, and nothing waits in a queue or for a core.
-    pub fn is_brisk(&self, now: Instant, place: Place) -> bool {
-        let path = self.path(place);
-        place == Place::Home
-            && self.has_own_air()
-            && path.rate.byte_time < BRISK.0
-            && self.luck.chance() < BRISK.1
-            && path.is_clear()
-            && !self.stall.is_about(now)
-    }
-
-    /// Whether one timeout there is most likely its peer's doing, since others have just answered on time.
-    pub fn is_miss_telling(&self, now: Instant, place: Place) -> bool {
-        let path = self.path(place);
-        self.is_brisk(now, place) && age(now, path.clear_at()) < 2.0 * path.trips.longest()
-    }
-
     /// Whether what is overdue had better be repeated than asked after. The way abroad may be thin, and
     /// have been filled just now, so there that takes a long way or much loss.
     pub fn is_worth_a_guess(&self, now: Instant, place: Place) -> bool {
         let is_dear_to_ask = self.path(place).trips.least > FLOORS[0] / 2.0 || self.luck.is_bad();
-        let is_likely = self.path(place).false_alarms < ALARM_WEIGHT;
-        self.is_calm(now, place)
-            && (!place.is_abroad() || is_dear_to_ask && is_likely && !self.is_silent(place))
+        self.is_calm(now, place) && (!place.is_abroad() || is_dear_to_ask && !self.is_silent(place))
     }
 
     /// Whether a queue may explain a silence there.
@@ -478,7 +402,6 @@ impl Ways {
     /// The same, or one has just stood, or may have been taken for a longer route. A wrong guess must cost only time.
     pub fn may_be_congested(&self, now: Instant, place: Place) -> bool {
         self.is_congested(now, place)
-            || self.stall.is_grave(now)
             || [place, Place::Home].into_iter().any(|it| now < self.path(it).doubted_until)
             || age(now, self.prompt_at) > HALF_LIFE && !self.is_calm_astray(now)
     }
@@ -501,7 +424,7 @@ impl Ways {
         let lag = if path.trips.surplus(distance.lag) > CALM { 1.15 * distance.lag } else { 0.0 };
         let queue = peak.max(exit.unwrap_or(0.0));
         let wait = path.trips.timeout(queue).max(lag) + path.own_time(ahead, bytes);
-        span(wait.max(FLOORS[leisure]) + self.stall.allowance(now))
+        span(wait.max(FLOORS[leisure]))
     }
 
     /// A way that has not been heard of lately is taken to be like the others.

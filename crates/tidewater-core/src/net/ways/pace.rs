@@ -48,20 +48,8 @@ impl Path {
 
 impl Ways {
     /// When a first send of this class may go there. None while the window is full.
-    pub fn opens_at(
-        &self,
-        now: Instant,
-        place: Place,
-        class: Class,
-        peers: usize,
-    ) -> Option<Instant> {
-        let is_relay =
-            place == Place::Home && class == Class::Live && self.is_congested(now, place);
-        Some(
-            self.path(place)
-                .opens_at(class, peers * usize::from(is_relay))?
-                .max(self.rested_at(now, place, class)),
-        )
+    pub fn opens_at(&self, now: Instant, place: Place, class: Class) -> Option<Instant> {
+        Some(self.path(place).opens_at(class)?.max(self.rested_at(now, place, class)))
     }
 
     /// When anything of this class may. Messages rest for each place apart, since few send them abroad

@@ -5,14 +5,12 @@ use std::time::Duration;
 use super::{
     CALM, CONGESTED, Seconds, Slot, age,
     brake::Brake,
-    distance::LONGEST,
     luck::Luck,
     queues::{Gauge, HALF_LIFE, LONGEST_QUEUE},
     rate::{LEADS, Rate},
     silence::Silence,
     span,
     spell::{Delay, suspicion},
-    timetable::Timetable,
     toll::{Sign, Toll},
     trips::{DOUBT, Trips},
     window::Window,
@@ -24,8 +22,6 @@ use crate::{
 
 /// The longest queue that a hush is taken for.
 const LONGEST_HUSH: Seconds = 0.5;
-/// For so long one very short round trip counts for more than all that have met a queue since.
-const SHORT_MEMORY: Seconds = 120.0;
 /// A queue brakes what presses at once, as this share of it would if it were toll.
 const QUEUE_SHARE: f32 = 0.15;
 
@@ -42,15 +38,12 @@ pub struct Sample {
 #[derive(Clone, Default)]
 pub struct Path {
     pub(super) trips: Trips,
-    pub(super) timetable: Timetable,
     pub(super) rate: Rate,
     pub(super) window: Window,
     pub(super) gauge: Gauge,
     pub(super) toll: Toll,
     /// When the latest datagram left that has met no queue.
     pub(super) free_at: Option<Instant>,
-    /// When a round trip last was very short. On busy air few are, and the least creeps up.
-    short_at: Option<Instant>,
     pub(super) silence: Silence,
     /// The queue that the last ack has met, with the toll.
     pub(super) met: Seconds,
@@ -58,8 +51,6 @@ pub struct Path {
     was_clear: bool,
     /// Until when a queue may stand, for all that has to be sure.
     pub(super) doubted_until: Instant,
-    /// When an ack last met one.
-    pub(super) queued_at: Option<Instant>,
     /// The peers who have fallen silent since the last ack, and when the first was tried.
     hush: (u8, Instant),
     /// For what can wait, which heeds every sign of a queue.
@@ -68,8 +59,6 @@ pub struct Path {
     pub(super) sure: Brake,
     /// When a message last left while it was braked, and when the next may.
     pub(super) rest: (Instant, Instant),
-    /// The share of its latest timeouts whose acks came after all.
-    pub(super) false_alarms: f32,
     /// The probes that acks have earned.
     pub(super) credit: f32,
     /// When the knocks since the last prompt one will have been paid for.
@@ -81,7 +70,6 @@ impl Path {
     /// Whether many copies can leave in one round trip. A very short way is most likely shared air.
     pub fn is_long(&self) -> bool {
         self.trips.length() >= CALM.max(self.own_time(0.0, tuning::SAFE_BYTES as f32))
-            && self.short_at.is_none_or(|at| age(self.acked_at(), at) > SHORT_MEMORY)
     }
 
     /// How long the slowest link takes over so many bytes.
@@ -102,11 +90,6 @@ impl Path {
     /// Whether the last ack has met no queue.
     pub fn is_clear(&self) -> bool {
         self.met == 0.0
-    }
-
-    /// The longest that any has lately met.
-    pub fn peak(&self, now: Instant) -> Duration {
-        span(self.gauge.peak.at(now))
     }
 
     pub fn clear_at(&self) -> Instant {
@@ -163,9 +146,9 @@ impl Path {
     }
 
     /// When the next datagram may leave. None while the window is full.
-    pub(super) fn opens_at(&self, class: Class, readers: usize) -> Option<Instant> {
+    pub(super) fn opens_at(&self, class: Class) -> Option<Instant> {
         let most_bytes = 2.0 * self.trips.longest() / self.rate.byte_time;
-        let is_open = self.window.is_open(most_bytes, class, readers);
+        let is_open = self.window.is_open(most_bytes, class);
         is_open.then(|| self.rate.opens_at(self.trips.length()))
     }
 }
@@ -187,7 +170,7 @@ impl Path {
     pub(super) fn raise(&mut self, rise: Seconds) {
         self.trips.raise(rise);
         self.gauge.clear();
-        (self.met, self.toll, self.brake, self.sure, self.timetable) = Default::default();
+        (self.met, self.toll, self.brake, self.sure) = Default::default();
     }
 
     pub(super) fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
@@ -219,18 +202,14 @@ impl Path {
     pub(super) fn on_ack(&mut self, now: Instant, sample: Sample, luck: &Luck) {
         let Sample { slot, trip, misses, is_prompt } = sample;
         if self.trips.least.is_infinite() {
-            // Whoever starts in a jam must not take that for the route.
-            self.trips = Trips::of(if trip > 4.0 * LONGEST { LONGEST } else { trip });
+            self.trips = Trips::of(trip);
         }
-        (luck.is_spilling()).then(|| self.trips.on_spill(now));
         let is_clear = self.bare(slot, trip) < self.trips.longest() - LEADS.0 / 2.0;
         let was_clear = std::mem::replace(&mut self.was_clear, is_clear);
         let is_clear = is_clear || was_clear && trip < 1.5 * self.trips.longest();
         self.rate.on_ack(slot, trip, &self.trips, is_clear);
-        self.timetable.on_ack(slot, trip);
 
         let bare = self.bare(slot, trip);
-        self.short_at = (trip < CALM).then_some(now).or(self.short_at);
         self.trips.add(now, (trip, bare), !slot.is_in_train());
         let rise = self.trips.spell.add(now, self.delay(sample), luck);
         let queue = self.gauge.add(now, (self.trips.surplus(bare) - CALM).max(0.0));
@@ -256,7 +235,6 @@ impl Path {
         );
         self.earn(self.met == 0.0);
         if self.met > CONGESTED {
-            self.queued_at = Some(now);
             self.doubted_until = self.doubted_until.max(now + span(HALF_LIFE));
         }
         rise.inspect(|&rise| self.lengthen(now, rise));

@@ -25,7 +25,6 @@ pub struct Rate {
     /// When all that was sent will have left the slowest link, and when that was last idle.
     idle_at: Instant,
     train: Instant,
-    train_bytes: f32,
     /// The latest datagram that has been timed, its round trip, and the bytes acknowledged since.
     timed: Option<(Slot, Seconds)>,
     pub landed: f32,
@@ -46,7 +45,6 @@ impl Default for Rate {
             quickening: QUICKENING.1,
             idle_at: Instant(0),
             train: Instant(0),
-            train_bytes: 0.0,
             timed: None,
             landed: 0.0,
             spacing: (LEADS.0, LEADS.0 / BYTE_TIMES[1]),
@@ -78,10 +76,7 @@ impl Rate {
 
     pub fn launch(&mut self, slot: &mut Slot) {
         let now = slot.sent_at;
-        if self.idle_at < now {
-            (self.train, self.train_bytes) = (now, 0.0);
-        }
-        (slot.behind, self.train_bytes) = (self.train_bytes, self.train_bytes + slot.bytes);
+        self.train = if self.idle_at < now { now } else { self.train };
         (slot.ahead, slot.train) = (age(self.idle_at, now) / self.byte_time, self.train);
         self.idle_at = self.idle_at.max(now) + span(slot.bytes * self.byte_time);
     }

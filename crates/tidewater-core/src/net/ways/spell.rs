@@ -15,9 +15,9 @@ const BAND: f32 = 0.25;
 /// So many level delays, over at least this time and two of them, are the route's own.
 const LEVEL: (f32, Seconds) = (5.0, 1.0);
 /// A full queue costs at least this share of first tries. It is ruled out once so many fewer have failed.
-pub const SPILL: (f32, f32) = (0.2, 2.0);
+const SPILL: (f32, f32) = (0.2, 2.0);
 /// Until then a level delay is taken for one, for so long.
-pub const FULL_FOR: Seconds = 60.0;
+const FULL_FOR: Seconds = 60.0;
 /// No radio has a shorter round trip.
 const CABLE: Seconds = 0.0012;
 
@@ -43,9 +43,8 @@ pub struct Delay {
 /// A run of late acks.
 #[derive(Clone, Copy, Default)]
 pub struct Spell {
-    /// The least delay of them all, and the most.
+    /// The least delay of them all.
     least: Seconds,
-    most: Seconds,
     /// Since when they have had this floor.
     pub since: Instant,
     floor: Seconds,
@@ -59,11 +58,6 @@ impl Spell {
     /// How much longer the route is, if it is no queue.
     pub fn rise(&self) -> Seconds {
         self.least.min(LONGEST)
-    }
-
-    /// A datagram of a stream is lost. No ack of a stream tells of that, and in a jam most are of streams.
-    pub fn on_lost(&mut self, luck: &Luck) {
-        self.misses += (1.0 - luck.chance() / WORST_LUCK) * f32::from(self.floor > 2.0 * CALM);
     }
 
     /// Returns how much longer the route has become, once that is clear.
@@ -80,7 +74,6 @@ impl Spell {
         // The node's own queue must begin no spell.
         (!ack.may_be_own || !is_new && !is_above).then_some(())?;
         self.least = if is_new { delay } else { self.least.min(delay) };
-        self.most = self.most.max(delay);
         if is_new || delay < floor - band || is_above && 2.0 * self.level < self.acks {
             *self = Spell { since: now, floor: delay, level: 1.0, acks: 1.0, misses: 0.0, ..*self };
             return None;
@@ -94,12 +87,7 @@ impl Spell {
         let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
-        // A route grows in one step. A queue that the brakes hold steady has got there by many.
-        let has_moved = (2.0 * CALM..2.0 * LONGEST).contains(&floor)
-            && (self.most > 2.0 * floor + band || self.least < floor - 2.0 * band);
-        let is_level =
-            self.level >= if has_moved { (3.0 * LEVEL.0).max(0.75 * self.acks) } else { LEVEL.0 };
-        let is_clear = is_level && age(now, self.since) > wait;
+        let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
         let is_possible = self.misses < 1.4 * WORST_LUCK * self.acks;
         (is_clear && is_possible).then(|| std::mem::take(self).floor)
     }

@@ -7,7 +7,7 @@ use super::{
     CALM, Seconds, age,
     distance::LONGEST,
     rate::LEADS,
-    spell::{FULL_FOR, Spell, suspicion},
+    spell::{Spell, suspicion},
 };
 use crate::time::Instant;
 
@@ -28,8 +28,6 @@ pub struct Trips {
     pub spell: Spell,
     /// The least before the route seemed to grow, and when that was.
     pub former: Option<(Seconds, Instant)>,
-    /// When such a rise last turned out to be a queue, and whether a quick ack has proved that.
-    mistake: Option<(Instant, bool)>,
 }
 
 impl Default for Trips {
@@ -41,17 +39,8 @@ impl Default for Trips {
 impl Trips {
     /// Those of a route of which nothing else is known.
     pub fn of(trip: Seconds) -> Trips {
-        let (samples, spell, former, mistake) = Default::default();
-        Trips {
-            least: trip,
-            usual: trip,
-            last: trip,
-            jitter: trip / 3.0,
-            samples,
-            spell,
-            former,
-            mistake,
-        }
+        let (samples, spell, former) = Default::default();
+        Trips { least: trip, usual: trip, last: trip, jitter: trip / 3.0, samples, spell, former }
     }
 
     /// The least, leaving out a rise that may have been a full queue.
@@ -108,39 +97,21 @@ impl Trips {
     /// Notes that it is about to be raised by its own acks, unless those have done so too much already.
     pub fn may_grow(&mut self, now: Instant, rise: Seconds) -> bool {
         let former = self.former.map_or(self.least, |it| it.0);
-        let is_warned = rise > CALM && self.mistake.is_some_and(|(at, _)| age(now, at) < DOUBT);
-        let may_grow =
-            !is_warned && (self.former.is_none() || self.least + rise - former < LONGEST);
+        let may_grow = self.former.is_none() || self.least + rise - former < LONGEST;
         // Jitter alone makes small rises, and must not keep an old one in doubt for ever.
         let is_doubted = may_grow && (rise > CALM || self.former.is_none());
         self.former = if is_doubted { Some((former, now)) } else { self.former };
         may_grow
     }
 
-    /// Much is lost, so a rise that is still doubted was probably a queue that had yet to overflow. If no quick
-    /// ack bears that out, the route has become both longer and worse, and the next rise stands.
-    pub fn on_spill(&mut self, now: Instant) {
-        let is_tried =
-            self.mistake.is_some_and(|(at, is_proven)| !is_proven && age(now, at) < 3.0 * FULL_FOR);
-        if self.least > self.shortest() + CALM && !is_tried {
-            (self.least, self.mistake) = (self.shortest(), Some((now, false)));
-            (self.former, self.spell) = Default::default();
-        }
-    }
-
     pub fn add(&mut self, now: Instant, (trip, bare): (Seconds, Seconds), is_alone: bool) {
-        let is_quick = trip < self.shortest() + CALM;
-        let is_news =
-            self.least > self.shortest() + 2.0 * CALM || self.mistake.is_some_and(|it| !it.1);
-        let mistake = if is_quick && is_news { Some((now, true)) } else { self.mistake };
         if trip + 2.0 * CALM < self.least / 2.0 {
             // All that has been measured has met a queue, or was of another route.
-            *self = Trips { former: self.former, ..Trips::of(trip) };
+            *self = Trips::of(trip);
         } else if is_alone && self.is_prompt(bare) {
             self.least += (bare.max(trip / 2.0) - self.least).max(0.0) * GAINS.1;
         }
         (self.least, self.samples) = (self.least.min(trip), self.samples + 1.0);
-        self.mistake = mistake;
         let least = self.least;
         self.former.take_if(|(it, at)| least < *it + CALM || age(now, *at) > DOUBT);
         let (bare, gain) = (bare.max(0.8 * least), GAINS.0.max(1.0 / (self.samples + 2.0)));

@@ -8,9 +8,6 @@ const SIZES: [f32; 4] = [3.0, 4.0, 6.0, 1024.0];
 /// Behind a long queue it shrinks to this over that time, down to one. Dozens may each keep a window full.
 const SHRINKING: Seconds = 1.5;
 
-/// The round trips in which a relay gets through its readers.
-const LAP: f32 = 3.0;
-
 #[derive(Clone, Default)]
 pub struct Window {
     /// The datagrams and bytes that have been sent, and the same up to the latest that is acked or
@@ -22,8 +19,7 @@ pub struct Window {
 
 impl Window {
     /// It holds no more than `most_bytes`, which are those of two round trips. Keys have more room.
-    /// So has a relay, by the `readers` who wait: on shared air it would get no more than one who only says hello.
-    pub fn is_open(&self, most_bytes: f32, class: Class, readers: usize) -> bool {
+    pub fn is_open(&self, most_bytes: f32, class: Class) -> bool {
         let count = ((self.sent.0 - self.landed.0) >> u8::from(class <= Class::Rumour)) as f32;
         let size = (SIZES[1] + self.growth).max(match class {
             Class::Keys => SIZES[2],
@@ -31,8 +27,6 @@ impl Window {
             _ => 0.0,
         });
         count < size && (count < SIZES[0] || self.bytes() < most_bytes)
-            || self.growth < SIZES[2] - SIZES[1] + 0.5
-                && count < (readers as f32 / LAP).min(2.0 * SIZES[2])
     }
 
     pub fn launch(&mut self, slot: &mut Slot, takes_room: bool) {
@@ -59,14 +53,6 @@ impl Window {
             _ => (self.growth.min(in_use) - queue.max(0.5))
                 .max((SHRINKING / queue).floor().clamp(1.0, SIZES[2]) - SIZES[1]),
         };
-    }
-
-    /// A datagram of a stream is lost, where this share of round trips is by `chance`. It stops growing where
-    /// a tenth more are lost than that, since a short queue may show in no other way.
-    pub fn on_lost(&mut self, chance: f32) {
-        let in_use = (self.sent.0 - self.landed.0) as f32 + 2.0 * SIZES[1];
-        let less = self.growth.min(2.0 * in_use) + 1.0 - 1.0 / (0.1 + 0.55 * chance);
-        self.growth = self.growth.min(less.max(SIZES[2] - SIZES[1]));
     }
 
     fn bytes(&self) -> f32 {
