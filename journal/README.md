@@ -49,6 +49,8 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [seam guards](seam-guards.md) | Would a test notice if a new network layer broke a rule that safety leans on? |
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
+| | [network combined](network-combined.md) | Why are four changes that each gained not all merged? |
+| | [steady tail](steady-tail.md) | What shortens the slowest percent of steady chat? |
 | | [twelve thousand](twelve-thousand.md) | Do 12,000 real processes keep the promises, and the p99? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |

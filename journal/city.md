@@ -1,5 +1,7 @@
 # The whole network
 
+**These changes to the network are [not merged](network-combined.md).** Those to the simulator are.
+
 `city.toml` and `full.toml` have 12,000 nodes. The release had a p99 of 40 s on the first, and the present [network layer](network-layer.md) had been run on neither.
 All figures are simulated, one run each, on seed 1, which was tuned on, unless they say otherwise. Times are p99s in ms.
 
@@ -105,4 +107,4 @@ Memory is about 3 MB a node once groups have formed: mostly seats, profiles and 
 | `full.toml` | 42312632, before all of the above but the simulator's | 1 | 80 | 398 | 19,478 | 6,548 | 1,485 | 6 | 6,293 | 56 |
 | `city.toml` | the above, without the memory of a short trip | 1 | 45 | 261 | 29,245 | 4,433 | 1,096 | 7 | 4,488 | 44 |
 
-Both kept every promise. [The manual](../docs/performance.md#the-whole-network) has a fresh seed.
+Both kept every promise. On the fresh seed 4242, with all four changes, `city.toml` had a p99 of 250 and showed everything, but **broke convergence:** a guest who was invited just before the split never heard of its group.

@@ -1,5 +1,7 @@
 # Queues that nodes could not see
 
+**These changes to the network are [not merged](network-combined.md).**
+
 Why ten drawn fields broke `saved` or `agreement`. All figures are simulated, one run each, on seeds that were tuned on. [The manual](../docs/performance.md#field-networks) has fresh ones.
 Any change moves one run's p99 up to twofold, so only larger differences mean much. "70 s" means that the load was cut there.
 
@@ -20,7 +22,7 @@ Any change moves one run's p99 up to twofold, so only larger differences mean mu
 | change | without | with | on |
 |---|---|---|---|
 | A node in doubt seeks through relays after 4 s, asks those first whom it has found, and a relay keeps a probe while it looks for the peer. Not measured apart | Never sent | Sent | 8410015, 8520042 and 8520026. In the last the backlog's p99 fell from 119 to 42 s |
-| [Controls](../crates/tidewater-core/src/net/blindness.rs), no look for company behind a queue, and no echo counts as a way without loss. Not measured apart | 20,924 unshown in the whole run | None in a run of 30 s | 8510018 |
+| Controls, no look for company behind a queue, and no echo counts as a way without loss. Not measured apart | 20,924 unshown in the whole run | None in a run of 30 s | 8510018 |
 | Silent controls count as a queue | 83,000 and 69,000 datagrams | 34,000 and 39,000 | `crowded-cell.toml`, two seeds, which had 204,000 and 162,000 at first |
 | Soundings double only while nothing is heard | 34,000 and 39,000; 129 and 69 unshown | 21,000 and 23,000; none | The same |
 | A rise of the route is taken back when losses follow it, and a young node believes one neighbour's shorter trip | Least trips of 52 and 69 ms; p99s of 55 and 100 s | 6 and 9 ms; 20 and 74 s | 8510025; 45 s of 8610045 |

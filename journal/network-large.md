@@ -1,5 +1,7 @@
 # Large field networks: restarts, joins and heals
 
+**These changes to the network are [not merged](network-combined.md).**
+
 What a large group may send across thin links after a fault. All figures are simulated p99s in seconds, one run each, and one field's moves twofold by chance. A field is named by its seed: those from 9920000
 are drawn with `--nodes 400..800`, and the others with `400..1500`. *L* is with labels, "60 s" means that the load was cut there with 25 s of drain, and *U* counts the readings left unshown. All were tuned on, but for the last section's.
 
