@@ -106,5 +106,14 @@ Memory is about 3 MB a node once groups have formed: mostly seats, profiles and 
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | `full.toml` | 42312632, before all of the above but the simulator's | 1 | 80 | 398 | 19,478 | 6,548 | 1,485 | 6 | 6,293 | 56 |
 | `city.toml` | the above, without the memory of a short trip | 1 | 45 | 261 | 29,245 | 4,433 | 1,096 | 7 | 4,488 | 44 |
+| `city.toml` | 1b0f2783, with other changes to the network layer | 4242, fresh | 40 | 250 | 29,115 | none | 1,312 | 7 | 6,420, with more spinning | 44 |
 
-Both kept every promise. On the fresh seed 4242, with all four changes, `city.toml` had a p99 of 250 and showed everything, but **broke convergence:** a guest who was invited just before the split never heard of its group.
+The first two kept every promise. **The last broke `convergence`.** Node 4004 invited node 684 to group 181, of three, 0.34 s before the split came between them, and 50 s after the heal that node still knew nothing of it.
+`cities/cut-off-guests.toml` shows it in seven seconds, in 25 of 300 groups. It is older than these changes: 42312632 has it in 53. In the one case looked at, a member's hello reached the guest before the cut.
+Our guess is that the guest gives its prospect up during the split, while the members believe that it has been told.
+[The manual](../docs/performance.md#the-whole-network) has the smaller scenarios on that seed.
+
+## A route of seconds
+
+With 1.2 s each way, a restored member of 40 was still listening after 70 s, on 2 of 12 seeds. It took the delay for a queue for 64 s, and braked its questions meanwhile.
+We guessed that acks of streams count too little against a full queue. Counting them in full changed nothing, so that was not kept, and this is still open.

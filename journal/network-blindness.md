@@ -23,7 +23,7 @@ Any change moves one run's p99 up to twofold, so only larger differences mean mu
 |---|---|---|---|
 | A node in doubt seeks through relays after 4 s, asks those first whom it has found, and a relay keeps a probe while it looks for the peer. Not measured apart | Never sent | Sent | 8410015, 8520042 and 8520026. In the last the backlog's p99 fell from 119 to 42 s |
 | Controls, no look for company behind a queue, and no echo counts as a way without loss. Not measured apart | 20,924 unshown in the whole run | None in a run of 30 s | 8510018 |
-| Silent controls count as a queue | 83,000 and 69,000 datagrams | 34,000 and 39,000 | `crowded-cell.toml`, two seeds, which had 204,000 and 162,000 at first |
+| Silent controls count as a queue. **Taken out again,** and the rows below were in part measured with it | 83,000 and 69,000 datagrams | 34,000 and 39,000 | `crowded-cell.toml`, two seeds, which had 204,000 and 162,000 at first |
 | Soundings double only while nothing is heard | 34,000 and 39,000; 129 and 69 unshown | 21,000 and 23,000; none | The same |
 | A rise of the route is taken back when losses follow it, and a young node believes one neighbour's shorter trip | Least trips of 52 and 69 ms; p99s of 55 and 100 s | 6 and 9 ms; 20 and 74 s | 8510025; 45 s of 8610045 |
 | Onlookers fetch keys once in 3 s behind a queue | 24 s | 14 s | 45 s of 8610014. Its heal stayed at 18 s |
@@ -43,10 +43,12 @@ rarer rounds and no checks by lot behind a queue; a first trip of over 3.2 s is 
 | The same caution on every network | The lossy tail of 6 took 5.8 s in the mean of 24 seeds, and 5.1 without the ramp. It now holds only where air may be shared |
 | No inferred queue among fewer than 32 known people | Those in small groups alone know 20, and sent the most. 66 to 275 unshown on four seeds, from 0 to 2 |
 | Taking any first trip of over 1.6 s for a queue | It was raised to 3.2 s for the sake of very long links, though the test that prompted that had another cause |
+| Taking silent controls for a queue | After a one-way split nothing tested the guess again. `hub-full-of-relayed-handshakes.toml` broke on 5 of 6 seeds, against 1 before and 2 without it. But without it `crowded-cell.toml` leaves 17 to 226 unshown on three seeds |
+| Turning a sender away eight times later where much is lost and no queue stands | The sender on a link that reorders and loses was still turned away. Not kept |
 
 ## What is left
 
 1. **A storm of updates on a slow cell with a short queue** takes 30 s and more to settle. Each commit costs a reader three more exchanges, and the senior's line is as slow as anyone's.
-2. **A deep queue hides its load.** Each datagram within a cell is four crossings with its answer, so a crowd has sent 10 s of work before any ack is late. `crowded-cell.toml` still has a p99 of about 30 s.
+2. **A deep queue hides its load.** Each datagram within a cell is four crossings with its answer, so a crowd has sent 10 s of work before any ack is late. `crowded-cell.toml` still has a p99 of about 40 s, and leaves readings unshown.
 3. A tight cell is 85% full with no fault at all, and acks are a quarter of that. So any backlog takes minutes.
 4. A whole site can miss a message while the map still leads over a cut, and waits 5 to 8 s for a round. That sets the p99 of most rows and stars.

@@ -29,6 +29,6 @@ To call those known issues would have kept the gains, but a fault test that fail
 | small fields and the city | `advances::a_removal_that_is_made_while_a_returners_ledger_is_coming_holds_for_what_it_writes_next`, `advances::a_returner_talks_with_the_members_of_today_before_its_ledger_has_come`, `overlay::a_removed_member_cannot_talk_a_restored_node_out_of_waiting_for_a_large_group` |
 | steady chat | `draining::a_wiped_node_finds_a_lossy_way_to_a_member_whom_only_one_other_hears` |
 
-**So none of the four is merged.**
+**So none of the four is merged.** The one late seed without them [did become a known issue](changed-tests.md#harsh-on-seed-13).
 
 **The mistake** was to join them late. Each moves the same few estimates of a queue, and each was large before it met the others. To go on, merge one rule at a time, and run all the tests after each.

@@ -95,7 +95,7 @@ The twelve from 9920000 were not run again whole. 9920004 and 9920011 still left
 Most of the others missed only the ten seconds. In 8410015 and 8430001 some messages were still unsent at the end, and 8420003 ended in a jam, with old rosters.
 
 Then 90 of 80 to 300 nodes ran at 0a866d3e, half of them labelled, and 75 held. **Four left readings unshown, where none of 84 others had at 3b55cea6.** The toll was suspected, wrongly: all four break `saved` at 90f86c92 too, with 20,679, 25,851, 6,412 and no readings unshown.
-The two worst are both of large bridged cells, and have all but the same p99 on both commits. So their cause is probably no jam.
+The two worst are both of large bridged cells, and have all but the same p99 on both commits. We took that to mean no jam, [wrongly](network-blindness.md).
 
 | broke | seeds |
 |---|---|
