@@ -7,7 +7,7 @@ are drawn with `--nodes 400..800`, and the others with `400..1500`. *L* is with 
 
 ## The problem
 
-Of eleven such fields four held, and two left readings unshown. In those two a link was offered 150 to 220% of its time for over two minutes after the fault had ended.
+Of twelve such fields five held, and two left readings unshown. In those two a link was offered 150 to 220% of its time for over two minutes after the fault had ended.
 A scratch build logged each frame by the line that sent it, and each datagram that crossed an uplink.
 
 | seen | cause |
@@ -70,3 +70,15 @@ Not built: sharing surveys between a node's groups, and a shorter request for me
 3. **Backlog takes 30 to 60 s** where its bytes would take 5. Heads are then also taken for shirkers.
 4. **A wiped member of several large groups** fills its own link with the handshakes of its doubt.
 5. A start in a small group finds a silent subnet down only after 12 to 15 s, and the throng can add to that.
+
+## Fresh fields
+
+Run once at 659f18e4, which also has the changes for shared air, for cities and for shorter texts. The earlier code was not run on these seeds, so they show no gain of any one part.
+
+| from 8640000 | held | left readings unshown | median p99 |
+|---|--:|--:|--:|
+| 20 without labels | 16 | **1** | 2.0 |
+| the six of those that are bridged cells | 3 | 1 | 5.0 |
+| the same six with labels | 4 | 0 | 6.5 |
+
+8640009 left 1,801 unshown, at a p99 of 108 s, and held with labels at 8.3. 8640000, 8640002 and 8640013 missed only the ten seconds. None was traced. Routed cells were not run with labels.
