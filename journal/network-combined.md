@@ -32,3 +32,13 @@ To call those known issues would have kept the gains, but a fault test that fail
 **So none of the four is merged.** The one late seed without them [did become a known issue](changed-tests.md#harsh-on-seed-13).
 
 **The mistake** was to join them late. Each moves the same few estimates of a queue, and each was large before it met the others. To go on, merge one rule at a time, and run all the tests after each.
+
+## On real processes
+
+`main.toml` with all four, at 659f18e4, run alternately with the first design on new seeds. Every promise held in the five runs that ended. **It shows no gain** on the 217 to 232 ms that another host gave without them.
+
+| seed | the first design's p99, ms | with all four | waited for the host, s |
+|---|--:|--:|--:|
+| 948001 | 312 | 246 | 23; 16 |
+| 948002 | 283 | 627 | 3; 531 |
+| 948003 | stopped after 300 s | 461 | 221; 3 |
