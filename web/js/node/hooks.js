@@ -38,7 +38,8 @@ export function useCommand() {
     try {
       await work();
       await refreshAll();
-      setStatus({ busy: false });
+      // A later command may have failed meanwhile, and its error stays.
+      setStatus((status) => ({ ...status, busy: false }));
       return true;
     } catch (failure) {
       setStatus({
