@@ -41,6 +41,8 @@ const STEPS: &[Step] = &[
     },
     // To 13: new rows and variants.
     |_| {},
+    // To 14: new rows and variants.
+    |_| {},
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.
