@@ -1,0 +1,74 @@
+"""An organisation: its charter, kits, replacements and desk."""
+
+import http.client
+import json
+import subprocess
+import time
+
+from .case import HOST, PROGRAM, ROOT, STARTED, need, ok, run
+from .node import Node, free_port
+
+
+def charter(*words):
+    return run("charter", "relief", "--passphrase-file", "words", *words)
+
+
+def provision(roster, out, has_charter=True):
+    (ROOT / f"{out}.csv").write_text(roster)
+    signer = ["--charter", "relief", "--passphrase-file", "words"] if has_charter else []
+    return run("provision", f"{out}.csv", "--out", out, *signer)
+
+
+def folder_of(kit, name):
+    [found] = (ROOT / kit).glob("????-" + "".join(c if c.isalnum() else "-" for c in name.lower()))
+    return found
+
+
+def organisation(rows, charter_too=True, more=""):
+    """Provisions a kit from rows of name, office and groups, starts everyone, and waits for their groups."""
+    port = {name: free_port() for name, _, _ in rows}
+    if charter_too:
+        ok(charter("create", "Relief"))
+    lines = [f"{name},{HOST}:{port[name]},{'yes' if office else ''},{groups},\n" for name, office, groups in rows]
+    ok(provision("name,address,officer,groups,phone only\n" + "".join(lines) + more, "kit", charter_too))
+    nodes = {name: Node(data=folder_of("kit", name), port=port[name]) for name in port}
+    need(lambda: all(nodes[name].is_in(it) for name, _, groups in rows for it in groups.split(";") if it))
+    return list(nodes.values())
+
+
+def replace(officer, old):
+    new = Node()
+    made = officer.post("/v1/organisation/certificates", {"card": new.card(), "name": old.name, "replaces": old.id})
+    new.call("PUT", "/v1/organisation", {"enrolment": made["enrolment"]})
+    new.name = old.name
+    return new
+
+
+def confirm(member, group, new):
+    need(lambda: new.id in str(member.view(group)["replacements"]))
+    member.call("PUT", f"/v1/groups/{group}/replacements/{new.id}")
+    need(lambda: new.is_in(group))
+
+
+def open_desk(desk):
+    desk.do("desk", "open", "--plain", "--address", f"{HOST}:0")
+    time.sleep(0.5)
+
+
+def apply(desk, **body):
+    link = http.client.HTTPConnection(desk.get("/v1/gate")["gate"]["address"], timeout=30)
+    link.request("POST", "/enrol", json.dumps(body), {"Content-Type": "application/json"})
+    return json.loads(link.getresponse().read())
+
+
+def enrol(desk, *words):
+    """A node stands in for the phone, and makes the calls of web/js/desk/enrol.js."""
+    line = [PROGRAM, "--data", desk.data, "--json", "desk", "enrol", *words]
+    command = subprocess.Popen(line, cwd=ROOT, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
+    STARTED.append(command)
+    code, phone = json.loads(command.stdout.readline())["link"].split("#enrol=")[1], Node()
+    me = phone.post("/v1/me/admission", apply(desk, code=code, card=phone.card())["admission"])
+    apply(desk, code=code, card=me["card"], is_admitted=True)
+    phone.name = me["name"]
+    assert command.wait(20) == 0
+    return phone
