@@ -58,9 +58,10 @@ export const writeFiles = (page, files) =>
     page.evaluate(async (files) => {
       for (const [path, bytes] of Object.entries(files)) {
         let [folder, names] = [await navigator.storage.getDirectory(), path.split("/")];
-        while (names.length > 1) folder = await folder.getDirectoryHandle(names.shift());
+        while (names.length > 1)
+          folder = await folder.getDirectoryHandle(names.shift(), { create: true });
         const file = await (
-          await folder.getFileHandle(names[0])
+          await folder.getFileHandle(names[0], { create: true })
         )
           .createWritable()
           .catch(() => null);

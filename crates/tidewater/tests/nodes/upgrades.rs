@@ -14,6 +14,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use test_case::test_matrix;
 use tidewater::{
     driver::{Clock, Recipe},
     identity::{Passphrase, Secret},
@@ -38,6 +39,24 @@ const CAMP: [&str; 3] = ["format-12/base", "format-12/boat", "format-12/relief"]
 const BOX: &str = "format-12/box";
 /// What the team's devices had yet to get out.
 const WAITING: [&str; 3] = ["Waiting for anyone", "Sent, and not yet saved", "Waiting in doubt"];
+
+/// The same story's folder, as the last release wrote it.
+fn latest(name: &str) -> String {
+    let (writer, rest) = name.split_once('/').unwrap();
+    let story = match writer {
+        "format-10" => "guests/",
+        "format-11" => "shift/",
+        "format-12" => "camp/",
+        _ => "",
+    };
+    format!("0.2.0/{story}{rest}")
+}
+
+fn earliest(name: &str) -> String {
+    name.to_owned()
+}
+
+type Writer = fn(&str) -> String;
 
 /// The fields of an answer that depend on the moment, or on how the app lays out what it has.
 const PASSING: &[&str] = &[
@@ -175,11 +194,11 @@ fn start_together(folders: &[TempDir]) -> Vec<Node> {
     nodes
 }
 
-#[test]
-fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read() {
+#[test_matrix([earliest, latest])]
+fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read(by: Writer) {
     let sets = [TEAM, ORGANISATION, GUESTS, SHIFT, CAMP];
     for name in sets.as_flattened().iter().chain(&["0.1.0/team/dee", BOX]) {
-        let folder = as_written(name);
+        let folder = as_written(&by(name));
         let (mut node, then) = (Node::start_in(folder.path(), &PRIVATE), shown(folder.path()));
         assert_shows(&node, &then);
         node.stop();
@@ -209,17 +228,17 @@ fn the_folders_of_the_release_have_a_folded_ledger_a_doubt_a_draft_and_a_revocat
     }
 }
 
-#[test]
-fn the_team_of_a_release_gets_what_was_waiting_and_chats_on() {
-    let folders = TEAM.map(as_written);
+#[test_matrix([earliest, latest])]
+fn the_team_of_a_release_gets_what_was_waiting_and_chats_on(by: Writer) {
+    let folders = TEAM.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
     nodes.iter().for_each(|node| await_texts(node, &WAITING));
     assert_they_chat_on(&nodes);
 }
 
-#[test]
-fn a_guest_who_waits_in_folders_of_format_10_is_let_in_and_the_guest_of_the_distrusted_is_not() {
-    let folders = GUESTS.map(as_written);
+#[test_matrix([earliest, latest])]
+fn a_guest_who_waits_in_old_folders_is_let_in_and_the_guest_of_the_distrusted_is_not(by: Writer) {
+    let folders = GUESTS.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
     await_texts(&nodes[1], &["Waiting with an extension"]);
     let is_extended =
@@ -231,12 +250,12 @@ fn a_guest_who_waits_in_folders_of_format_10_is_let_in_and_the_guest_of_the_dist
     assert_eq!(groups(&nodes[0])[0]["members"].as_array().unwrap().len(), 3);
 }
 
-#[test]
-fn folders_of_format_11_keep_their_files_their_keepsakes_and_an_unsent_draft() {
+#[test_matrix([earliest, latest])]
+fn old_folders_keep_their_files_their_keepsakes_and_an_unsent_draft(by: Writer) {
     let has_keepsake =
-        |name| rows_after(copy_of(&kept(name)).path(), |_| {}).iter().any(|it| it.0[0] == 71);
+        |name| rows_after(copy_of(&kept(&by(name))).path(), |_| {}).iter().any(|it| it.0[0] == 71);
     assert!(SHIFT.into_iter().any(has_keepsake));
-    let folders = SHIFT.map(as_written);
+    let folders = SHIFT.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
     let river = format!("/v1/groups/{}", groups(&nodes[0])[0]["id"].as_str().unwrap());
     for text in ["A file that all hold", "A file that waits"] {
@@ -255,27 +274,29 @@ fn folders_of_format_11_keep_their_files_their_keepsakes_and_an_unsent_draft() {
     assert_they_chat_on(&nodes);
 }
 
-#[test]
-fn a_letter_in_a_box_of_format_12_reaches_its_reader_while_its_writer_is_off() {
-    let folders = [CAMP[1], BOX].map(as_written);
+#[test_matrix([earliest, latest])]
+fn a_letter_in_an_old_box_reaches_its_reader_while_its_writer_is_off(by: Writer) {
+    let folders = [CAMP[1], BOX].map(|it| as_written(&by(it)));
     assert!(!shown(folders[0].path()).to_string().contains("Left in the box"));
     let nodes = start_together(&folders);
     nodes[0].cli(&["mail", "exchange"]);
     await_texts(&nodes[0], &["Left in the box"]);
 }
 
-#[test]
-fn folders_of_format_12_keep_their_marker_and_chat_on() {
-    let folders = CAMP.map(as_written);
+#[test_matrix([earliest, latest])]
+fn old_folders_keep_their_marker_and_chat_on(by: Writer) {
+    let folders = CAMP.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
     let map = format!("/v1/groups/{}/map", groups(&nodes[0])[0]["id"].as_str().unwrap());
     assert!(get(&nodes[0], &map).to_string().contains("Bridge out"));
     assert_they_chat_on(&nodes);
 }
 
-#[test]
-fn an_organisation_that_is_put_back_from_a_releases_backups_chats_on_and_keeps_its_revocation() {
-    let folders = ORGANISATION.map(|name| copy_of(&kept(name)));
+#[test_matrix([earliest, latest])]
+fn an_organisation_that_is_put_back_from_a_releases_backups_chats_on_and_keeps_its_revocation(
+    by: Writer,
+) {
+    let folders = ORGANISATION.map(|name| copy_of(&kept(&by(name))));
     let nodes = start_together(&folders);
     assert_they_chat_on(&nodes);
     for node in &nodes {
@@ -316,9 +337,11 @@ fn open(data: &Path) -> (Vec<Value>, bool) {
     (events.iter().map(|it| json!(it)).collect(), node.is_copy())
 }
 
-#[test]
-fn a_power_cut_at_any_point_of_an_upgrade_leaves_the_old_rows_or_the_new_and_loses_nothing() {
-    let (folder, then) = (as_written(TEAM[0]), shown(&kept(TEAM[0])));
+#[test_matrix([earliest, latest])]
+fn a_power_cut_at_any_point_of_an_upgrade_leaves_the_old_rows_or_the_new_and_loses_nothing(
+    by: Writer,
+) {
+    let (folder, then) = (as_written(&by(TEAM[0])), shown(&kept(&by(TEAM[0]))));
     let (old, store) = (rows_after(folder.path(), |_| {}), folder.path().join("store"));
     let root = store.metadata().unwrap().ino();
     let mut disk = power::FileSystem::new(root);
@@ -362,18 +385,15 @@ fn an_upgrade_that_is_cut_short_at_any_point_is_not_taken_for_a_restore() {
     }
 }
 
-fn released(data: &Path) -> Command {
-    static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| {
-        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/released.sh");
-        succeeds(&mut Command::new(script)).into()
-    });
-    let mut command = Command::new(&*PROGRAM);
+fn program_of(release: &str, data: &Path) -> Command {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/released.sh");
+    let mut command = Command::new(succeeds(Command::new(script).arg(release)));
     command.arg("--data").arg(data).stdin(Stdio::null());
     command
 }
 
 /// Starts a node where it was when its folder was written.
-fn start_in_place(program: fn(&Path) -> Command, data: &Path) -> Node {
+fn start_in_place(program: impl Fn(&Path) -> Command, data: &Path) -> Node {
     let (then, mut flags) = (shown(data), PRIVATE);
     flags[1] = then["listen"].as_str().unwrap();
     Node::start_as(program(data), data, &flags)
@@ -394,7 +414,8 @@ fn assert_it_names_the_old(node: &Node, old: &[Node]) {
 }
 
 /// The release's own program writes the folders, and runs on each until that device's turn.
-fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
+fn upgrade_one_after_another(release: &str, kind: &str, names: [&str; 3], waiting: &[&str]) {
+    let released = |data: &Path| program_of(release, data);
     let home = TempDir::new().unwrap();
     let (out, program) = (home.path().join(kind), released(home.path()));
     succeeds(Command::new(kept("write.py")).arg(program.get_program()).arg(&out).arg(kind));
@@ -439,18 +460,27 @@ fn upgrade_one_after_another(kind: &str, names: [&str; 3], waiting: &[&str]) {
     eventually("it has papers", || !tidewater::identity::papers(&file).is_empty());
     nodes[0].stop();
     let before = rows_after(data, |_| {});
-    fails_saying(released(data).arg("node").args(PRIVATE), "it has format 2");
-    tidewater::identity::keep_papers(&file, &[]).unwrap();
-    fails_saying(released(data).arg("node").args(PRIVATE), "this program reads format 8");
+    let refuses = |words| fails_saying(released(data).arg("node").args(PRIVATE), words);
+    if release == "0.1.0" {
+        refuses("it has format 2");
+        tidewater::identity::keep_papers(&file, &[]).unwrap();
+        refuses("this program reads format 8");
+    } else {
+        refuses("this program reads format 13");
+    }
     assert!(rows_after(data, |_| {}) == before);
 }
 
-#[test]
-fn a_team_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile() {
-    upgrade_one_after_another("team", ["ana", "ben", "cruz"], &WAITING);
+#[test_matrix(["0.1.0", "0.2.0"])]
+fn a_team_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile(
+    release: &str,
+) {
+    upgrade_one_after_another(release, "team", ["ana", "ben", "cruz"], &WAITING);
 }
 
-#[test]
-fn an_organisation_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile() {
-    upgrade_one_after_another("organisation", ["base", "boat", "medic"], &[]);
+#[test_matrix(["0.1.0", "0.2.0"])]
+fn an_organisation_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile(
+    release: &str,
+) {
+    upgrade_one_after_another(release, "organisation", ["base", "boat", "medic"], &[]);
 }
