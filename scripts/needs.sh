@@ -124,6 +124,7 @@ is_at_least() { [ -n "$2" ] && printf '%s\n' "$1" "$2" | sort --version-sort --c
 install_test_tools() {
     need_venv
     need libfaketime has_faketime
+    need openssl command -v openssl
     # The tests on real networks, if they may make their namespaces.
     if unshare -n true 2>/dev/null; then
         need "iproute2 nftables iputils-ping" env PATH="$PATH:/usr/sbin" sh -c 'command -v ip && command -v nft && command -v ping'

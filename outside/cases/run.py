@@ -52,7 +52,8 @@ def main() -> None:
     parser.add_argument("parts", nargs="*", help="only the cases whose names have one of these")
     parser.add_argument("--program", type=Path, default=Path("target/debug/tidewater"))
     parser.add_argument("--control", action="store_true", help="leave out each trigger: all must be right")
-    parser.add_argument("--jobs", type=int, default=2 * len(os.sched_getaffinity(0)))
+    # A case spends most of its time waiting.
+    parser.add_argument("--jobs", type=int, default=4 * len(os.sched_getaffinity(0)))
     parser.add_argument("--verbose", action="store_true", help="print what every case says")
     args = parser.parse_args()
     names = sorted(f"{it.parent.name}/{it.stem}" for it in TESTS.glob("*/*.py") if it.parent.name != "harness")

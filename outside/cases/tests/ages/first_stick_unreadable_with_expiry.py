@@ -3,10 +3,12 @@ stick is carried across at once. The message must cross the first time. Control:
 
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, ROOT, need, say, until, verdict
 from harness.node import Node
 
-base, boat, cara = Node("Base"), Node("Boat"), Node("Cara")
+air = Air()
+base, boat, cara = Node("Base", air), Node("Boat", air), Node("Cara", air)
 g = base.found("River", boat, cara)
 base.call("PUT", f"/v1/groups/{g}/keep", {"keep_s": 3600 if CONTROL else 60})
 for _ in range(7):

@@ -3,10 +3,12 @@ round trip takes over a minute. A message must cross. About 135 s. Control: 30 d
 
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, ROOT, need, say, until, verdict
 from harness.node import Node
 
-base, boat, cara = Node("Base"), Node("Boat"), Node("Cara")
+air = Air()
+base, boat, cara = Node("Base", air), Node("Boat", air), Node("Cara", air)
 g = base.found("River", boat, cara)
 for keep_s in [60] * (not CONTROL) + [30 * 86400]:
     base.call("PUT", f"/v1/groups/{g}/keep", {"keep_s": keep_s})

@@ -3,10 +3,12 @@ must not be shown again. Control: there is no new invitation."""
 
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, need, verdict
 from harness.node import Node
 
-base, boat, cara = Node("Base"), Node("Boat"), Node("Cara")
+air = Air()
+base, boat, cara = Node("Base", air), Node("Boat", air), Node("Cara", air)
 g = base.found("River", boat, cara)
 boat.side = 1
 base.do("map", "mark", g, "29.75,-95.36", "OLD: casualty J. Doe", "--symbol", "casualty")

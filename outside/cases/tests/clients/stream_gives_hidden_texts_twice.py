@@ -7,10 +7,12 @@ import subprocess
 import threading
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, PROGRAM, STARTED, need, verdict
 from harness.node import Node
 
-base, boat, cara, dan = Node("Base"), Node("Boat"), Node("Cara"), Node("Dan")
+air = Air()
+base, boat, cara, dan = Node("Base", air), Node("Boat", air), Node("Cara", air), Node("Dan", air)
 g, got = base.found("River", boat, cara, dan), []
 
 

@@ -4,10 +4,12 @@ too. Control: the photo is sent after the join."""
 import os
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, verdict
 from harness.node import Node
 
-base, boat, dan = Node("Base"), Node("Boat"), Node("Dan", side=1)
+air = Air()
+base, boat, dan = Node("Base", air), Node("Boat", air), Node("Dan", air, side=1)
 g, data = base.found("River", boat), os.urandom(20_000)
 
 

@@ -7,7 +7,7 @@ from harness.case import CONTROL, need, until, verdict
 from harness.node import Node
 
 a, b, c, desk = [Node(name) for name in ("a", "b", "c", "desk")]
-groups = [a.found("Ops", b, c, desk, name=f"Team {i}") for i in range(190 if CONTROL else 230)]
+groups = [a.found(f"Team {i}", b, c, desk) for i in range(190 if CONTROL else 230)]
 sent = {group: a.send(group, f"report {i}") for i, group in enumerate(groups)}
 need(lambda: all(a.state(group, sent[group]) == "saved" for group in groups))
 time.sleep(15)

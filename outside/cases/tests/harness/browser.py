@@ -9,6 +9,12 @@ import subprocess
 import time
 
 from .case import ROOT, STARTED, until
+from .node import Node
+
+
+class NodeWithApp(Node):
+    # Where a browser looks for the name in its link.
+    api_at = "127.0.0.1:0"
 
 
 class App:

@@ -95,8 +95,8 @@ def show(done):
     return done
 
 
-def first_release():
-    return subprocess.check_output([PROJECT / "scripts/released.sh", "0.1.0"], text=True).strip()
+def released(version):
+    return subprocess.check_output([PROJECT / "scripts/released.sh", version], text=True).strip()
 
 
 def small_disk(megabytes):

@@ -5,6 +5,7 @@ import functools
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -38,6 +39,8 @@ def preload():
 class Node:
     """With `shim`, its clocks can be set. The program itself is unchanged."""
 
+    api_at = f"{HOST}:0"
+
     def __init__(self, name=None, air=None, *, data=None, port=None, program=PROGRAM, flags=(), side=0, shim=False):
         self.data = data or ROOT / f"node{len(STARTED)}"
         self.log = ROOT / f"{len(STARTED)}.log"
@@ -57,7 +60,7 @@ class Node:
         return self.name
 
     def spawn(self):
-        places = ["--data", self.data, "--listen", f"{HOST}:{self.port}", "--api", f"{HOST}:0"]
+        places = ["--data", self.data, "--listen", f"{HOST}:{self.port}", "--api", self.api_at]
         with open(self.log, "a") as log:
             self.process = subprocess.Popen(
                 [self.program, "node", *places, "--no-discovery", *self.flags],
@@ -161,10 +164,10 @@ class Node:
 
     def view(self, group):
         """By ID or name. It is empty if there is no such group."""
-        status, view = self.ask("GET", f"/v1/groups/{group}") if group.isalnum() else (400, None)
-        if status in (200, 404):
-            return view if status == 200 else {}
-        return next((it for it in self.groups() if it["name"] == group), {})
+        if not re.fullmatch("[0-9a-f]{20,}", group):
+            return next((it for it in self.groups() if it["name"] == group), {})
+        status, view = self.ask("GET", f"/v1/groups/{group}")
+        return view if status == 200 else {}
 
     def epoch(self, group):
         epoch = self.view(group).get("epoch")

@@ -3,10 +3,12 @@ join, as the others' have. Control: it is not cut off."""
 
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, need, verdict
 from harness.node import Node
 
-base, boat, cara, visitor = Node("Base"), Node("Boat"), Node("Cara"), Node("Visitor")
+air = Air()
+base, boat, cara, visitor = Node("Base", air), Node("Boat", air), Node("Cara", air), Node("Visitor", air)
 g = base.found("River", boat, cara)
 cara.side = 0 if CONTROL else 1
 base.add(g, visitor)

@@ -5,9 +5,8 @@ import math
 import struct
 import zlib
 
-from harness.browser import App
+from harness.browser import App, NodeWithApp
 from harness.case import CONTROL, ROOT, until, verdict
-from harness.node import Node
 
 
 def varint(n):
@@ -95,7 +94,7 @@ COLOURS = """[-60, 60].map(by => { const box = document.querySelector(".chart").
     const r = it.getBoundingClientRect(); return r.left <= x && x < r.right && r.top <= y && y < r.bottom });
   if (!tile) return "none"; const pen = document.createElement("canvas").getContext("2d");
   try { pen.drawImage(tile, -128, -128) } catch { return "none" } return String(pen.getImageData(0, 0, 1, 1).data) })"""
-node, app, faults = Node("Base"), None, []
+node, app, faults = NodeWithApp("Base"), None, []
 for name, tile, zooms, lat, lon in [
     ("Imagery of zooms 16 to 19", GREEN, range(16, 20), 29.76, -95.37),
     ("Imagery of zooms 20 to 22", GREEN, range(20, 23), 29.76, -95.37),

@@ -1,11 +1,10 @@
 """F1. "Type my position" never reaches anyone while the browser has a fix of its own, however poor. In the control
 the browser has none. Needs chromium."""
 
-from harness.browser import App
+from harness.browser import App, NodeWithApp
 from harness.case import CONTROL, until, verdict
-from harness.node import Node
 
-base, boat = Node("Base"), Node("Boat 1")
+base, boat = NodeWithApp("Base"), NodeWithApp("Boat 1")
 group = base.found("River", boat)
 app = App(boat, "River", None if CONTROL else {"latitude": 29.95, "longitude": -95.55, "accuracy": 25000})
 for words in "Map", "Share where I am", "Share", "Type my position":

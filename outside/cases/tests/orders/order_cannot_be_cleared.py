@@ -5,10 +5,12 @@ acknowledgement went over the link."""
 import shutil
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, ROOT, need, say, until, verdict
 from harness.node import Node
 
-base, boat, cara = Node("Base"), Node("Boat"), Node("Cara")
+air = Air()
+base, boat, cara = Node("Base", air), Node("Boat", air), Node("Cara", air)
 g = base.found("River", boat, cara)
 order = base.send(g, "Shut the sluice", acknowledge="everyone")
 

@@ -7,7 +7,7 @@ from harness.case import CONTROL, need, ok, show, verdict
 from harness.office import confirm, organisation, replace
 
 base, ana, ben = organisation([("Base", 1, "Ops"), ("Ana", 0, "Ops"), ("Ben", 0, "Ops")])
-g = base.group("Ops")["id"]
+g = base.view("Ops")["id"]
 order = ben.send(g, "fetch water", acknowledge="mentioned", mentions=[ana.id])
 assert ana.comes_to_read("fetch water", 30)
 ana.do("unable", g, order, "no fuel")

@@ -4,10 +4,12 @@ stand nowhere. Control: the same split, without the restart."""
 
 import time
 
+from harness.air import Air
 from harness.case import CONTROL, need, until, verdict
 from harness.node import Node
 
-base, boat, cara = Node("Base"), Node("Boat"), Node("Cara")
+air = Air()
+base, boat, cara = Node("Base", air), Node("Boat", air), Node("Cara", air)
 g, other = base.found("River", boat, cara), base.found("Medical", boat, cara)
 marker = base.do("map", "mark", g, "29.75,-95.36", "Crossing")
 order = base.do("send", g, "Cross at gate 4", "--acknowledge", "everyone")

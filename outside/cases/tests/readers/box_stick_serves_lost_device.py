@@ -7,7 +7,7 @@ from harness.case import CONTROL, need, ok, show, verdict
 from harness.office import organisation
 
 base, ana, ben, box = organisation([("Base", 1, "Ops"), ("Ana", 0, "Ops"), ("Ben", 0, "Ops"), ("Box", 0, "")])
-g = base.group("Ops")["id"]
+g = base.view("Ops")["id"]
 box.do("mail", "carry", "on")
 for it in ana, ben:
     ok(it.cli("mail", "use", box.card()))

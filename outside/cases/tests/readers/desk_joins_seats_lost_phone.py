@@ -18,7 +18,7 @@ new = enrol(chief, "Ana", "--roster", "kit.csv", "--again")
 ok(show(chief.cli("desk", "joins", "j.csv")))
 show(doc.cli("group", "admit", "j.csv"))
 need(lambda: new.is_in("Medical"))
-g = doc.group("Medical")["id"]
+g = doc.view("Medical")["id"]
 until(lambda: lost.ask("POST", f"/v1/groups/{g}/accept")[0] == 200, 5)
 doc.send(g, "patient list")
 assert new.comes_to_read("patient list", 30)

@@ -44,6 +44,6 @@ if (ROOT / "kit2/joins.csv").exists():
     show(cruz.cli("group", "admit", "kit2/joins.csv"))
 ana.start()  # The thief switches it on.
 until(lambda: ana.is_in("North"), 15)
-cruz.send(cruz.group("North")["id"], "the convoy leaves at six")
+cruz.send(cruz.view("North")["id"], "the convoy leaves at six")
 need(lambda: dee.texts())
 verdict([f"the revoked device reads {ana.texts()}"] if until(ana.texts, 5) else [])

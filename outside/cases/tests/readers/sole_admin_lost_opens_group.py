@@ -8,10 +8,10 @@ from harness.node import Node
 from harness.office import confirm, organisation, replace
 
 ana, base, ben, cy = organisation([("Ana", 0, "Ops"), ("Base", 1, "Ops"), ("Ben", 0, "Ops"), ("Cy", 0, "Ops")])
-g = base.group("Ops")["id"]
+g = base.view("Ops")["id"]
 stranger = Node("Stranger")
 ana.do("group", "admins", g, "Ana")
-need(lambda: all(it.group(g)["authority"]["admins"] for it in (base, ben, cy)))
+need(lambda: all(it.view(g)["authority"]["admins"] for it in (base, ben, cy)))
 time.sleep(75)
 ana.kill()
 time.sleep(2)
@@ -19,12 +19,12 @@ if not CONTROL:
     base.do("lost", "Ana", "--since", "1s")
     need(lambda: not ben.lists(g, ana))
     time.sleep(3)
-    print("after lost:", cy.group(g)["authority"])
+    print("after lost:", cy.view(g)["authority"])
     new = replace(base, ana)
     confirm(ben, g, new)
     time.sleep(3)
     print("new:", new.id)
-print("now:", cy.group(g)["authority"])
+print("now:", cy.view(g)["authority"])
 verdict(
     ["a member who is no admin has added a stranger"]
     if show(cy.cli("group", "add", g, stranger.card())).returncode == 0

@@ -8,7 +8,7 @@ from harness.case import CONTROL, need, ok, show, verdict
 from harness.office import confirm, organisation, replace
 
 base, ana, ben = organisation([("Base", 1, "Ops"), ("Ana", 0, "Ops"), ("Ben", 0, "Ops")])
-g = base.group("Ops")["id"]
+g = base.view("Ops")["id"]
 marker = json.loads(ben.do("--json", "map", "mark", g, "29.75,-95.36", "Safe crossing"))["id"]
 order = ben.send(g, "cross the bridge", acknowledge="mentioned", mentions=[ana.id])
 assert ana.comes_to_read("cross the bridge", 30)

@@ -5,7 +5,7 @@ mount a tmpfs there."""
 import os
 import shutil
 
-from harness.case import CONTROL, PROGRAM, first_release, small_disk, verdict
+from harness.case import CONTROL, PROGRAM, released, small_disk, verdict
 from harness.node import Node
 
 disk = small_disk(64)
@@ -14,7 +14,7 @@ for occasion in ["restart"] if CONTROL else ["upgrade", "restore"]:
     ana = Node(
         "Ana",
         data=disk / occasion,
-        program=first_release() if occasion == "upgrade" else PROGRAM,
+        program=released("0.1.0") if occasion == "upgrade" else PROGRAM,
         flags=["--reserve-mb", "1"],
     )
     ana.send(ana.found("River"), "the bridge is out")
