@@ -14,6 +14,7 @@
 //! - A new table, row or variant needs no step, but for one in each release: an empty step is what
 //!   makes the release before refuse the folder.
 
+mod ages;
 mod diaries;
 
 use crate::{
@@ -42,7 +43,9 @@ const STEPS: &[Step] = &[
     // To 13: new rows and variants.
     |_| {},
     // To 14: new rows and variants.
-    |_| {},
+    |records| {
+        ages::begin(records);
+    },
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

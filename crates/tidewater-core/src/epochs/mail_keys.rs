@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Local, leaf::LeafSecret};
 use crate::{
+    age::Age,
     ids::GroupId,
     records::{Key, Records, Table},
-    time::Instant,
+    time::{Instant, earliest},
     tuning,
 };
 
@@ -22,19 +23,14 @@ pub(crate) struct MailKey {
     pub public: [u8; 32],
     /// Boxed, so that a list which grows leaves no copy behind.
     pub secret: Box<LeafSecret>,
-    drawn_unix_s: u64,
+    age: Age,
     /// For how long it is kept. That never grows, since mail that it opens may be about already.
     life_s: u64,
-    /// A moment of this run, and its age then.
-    #[serde(skip)]
-    dated: (Instant, u64),
 }
 
 impl MailKey {
-    /// By whichever clock says more.
-    fn age_s(&self, now: Instant, unix_s: u64) -> u64 {
-        let (then, age_then_s) = self.dated;
-        age_then_s.saturating_add((now - then).as_secs()).max(unix_s.abs_diff(self.drawn_unix_s))
+    fn life(&self) -> Duration {
+        Duration::from_secs(self.life_s)
     }
 }
 
@@ -42,17 +38,24 @@ impl MailKey {
 pub(crate) struct MailKeys {
     group: GroupId,
     keys: Vec<MailKey>,
-    looked_at: Instant,
+    /// The longest life that a key may have just now.
+    limit_s: u64,
+    /// When the next is to be erased.
+    erase_at: Option<Instant>,
+    /// When the latest is to be replaced, once that has been worked out.
+    renew_at: Option<Instant>,
 }
 
 impl MailKeys {
     pub fn load(group: GroupId, local: &Local) -> MailKeys {
-        let mut keys: Vec<MailKey> =
-            local.records.get(&Key::of(Table::MailKeys, group)).unwrap_or_default();
-        for key in &mut keys {
-            key.dated = (local.now, local.unix_s.abs_diff(key.drawn_unix_s));
+        let keys = local.records.get(&Key::of(Table::MailKeys, group)).unwrap_or_default();
+        MailKeys {
+            group,
+            keys,
+            limit_s: tuning::MAIL_KEY_LIFE_S,
+            erase_at: Some(local.now),
+            renew_at: None,
         }
-        MailKeys { group, keys, looked_at: local.now }
     }
 
     /// The latest first.
@@ -60,36 +63,61 @@ impl MailKeys {
         self.keys.iter().rev()
     }
 
-    /// Whether this one is here, and has seven eighths of its life before it.
+    /// When [`MailKeys::expire`] next has something to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.erase_at
+    }
+
+    /// Whether this one is here, and has seven eighths of the longest life before it.
     pub(super) fn is_fresh(&self, local: &Local, public: [u8; 32]) -> bool {
-        let is_young = |it: &MailKey| it.age_s(local.now, local.unix_s) < it.life_s / 8;
-        self.all().any(|it| it.public == public && is_young(it))
+        let is_young = |it: &MailKey| it.age.get(local.records.ran()) < it.life() / 8;
+        self.all().any(|it| it.public == public && it.life_s == self.limit_s && is_young(it))
+    }
+
+    /// When a node that is in reach of its group is to replace its key, so that the first mail after
+    /// a split can be read.
+    ///
+    /// Every member gets each new leaf. So in a large group a key is used for up to half of its life,
+    /// and those whose keys have gone at one moment take turns.
+    pub fn renew_at(&mut self, local: &Local, members: u32) -> Instant {
+        *self.renew_at.get_or_insert_with(|| {
+            let life = Duration::from_secs(self.limit_s);
+            let period = (tuning::MAIL_KEY_PACE * members).clamp(life / 8, life / 2);
+            let latest = self.keys.last().filter(|it| it.life_s == self.limit_s);
+            let left = latest.and_then(|it| period.checked_sub(it.age.get(local.records.ran())));
+            let turns = (tuning::MAIL_KEY_TURN * members).min(life / 4);
+            local.now + left.unwrap_or_default() + turns * local.me().0[0].into() / 256
+        })
     }
 
     /// Keeps a new secret, and returns its public half.
     pub(super) fn add(&mut self, local: &mut Local, secret: LeafSecret) -> [u8; 32] {
-        let (public, life_s) = (secret.public(), tuning::MAIL_KEY_LIFE_S);
         self.keys.drain(..(self.keys.len() + 1).saturating_sub(tuning::MOST_MAIL_KEYS));
-        let (secret, drawn_unix_s, dated) = (Box::new(secret), local.unix_s, (local.now, 0));
-        self.keys.push(MailKey { public, secret, drawn_unix_s, life_s, dated });
+        let (public, age) = (secret.public(), Age::new(local.records.ran()));
+        let key = MailKey { public, secret: Box::new(secret), age, life_s: self.limit_s };
+        self.erase_at = earliest([self.erase_at, Some(local.now + key.life())]);
+        self.renew_at = None;
+        self.keys.push(key);
         self.save(local.records);
         public
     }
 
     /// Erases those whose time is up. While messages are kept for only `keep_s`, so are they.
-    pub fn expire(&mut self, records: &mut Records, now: (Instant, u64), keep_s: Option<u32>) {
-        let (now, unix_s) = now;
-        if now - self.looked_at < Duration::from_secs(1) {
+    pub fn expire(&mut self, records: &mut Records, now: Instant, keep_s: Option<u32>) {
+        let limit_s = keep_s.map_or(u64::MAX, u64::from).min(tuning::MAIL_KEY_LIFE_S);
+        if std::mem::replace(&mut self.limit_s, limit_s) != limit_s {
+            self.renew_at = None;
+        } else if self.erase_at.is_none_or(|at| now < at) {
             return;
         }
-        self.looked_at = now;
+        let left = |key: &MailKey| key.life().saturating_sub(key.age.get(records.ran()));
         let mut has_changed = false;
         self.keys.retain_mut(|key| {
-            let life_s = key.life_s.min(keep_s.map_or(u64::MAX, u64::from));
-            let is_kept = key.age_s(now, unix_s) < life_s;
-            has_changed |= std::mem::replace(&mut key.life_s, life_s) != life_s || !is_kept;
-            is_kept
+            has_changed |= key.life_s > limit_s || left(key).is_zero();
+            key.life_s = key.life_s.min(limit_s);
+            !left(key).is_zero()
         });
+        self.erase_at = self.keys.iter().map(|key| now + left(key)).min();
         if has_changed {
             self.save(records);
         }

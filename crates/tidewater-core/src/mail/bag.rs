@@ -2,7 +2,10 @@
 //!
 //! Nothing here is anyone's only copy, so a full bag drops the oldest bundle of whoever has most in it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,11 +14,12 @@ use super::{
     talk::Order,
 };
 use crate::{
+    age::{Age, RunningTime},
     codec,
     disk::Blobs,
     ids::{FileId, PersonId},
     records::{Key, Records, Table},
-    time::{Instant, Now},
+    time::Now,
     tuning,
 };
 
@@ -47,20 +51,13 @@ pub struct Entry {
     id: FileId,
     bytes: u32,
     origin: Origin,
-    /// When it was first carried.
-    since_unix_s: u64,
-    /// When it came, or this run began.
-    #[serde(skip)]
-    seen_at: Instant,
+    /// Since it was first carried.
+    age: Age,
 }
 
 impl Entry {
     fn price(&self) -> u64 {
         u64::from(self.bytes).max(tuning::LEAST_BUNDLE_PRICE)
-    }
-
-    fn age_s(&self, now: Now) -> u64 {
-        now.unix_s.saturating_sub(self.since_unix_s).max((now.instant - self.seen_at).as_secs())
     }
 }
 
@@ -83,12 +80,12 @@ pub struct Bag {
 
 impl Bag {
     /// None on a disk that keeps no blobs.
-    pub fn open(records: &Records, now: Instant) -> Option<Bag> {
+    pub fn open(records: &Records) -> Option<Bag> {
         let (entries, users) = Default::default();
         let last = records.get(&last_key()).unwrap_or(0);
         let mut bag = Bag { blobs: records.blobs()?, entries, users, last };
         for entry in records.scan(&Key::own(Table::Bag), usize::MAX) {
-            bag.enter(Entry { seen_at: now, ..entry });
+            bag.enter(entry);
         }
         Some(bag)
     }
@@ -129,8 +126,8 @@ impl Bag {
     }
 
     /// For how long one has been carried.
-    pub fn age_s(&self, label: Label, order: Order, now: Now) -> Option<u32> {
-        self.entries.get(&(label, order))?.age_s(now).try_into().ok()
+    pub fn age_s(&self, label: Label, order: Order, ran: RunningTime) -> Option<u32> {
+        self.entries.get(&(label, order))?.age.secs(ran).try_into().ok()
     }
 
     /// Takes a bundle that has been carried for so long already, unless it is here, is no bundle, is
@@ -155,9 +152,9 @@ impl Bag {
         self.blobs.flush(id);
         // A power cut may take the last few numbers, which visitors have read past.
         self.last = (self.last + 1).max(now.unix_s << 16);
-        let (order, bytes, seen_at) = (self.last, bundle.len() as u32, now.instant);
-        let since_unix_s = now.unix_s.saturating_sub(age_s.into());
-        let entry = Entry { label, order, id, bytes, origin, since_unix_s, seen_at };
+        let (order, bytes) = (self.last, bundle.len() as u32);
+        let age = Age::of(Duration::from_secs(age_s.into()), records.ran());
+        let entry = Entry { label, order, id, bytes, origin, age };
         records.put(&key(id), &entry);
         records.put(&last_key(), &order);
         records.sync_soon();
@@ -176,10 +173,13 @@ impl Bag {
     }
 
     /// Drops the bundles that have been carried for so long or longer.
-    pub fn drop_older(&mut self, records: &mut Records, now: Now, age_s: u64) {
-        let old = self.entries.values().filter(|it| it.age_s(now) >= age_s);
+    pub fn drop_older(&mut self, records: &mut Records, age_s: u64) {
+        let old = self.entries.values().filter(|it| it.age.secs(records.ran()) >= age_s);
         for bundle in Vec::from_iter(old.map(|it| (it.order, it.label))) {
             self.remove(records, bundle);
+        }
+        if !self.entries.is_empty() {
+            records.keep_counting();
         }
     }
 

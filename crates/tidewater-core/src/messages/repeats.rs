@@ -6,6 +6,7 @@
 
 use super::sealed::{Body, Envelope};
 use crate::{
+    age::Age,
     api::Happening,
     ids::{GroupId, MessageId, Number},
     records::{Key, Records, Table, Told},
@@ -14,13 +15,13 @@ use crate::{
 };
 
 /// The user of a node that has lost its disk goes on without some members, or the node without some of its messages.
-pub fn note_gap(records: &mut Records, group: GroupId, unix_s: u64) {
-    records.put(&passed_over_key(group), &unix_s);
+pub fn note_gap(records: &mut Records, group: GroupId) {
+    records.put(&passed_over_key(group), &Age::new(records.ran()));
 }
 
 /// Whether a lost life may have sealed this too, for those.
 pub fn may_be_one(records: &Records, group: GroupId, body: &Body) -> bool {
-    let is_recent = |at: u64| at.abs_diff(records.unix_s.unwrap_or(at)) < tuning::REPEATS_FOR_S;
+    let is_recent = |age: Age| age.secs(records.ran()) < tuning::REPEATS_FOR_S;
     body.retry_tag.is_some() && records.get(&passed_over_key(group)).is_some_and(is_recent)
 }
 

@@ -62,5 +62,10 @@ pub const ROOT_WAIT: Duration = s(2);
 pub const MAIL_KEY_LIFE_S: u64 = 28 * 24 * 3600;
 /// Those that are kept in one group: nine times what daily refreshes draw, in a row of 20 KB.
 pub const MOST_MAIL_KEYS: usize = 256;
+/// A whole group replaces no more than one mail key in this time, as long as half of a key's life
+/// allows. That is one member's ration of leaves.
+pub const MAIL_KEY_PACE: Duration = s(4);
+/// When all must replace theirs at once, as after a new time to keep messages, each has this long a turn.
+pub const MAIL_KEY_TURN: Duration = ms(200);
 /// The seats that a proof names as ended: over an hour of a busy group's removals, in two names' bytes.
 pub const MOST_OUSTED_NAMED: usize = 16;

@@ -144,7 +144,7 @@ impl Doubt {
         if self.is_real() && self.row.passed_over.is_empty() {
             reminders::note_all_back(cx, book);
         } else if self.is_real() {
-            crate::messages::repeats::note_gap(&mut cx.records, self.group, cx.unix_s);
+            crate::messages::repeats::note_gap(&mut cx.records, self.group);
         }
     }
 

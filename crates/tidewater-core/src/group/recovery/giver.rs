@@ -5,6 +5,7 @@
 
 use super::doubt::Doubt;
 use crate::{
+    age::Age,
     context::Context,
     group::common::Common,
     ids::PersonId,
@@ -15,7 +16,7 @@ use crate::{
 
 /// Notes that this node has its whole ledger on this peer's word.
 pub fn note(cx: &mut Context, common: &Common, giver: PersonId) {
-    cx.records.put(&key(common), &(giver, cx.unix_s));
+    cx.records.put(&key(common), &(giver, Age::new(cx.records.ran())));
 }
 
 /// If that ledger knows nobody else whom this node's papers have in the group, waits for those too.
@@ -29,11 +30,11 @@ pub fn hold_to_papers(cx: &mut Context, common: &mut Common, giver: PersonId) {
 
 /// The giver, if its word is still all that this node has, and `theirs` gives it no seat.
 ///
-/// A clock can jump, and the members can be out of reach for long. So the time is not up until a node
+/// The members can be out of reach for long. So the time is not up until a node
 /// that has fetched the group has heard them all.
 fn disowned_by(cx: &Context, common: &Common, theirs: &Ledger) -> Option<PersonId> {
-    let (giver, at): (PersonId, u64) = cx.records.get(&key(common))?;
-    let is_on_trust = cx.unix_s.abs_diff(at) < tuning::ON_TRUST_S
+    let (giver, age): (PersonId, Age) = cx.records.get(&key(common))?;
+    let is_on_trust = age.secs(cx.records.ran()) < tuning::ON_TRUST_S
         || common.doubt.as_ref().is_some_and(Doubt::is_fetched);
     (is_on_trust && !theirs.seats().stands(giver)).then_some(giver)
 }

@@ -61,7 +61,7 @@ pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest:
         && let Some(ends) = mail.follow_own(&mut cx.records, cx.now, keys, latest.named())
     {
         sync.returns.on_followed(peer, ends);
-        repeats::note_gap(&mut cx.records, *id, cx.unix_s);
+        repeats::note_gap(&mut cx.records, *id);
     }
 }
 

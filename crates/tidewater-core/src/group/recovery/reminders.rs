@@ -44,7 +44,8 @@ pub fn draft(
         lost_ms: common.is_in_doubt().then(|| (cx.now - lost_at()).as_millis() as u32),
         heads: heads.unwrap_or_default(),
         dropped: dropped.take(tuning::MOST_UNTOLD).collect(),
-        ages: (is_to_a_doubter && common.seats(peer)).then(|| common.vintage.ages(cx.unix_s)),
+        ages: (is_to_a_doubter && common.seats(peer))
+            .then(|| common.vintage.ages(cx.records.ran())),
     }
 }
 
@@ -66,7 +67,7 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
     }
     if is_answer {
         if let Some(ages) = it.ages.filter(|_| common.seats(peer)) {
-            common.vintage.on_ages(ages, cx.unix_s);
+            common.vintage.on_ages(ages, cx.records.ran());
         }
         common.ask_about(cx, peer, it.dropped.iter().copied().take(tuning::MOST_UNTOLD));
         if let Some((doubt, lost_ms)) = common.doubt.as_mut().zip(it.lost_ms) {

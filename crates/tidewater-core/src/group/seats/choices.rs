@@ -5,7 +5,10 @@
 //! node's own is made again. After a lost disk it is also made again over another member's that
 //! is [known to be earlier](crate::group::vintage). So is a longer time to keep messages, which erases nothing.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use crate::{
+    age::Age,
     api::Error,
     context::Context,
     group::{commands, common::Common},
@@ -23,16 +26,26 @@ pub struct Choices {
     row: Row,
     /// How many at the front were on the disk at the start.
     inherited: usize,
+    /// By kind: of those that were made in this run.
+    ages: BTreeMap<u8, Age>,
+    loaded: Age,
 }
 
 impl Choices {
     pub fn load(group: GroupId, records: &Records) -> Choices {
         let row: Row = records.get(&key(group)).unwrap_or_default();
-        Choices { group, inherited: row.len(), row }
+        Choices {
+            group,
+            inherited: row.len(),
+            row,
+            ages: BTreeMap::new(),
+            loaded: Age::new(records.ran()),
+        }
     }
 
     pub fn note(&mut self, records: &mut Records, id: UpdateId, action: Action) {
         records.put(&time_key(self.group, &action), &records.unix_s.unwrap_or_default());
+        self.ages.insert(kind(&action), Age::new(records.ran()));
         if let Some(at) = self.row.iter().position(|it| is_same_kind(&it.1, &action)) {
             self.remove(at);
         }
@@ -59,8 +72,8 @@ impl Choices {
         let mut has_renewed = false;
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
-            let chosen_at = || cx.records.get(&time_key(self.group, action));
-            let is_later = common.vintage.held_at(action).is_some_and(|it| Some(it) < chosen_at());
+            let is_later = |age| self.is_younger(&cx.records, action, age);
+            let is_later = common.vintage.held_for(action).is_some_and(is_later);
             let is_safe = has_lost_disk && (is_later || keeps_longer(book, action));
             let yields = |author| author == cx.me || is_safe;
             if holds(book, action) || !has_lost(book, *id, action, yields) {
@@ -80,6 +93,19 @@ impl Choices {
     pub fn end(&mut self, records: &mut Records) {
         self.inherited = self.row.len();
         self.on_old_disk(records);
+    }
+
+    /// Whether the user made this choice within that time. Of an earlier run's only the wall clock can
+    /// tell, and that must not shorten the time for which messages are kept.
+    fn is_younger(&self, records: &Records, action: &Action, than: Age) -> bool {
+        let ran = records.ran();
+        let by_wall_clock = || {
+            (!matches!(action, Action::Set(Setting::Keep(_)))).then_some(())?;
+            let age_s = records.unix_s?.checked_sub(records.get(&time_key(self.group, action))?)?;
+            Some(Duration::from_secs(age_s).max(self.loaded.get(ran)))
+        };
+        let age = self.ages.get(&kind(action)).map(|it| it.get(ran)).or_else(by_wall_clock);
+        age.is_some_and(|it| it < than.get(ran))
     }
 
     fn remove(&mut self, at: usize) {
@@ -127,7 +153,11 @@ fn is_same_kind(one: &Action, other: &Action) -> bool {
 
 /// Of the wall clock at which the user last chose something of this kind.
 fn time_key(group: GroupId, action: &Action) -> Key {
-    key(group).and([if let Action::Set(it) = action { it.kind() } else { u8::MAX }])
+    key(group).and([kind(action)])
+}
+
+fn kind(action: &Action) -> u8 {
+    if let Action::Set(it) = action { it.kind() } else { u8::MAX }
 }
 
 fn key(group: GroupId) -> Key {

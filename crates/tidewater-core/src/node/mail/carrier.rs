@@ -37,7 +37,7 @@ impl Carrier {
     pub fn open(cx: &Context) -> Option<Carrier> {
         let (partial, offered_at, taken, round_at, used_at) = Default::default();
         Some(Carrier {
-            bag: Bag::open(&cx.records, cx.now)?,
+            bag: Bag::open(&cx.records)?,
             partial,
             offered_at,
             taken,
@@ -65,8 +65,7 @@ impl Carrier {
             return;
         }
         self.round_at = cx.now + tuning::CARRIER_SILENCE;
-        let now = Now { instant: cx.now, unix_s: cx.unix_s };
-        self.bag.drop_older(&mut cx.records, now, tuning::BUNDLE_LIFE_S);
+        self.bag.drop_older(&mut cx.records, tuning::BUNDLE_LIFE_S);
         let (net, own) = (cx.view(), &cx.own.profile().whereabouts.addresses);
         let is_heard =
             |it| net.heard_at(it).is_some_and(|at| cx.now - at < tuning::CARRIER_PATIENCE);

@@ -111,7 +111,7 @@ impl Node {
             post.look_at = Some(cx.now);
             cx.records.put(&carrying_key(), &());
         } else if let Some(mut carrier) = post.carrier.take_if(|_| !is_carrying) {
-            carrier.bag.drop_older(&mut cx.records, now, 0);
+            carrier.bag.drop_older(&mut cx.records, 0);
             cx.records.delete(&carrying_key());
         }
         Ok(())

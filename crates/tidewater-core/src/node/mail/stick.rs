@@ -70,7 +70,7 @@ impl Node {
             if let Some((order, label)) = stick.carried.pop_first() {
                 let record = self.post.carrier.as_ref().and_then(|it| {
                     let bundle = it.bag.get(label, order, 0, MAX_BUNDLE_BYTES)?;
-                    Some(stick::record(&bundle, it.bag.age_s(label, order, now)?))
+                    Some(stick::record(&bundle, it.bag.age_s(label, order, self.cx.records.ran())?))
                 });
                 bytes.extend(record.unwrap_or_default());
             } else if let Some((id, consignment)) = &mut stick.consignment {

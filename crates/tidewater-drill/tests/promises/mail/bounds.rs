@@ -17,8 +17,6 @@ use super::{
 };
 use crate::{ms, numbered, secs};
 
-const DAY: f64 = 24.0 * 3600.0;
-
 /// A member sends about a megabyte of texts and files.
 fn pour(mesh: &mut Script, by: NodeIndex, group: GroupId) -> Vec<MessageId> {
     let mut ids = Vec::new();
@@ -109,9 +107,9 @@ fn a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on() {
     mesh.run_for(secs(10));
     mesh.inflict(0, NodeFault::Kill);
 
-    mesh.inflict(2, NodeFault::Clock(13.0 * DAY));
+    super::suspend(&mut mesh, 2..4, 13);
     assert!(cross(&mut mesh, 2, 3).carried > 0);
-    mesh.inflict(3, NodeFault::Clock(DAY));
+    super::suspend(&mut mesh, 2..4, 1);
     mesh.run_for(secs(20));
     assert!(carried(&mesh, 3).is_empty() && !carried(&mesh, 2).is_empty());
     mesh.command(2, |node, now| node.set_carrying(now, false));

@@ -1,5 +1,6 @@
 //! Mail: members who have no link reach each other through someone who can only delay.
 
+mod ages;
 mod bounds;
 mod carriers;
 mod orders;
@@ -135,6 +136,13 @@ fn wake(mesh: &mut Script, member: NodeIndex) {
     mesh.partition([NodeSet::from([sleeper]), others]);
     mesh.run_for(secs(20));
     mesh.inflict(member, NodeFault::Resume);
+}
+
+/// These nodes, which are all that run, are suspended for so many days.
+fn suspend(mesh: &mut Script, nodes: std::ops::Range<NodeIndex>, days: u64) {
+    nodes.clone().for_each(|it| mesh.inflict(it, NodeFault::Pause));
+    mesh.run_for(secs(days * 24 * 3600));
+    nodes.for_each(|it| mesh.inflict(it, NodeFault::Resume));
 }
 
 fn order(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) -> MessageId {

@@ -48,7 +48,7 @@ fn a_disk_that_is_stolen_once_messages_have_expired_opens_none_of_their_bundles(
 fn after_all_mail_keys_have_run_out_one_more_crossing_brings_new_ones() {
     let (mut mesh, group) = two_camps();
     mesh.send(0, group, "late");
-    (3..6).for_each(|it| mesh.inflict(it, NodeFault::Clock(29.0 * 24.0 * 3600.0)));
+    super::suspend(&mut mesh, 0..8, 29);
     mesh.run_for(secs(30));
     assert_eq!(cross(&mut mesh, 0, 3).messages, 0);
     cross(&mut mesh, 3, 0);
