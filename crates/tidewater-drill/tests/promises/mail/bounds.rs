@@ -109,7 +109,9 @@ fn a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on() {
 
     super::suspend(&mut mesh, 2..4, 13);
     assert!(cross(&mut mesh, 2, 3).carried > 0);
-    super::suspend(&mut mesh, 2..4, 1);
+    mesh.inflict(2, NodeFault::Kill);
+    super::suspend(&mut mesh, 3..4, 1);
+    mesh.inflict(2, NodeFault::Start);
     mesh.run_for(secs(20));
     assert!(carried(&mesh, 3).is_empty() && !carried(&mesh, 2).is_empty());
     mesh.command(2, |node, now| node.set_carrying(now, false));
