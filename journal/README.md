@@ -24,6 +24,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [coming back](coming-back.md) | What must not wait for all that a node has missed? |
 | | [ahead](ahead.md) | What is a reader shown while an earlier message is missing? |
 | | [expiry](expiry.md) | How are messages erased, when no clock can be trusted and anti-entropy would bring them back? |
+| | [ages](ages.md) | How old is a thing, when a clock may be wrong and a node restarts often? |
 | | [bodies](bodies.md) | How does a message carry new things, when its bytes and ID are stored and signed? |
 | | [handover](handover.md) | What does a joiner get of the past, with no key to the rest? |
 | | [map](map.md) | How does a position reach everyone without entering the history, or reaching someone removed? |

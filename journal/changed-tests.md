@@ -1075,3 +1075,8 @@ The two known issues of `files::links`, on ten senders with no loss and on one s
 
 It passed at 1bb6a2ac, and now misses the ten seconds. **It became a known issue, and the system was not mended, which is against the rule on fault tests.** Its seed, workload and limit are the same.
 The cause was not traced. The mend of a leak added bytes to answers, which gives each seed another course, and that mend was not taken back. Nobody has read this change a second time.
+
+## Mail that aged by the wall clock
+
+`mail::secrecy::after_all_mail_keys_have_run_out_one_more_crossing_brings_new_ones` and `mail::bounds::a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on` made their days pass by setting a clock,
+and so asserted that [a clock erases](ages.md). The same days now pass as suspends, and the assertions are the same.
