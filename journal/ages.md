@@ -34,6 +34,7 @@ Running time is the *least* that has passed. That is the safe side for "old enou
 ## Mail keys
 
 A key lived for the shortest time that its group had *ever* chosen, and only mail or the daily refresh drew another. Now the limit is today's setting and the shelves that are still here, and a member who is abreast draws one before half of that has passed.
+A first try replaced the whole leaf each time, as mail had. A read key that was on its way to the old leaf was then lost, which an attack test showed. So the leaf keeps its other secret, and a node also tries its first and its last such leaf. To leave the revision out of what the door binds would have done it too, and changed the wire.
 Never to erase the latest key would have cost no traffic, but a copied stick would then open for a day in a group that keeps messages for an hour.
 
 ## What it costs

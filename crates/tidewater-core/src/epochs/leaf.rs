@@ -47,7 +47,7 @@ pub struct Leaf {
     pub person: PersonId,
     /// What epochs list. A new serial is a refresh, and takes a commit.
     pub serial: Serial,
-    /// Rises when a secret was merely lost, which takes none.
+    /// Rises when a secret was merely lost or the mail key is new, which takes none.
     pub revision: u64,
     /// A later serial that an epoch had listed when this leaf was made. So the leaf is no older
     /// than that listing, true or false, and may have the keys of the epochs that share it.
