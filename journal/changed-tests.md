@@ -1080,3 +1080,13 @@ The cause was not traced. The mend of a leak added bytes to answers, which gives
 
 `mail::secrecy::after_all_mail_keys_have_run_out_one_more_crossing_brings_new_ones` and `mail::bounds::a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on` made their days pass by setting a clock,
 and so asserted that [a clock erases](ages.md). The same days now pass as suspends, and the assertions are the same.
+## A deletion that leaves fewer than three copies
+
+These demanded that a deleted group be erased while only one or two members kept a saved message or file, which is [the bug](bugs/bug-deletions-left-fewer-than-three-copies.md). Their limits and other assertions are the same.
+
+| test | change |
+|---|---|
+| `requests::a_declined_group_is_left_and_erased…`, `a_group_is_deleted_only_once_left…`, `messages_that_were_erased_with_their_group…`; `files::deleting_a_group_takes_its_files_off_the_disk` | Four members, not three |
+| `keeping::a_deleted_group_stays_on_the_disk_until_three_members_hold_its_file` | It was two |
+| `former_holders::a_sender_who_has_deleted_the_group…`, `leavers::nobody_waits_for_a_message_that_they_had…` | Three holders stay |
+| `leavers::holders_who_leave_apart…`, `what_a_reader_lacks…`, `a_deleted_group_is_kept_for_a_reader_who_lacks…`, `a_deleted_group_is_erased_ten_minutes…` | The last reader leaves too before the erasure is awaited. The first three also assert that the copies stay until then |

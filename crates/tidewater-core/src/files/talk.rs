@@ -55,6 +55,8 @@ pub enum Holding {
     Refused,
     /// "I know of no such file for you."
     Unknown,
+    /// "I am out, and have it or have deleted the group. I know of no handover of it that you can't read."
+    Done,
 }
 
 impl FileTalk {

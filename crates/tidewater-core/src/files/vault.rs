@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, btree_map::Entry::Vacant};
 
 use super::{Label, Piece, catalogue};
 use crate::{
+    copies::Permit,
     disk::{Blobs, SyncMark},
     ids::{FileId, GroupId, PersonId},
     records::{Key, Records, Table},
@@ -198,7 +199,11 @@ impl Vault {
         self.blobs.entry(id).and_modify(|it| it.is_keeper = is_keeper);
     }
 
-    pub fn remove(&mut self, id: FileId) {
+    pub fn erase(&mut self, id: FileId, _: Permit) {
+        self.remove(id);
+    }
+
+    fn remove(&mut self, id: FileId) {
         self.store.iter_mut().for_each(|it| it.remove(id));
         self.strays.remove(&id);
         if let Some(Blob { label, .. }) = self.blobs.remove(&id) {

@@ -3,15 +3,15 @@
 //! A user shares [quotes](crate::messages::quotes). Nodes pass on [pins] and word of what is [outdated] by
 //! themselves, as messages with no text. Any holder may, so they take turns, as for a commit.
 
-use super::{Group, common::Common, post};
+use super::{Group, common::Common, files::handovers, post};
 use crate::{
     api::{Content, Error, Extension, MAX_HANDOVER_READERS, Message, Quoted},
     context::Context,
     epochs::{committer, header::EpochTag, roster::Roster},
-    files::catalogue::{self, Entry},
+    files::catalogue::Entry,
     ids::{MessageId, PersonId},
     ledger::update::Cause,
-    messages::{Attached, Origin, is_void, outdated, pins},
+    messages::{Origin, is_void, outdated, pins},
     room::Footing,
     seam::GroupView,
     time::Instant,
@@ -107,17 +107,13 @@ impl Group {
     /// What this node knows of a message in a handover. Its file can be fetched for as long as that is kept.
     pub fn take_quote(&mut self, cx: &Context, handover: MessageId, message: Message) -> Quoted {
         let (records, group) = (&cx.records, self.id());
-        let Message { id, sender, .. } = message;
-        if let Some(file) = message.attachment()
-            && catalogue::file_of(records, group, id).is_none()
-            && let Some(entry) = Entry::of_message(records, group, handover)
+        if let Some(entry) = Entry::of_message(records, group, handover)
             && let Some(&(_, Origin::Shelf(place))) = entry.messages.last()
         {
-            let (origin, file) = (Origin::Quoted(place), file.clone());
-            self.common.mail.attached.push(Attached { message: id, sender, origin, file });
+            handovers::take(cx, &mut self.common, place, &message);
         }
         let is_outdated =
             is_void(records, group, &message) || outdated::is_told(records, group, &message);
-        Quoted { is_by_member: self.common.clears(sender), is_outdated, message }
+        Quoted { is_by_member: self.common.clears(message.sender), is_outdated, message }
     }
 }

@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{archive::name_under, twins::Place};
+use super::{
+    archive::{name_under, place_of},
+    twins::Place,
+};
 use crate::{
     api::{Extension, Message, Outdated},
     codec,
@@ -76,6 +79,13 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
         };
         rows.iter().for_each(|row| records.erase_all(row));
     }
+}
+
+/// The handovers that have been taken in.
+pub fn handovers(records: &Records, group: GroupId) -> Vec<(Place, Shared)> {
+    let all = key(group, "shared");
+    let rows = records.scan_named(&all, &all, usize::MAX);
+    rows.filter_map(|(name, shared)| Some((place_of(&name)?, shared))).collect()
 }
 
 /// As many of the marks that some reader is owed as one message takes. One who waits outside stays owed.

@@ -31,6 +31,14 @@ pub struct Quote {
     pub key: MessageKey,
 }
 
+impl Quote {
+    /// What it says, whoever has signed it.
+    pub(crate) fn unchecked(&self, group: GroupId) -> Option<Message> {
+        let Quote { author, sealed, key } = self;
+        Some(sealed.open_with(key)?.into_message(group, *author, sealed.envelope.number))
+    }
+}
+
 /// A message of this node's log that may be shared.
 pub struct Quotable {
     /// What it says.
@@ -107,11 +115,10 @@ impl Quotes {
     pub fn check(&self, group: GroupId, handover: &Handover, some: Range<usize>) -> Vec<Message> {
         let ids = self.headers.iter().filter(|it| it.group == group).map(Header::id);
         let epochs = BTreeMap::from_iter(ids.map(|id| (EpochTag::from(id), id)));
-        let check = |Quote { author, sealed, key }: &Quote| {
+        let check = |quote @ Quote { author, sealed, .. }: &Quote| {
             let epoch = *epochs.get(&sealed.envelope.epoch)?;
             sealed.stub().is_signed_by(*author, epoch).then_some(())?;
-            let message =
-                sealed.open_with(key)?.into_message(group, *author, sealed.envelope.number);
+            let message = quote.unchecked(group)?;
             (message.sent_at_unix_s >= handover.since_unix_s && may_be_quoted(&message))
                 .then_some(Message { epoch: Some(epoch), ..message })
         };

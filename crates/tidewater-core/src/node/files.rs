@@ -6,6 +6,7 @@ use super::Node;
 use crate::{
     api::{Content, Error, Extension, FileProgress},
     codec,
+    copies::{self, Stake},
     files::{SealedFile, Sealer, catalogue::Entry},
     ids::{GroupId, MessageId},
     time::Now,
@@ -52,8 +53,8 @@ impl Node {
             true => self.send_with(now, label.group, content, &extensions, retry_key),
             false => Err(Error::FilesFull),
         };
-        if !is_named(self) {
-            self.cx.vault.remove(label.id());
+        if let Some(permit) = copies::may_go(false, is_named(self).then_some(Stake::MayRead)) {
+            self.cx.vault.erase(label.id(), permit);
         }
         sent
     }

@@ -11,7 +11,10 @@ const JOINER: NodeIndex = 4;
 
 /// Only the holders get "first", since the reader is off.
 fn write_first() -> (Script, GroupId) {
-    let (mut mesh, group) = settled_on(Script::start_summarising(5, 8), 4);
+    write_first_in(settled_on(Script::start_summarising(5, 8), 4))
+}
+
+fn write_first_in((mut mesh, group): (Script, GroupId)) -> (Script, GroupId) {
     save(&mut mesh, 0, group, "zero");
     mesh.run_for(secs(2));
     mesh.inflict(0, NodeFault::Backup);
@@ -87,11 +90,18 @@ fn a_sender_waits_for_former_holders_whom_a_summary_hides() {
 
 #[test]
 fn a_sender_who_has_deleted_the_group_and_is_back_waits_for_former_holders() {
-    let (mut mesh, group) = write_first();
+    const THIRD_HOLDER: NodeIndex = 5;
+    let mut mesh = Script::start_summarising(6, 8);
+    let group = mesh.create_group([0, 1, 2, READER, THIRD_HOLDER]);
+    mesh.run_for(secs(5));
+    let (mut mesh, group) = write_first_in((mesh, group));
     mesh.remove(0, group, 0);
     mesh.run_for(secs(5));
     mesh.command(0, |node, now| node.delete(now, group));
     mesh.wait_for(secs(1200), |mesh| held(mesh, 0, group) == 0);
+    mesh.remove(THIRD_HOLDER, group, THIRD_HOLDER);
+    mesh.run_for(secs(5));
+    mesh.inflict(THIRD_HOLDER, NodeFault::Kill);
     put_out_the_holders(&mut mesh, group, false);
     inflict_on_holders(&mut mesh, NodeFault::Kill);
     mesh.add(JOINER, group, 0);
@@ -99,6 +109,7 @@ fn a_sender_who_has_deleted_the_group_and_is_back_waits_for_former_holders() {
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Member));
     mesh.send(0, group, "second");
     mesh.run_for(secs(60));
+    mesh.inflict(THIRD_HOLDER, NodeFault::Start);
     inflict_on_holders(&mut mesh, NodeFault::Start);
     assert_in_order(&mut mesh, group);
 }

@@ -60,7 +60,7 @@ fn messages(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<Message> {
 }
 
 /// All that a node may share.
-fn quotable(mesh: &Script, by: NodeIndex, group: GroupId) -> Quotes {
+pub fn quotable(mesh: &Script, by: NodeIndex, group: GroupId) -> Quotes {
     let (node, _) = mesh.node(by).unwrap();
     let mut events = node.events_after(0, 10_000).unwrap();
     events.retain(|it| it.group == group);

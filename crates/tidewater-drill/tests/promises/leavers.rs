@@ -128,6 +128,7 @@ fn holders_who_leave_apart_do_not_rely_on_what_they_knew_of_each_other_in_earlie
     mesh.heal();
     mesh.inflict(3, NodeFault::Start);
     mesh.wait_for(secs(1500), |mesh| mesh.inbox(3, group) == ["handover notes"]);
+    see_the_last_reader_out(&mut mesh, group);
     mesh.wait_for(secs(1500), |mesh| (0..3).all(|node| is_erased(mesh, node, group)));
 }
 
@@ -156,6 +157,13 @@ fn holders_who_have_all_left_do_not_rely_on_each_other_after_a_mere_hello() {
 fn leave_and_delete(mesh: &mut Script, node: NodeIndex, group: GroupId) {
     mesh.remove(node, group, node);
     mesh.command(node, |node, now| node.delete(now, group));
+}
+
+/// Node 3 has the message, and the leavers keep theirs for as long as it has its seat.
+fn see_the_last_reader_out(mesh: &mut Script, group: GroupId) {
+    mesh.run_for(secs(700));
+    assert!((0..3).filter(|&node| held(mesh, node, group) > 0).count() >= 2);
+    mesh.remove(3, group, 3);
 }
 
 fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
@@ -364,6 +372,7 @@ fn hand_over_once_there_is_room(keep_s: Option<u64>) {
     let (mut mesh, group) = delete_while_a_reader_has_no_room(keep_s);
     mesh.call(3, |node, _| node.set_spare_bytes(u64::MAX));
     mesh.wait_for(secs(900), |mesh| has(mesh, 3, group, "handover notes"));
+    see_the_last_reader_out(&mut mesh, group);
     mesh.wait_for(secs(1500), |mesh| (0..3).all(|node| is_erased(mesh, node, group)));
 }
 
@@ -377,14 +386,14 @@ fn a_deleted_group_is_kept_for_a_reader_who_lacks_what_has_yet_to_expire() {
     hand_over_once_there_is_room(Some(86_400));
 }
 
-/// Only nodes 0 and 1 could read "first", and both erase it. Node 2 keeps "second", which follows it.
+/// Only nodes 0 and 1 could read "first", and both erase it. Three others keep "second", which follows it.
 #[test]
 fn nobody_waits_for_a_message_that_they_had_before_they_deleted_the_group() {
-    let (mut mesh, group) = settled(3, 2);
+    let (mut mesh, group) = settled(5, 2);
     mesh.send(0, group, "first");
     mesh.run_for(secs(5));
-    mesh.add(0, group, 2);
-    mesh.converge(group, 0..3);
+    (2..5).for_each(|node| _ = mesh.add(0, group, node));
+    mesh.converge(group, 0..5);
     save(&mut mesh, 0, group, "second");
     for text in ["third", "fourth"] {
         for node in 0..2 {
@@ -416,6 +425,8 @@ fn a_deleted_group_is_erased_ten_minutes_after_its_holders_were_started_again() 
     (0..3).for_each(|node| mesh.restart(node, NodeFault::Kill));
     mesh.run_for(secs(5));
     mesh.inflict(3, NodeFault::Start);
+    let waited = mesh.wait_for(secs(630), |mesh| has(mesh, 3, group, "handover notes"));
+    mesh.remove(3, group, 3);
     let is_erased = |mesh: &Script| (0..3).all(|it| mesh.events(it, group) == [Happening::Deleted]);
-    mesh.wait_for(secs(630), is_erased);
+    mesh.wait_for(secs(630) - waited, is_erased);
 }

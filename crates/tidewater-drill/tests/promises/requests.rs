@@ -124,7 +124,7 @@ fn to_write_does_not_accept_a_seat_from_someone_who_is_blocked() {
 
 #[test]
 fn a_declined_group_is_left_and_erased_and_a_new_invitation_is_heard() {
-    let (mut mesh, group) = settled(3, 3);
+    let (mut mesh, group) = settled(4, 4);
     let rows = mesh.disk(1).rows().len();
     mesh.send(0, group, "buy sandbags here");
     mesh.run_for(secs(2));
@@ -133,13 +133,13 @@ fn a_declined_group_is_left_and_erased_and_a_new_invitation_is_heard() {
     assert_eq!(mesh.group(1, group), None);
 
     mesh.wait_for(secs(10), |mesh| is_erased(mesh, 1, group));
-    mesh.converge(group, [0, 2].into_iter().collect::<tidewater_drill::scenario::NodeSet>());
+    mesh.converge(group, [0, 2, 3]);
     mesh.run_for(secs(60));
     assert!(is_erased(&mesh, 1, group) && mesh.disk(1).rows().len() < rows);
     assert_eq!(mesh.node(1).unwrap().0.events_after(cursor, 1).unwrap().len(), 1);
 
     mesh.add(0, group, 1);
-    mesh.converge(group, 0..3);
+    mesh.converge(group, 0..4);
     assert!(is_request(&mesh, 1, group));
 }
 
@@ -175,7 +175,7 @@ fn a_blocked_inviter_loses_its_open_requests_and_makes_no_more_until_unblocked()
 
 #[test]
 fn a_group_is_deleted_only_once_left_and_whoever_returns_to_it_can_write_again() {
-    let (mut mesh, group) = settled(3, 3);
+    let (mut mesh, group) = settled(4, 4);
     mesh.send(1, group, "before");
     assert_eq!(mesh.call(1, |node, now| node.delete(now, group)), Some(Err(Error::StillAMember)));
     mesh.run_for(secs(2));
@@ -185,7 +185,7 @@ fn a_group_is_deleted_only_once_left_and_whoever_returns_to_it_can_write_again()
     mesh.wait_for(secs(10), |mesh| is_erased(mesh, 1, group));
 
     mesh.add(0, group, 1);
-    mesh.converge(group, 0..3);
+    mesh.converge(group, 0..4);
     mesh.send(1, group, "after");
     mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["before", "after"]);
     assert!(mesh.group(0, group).unwrap().two_faced.is_empty());
@@ -596,7 +596,7 @@ fn a_new_seat_after_a_removal_by_another_is_no_request() {
 
 #[test]
 fn messages_that_were_erased_with_their_group_are_not_shown_again_after_a_new_invitation() {
-    let (mut mesh, group) = settled(3, 3);
+    let (mut mesh, group) = settled(4, 4);
     mesh.send(0, group, "theirs");
     mesh.send(1, group, "mine");
     mesh.run_for(secs(5));
@@ -606,7 +606,7 @@ fn messages_that_were_erased_with_their_group_are_not_shown_again_after_a_new_in
     mesh.wait_for(secs(60), |mesh| is_erased(mesh, 1, group));
 
     mesh.add(0, group, 1);
-    mesh.converge(group, 0..3);
+    mesh.converge(group, 0..4);
     mesh.send(0, group, "new");
     mesh.run_for(secs(60));
     let events = mesh.events(1, group);

@@ -138,9 +138,9 @@ fn a_file_past_a_limit_is_refused_with_its_cause_and_leaves_nothing() {
 
 #[test]
 fn deleting_a_group_takes_its_files_off_the_disk() {
-    let [base, boat, clinic] = [(); 3].map(|()| Node::start());
-    let group = base.found(&[&boat, &clinic]);
-    [&boat, &clinic].iter().for_each(|it| it.accept(group));
+    let [base, boat, clinic, depot] = [(); 4].map(|()| Node::start());
+    let group = base.found(&[&boat, &clinic, &depot]);
+    [&boat, &clinic, &depot].iter().for_each(|it| it.accept(group));
     let id = upload(&boat, group, json!({ "name": "a", "bytes": BASE64.encode(&noise(99_000)) }));
     boat.await_saved(group, id.unwrap());
     assert!(boat.cli(&["status"]).contains("files    99 KB of 2000.0 MB"));

@@ -11,6 +11,7 @@ use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     context::Context,
+    copies::{self, Permit, Stake},
     group::common::Common,
     ids::{GroupId, PersonId},
     ledger::update::SignedUpdate,
@@ -42,35 +43,48 @@ pub fn recall(cx: &mut Context, common: &mut Common) {
     }
 }
 
-/// Whether some shelf has a reader who may lack it, and not two members who are known to hold it.
-pub fn is_needed(cx: &Context, common: &Common) -> bool {
+/// Asks the rule about every shelf.
+pub fn permit(cx: &Context, common: &Common) -> Option<Permit> {
     let Common { id, keys, mail, mesh, sync, .. } = common;
     let (records, keyring) = (&cx.records, &keys.keyring);
     // A holder may have left too, and be relying on this node.
     let is_behind = mesh.is_fetching(cx.view(), &[Topic::Ledger]);
-    let is_holder = |&it: &PersonId| {
-        it != cx.me
-            && !is_behind
+    let is_keeper = |it| {
+        !is_behind
             && sync.outsiders.is_holder(it, mail.archive.total_for(it))
             && !mail.archive.may_lack_a_shelf((records, keyring), it)
     };
-    let (holders, others): (Vec<_>, Vec<_>) =
-        keys.book.seats().standing().iter().copied().partition(is_holder);
-    let mut lacks = BTreeMap::new();
-    let mut may_lack = |person: PersonId| {
-        *lacks.entry(person).or_insert_with(|| {
-            let is_aside =
-                keys.book.profile(person).is_none() && records.has(&all_aside(*id).and(person.0));
-            person != cx.me && (is_aside || !is_settled(cx, common, person))
-        })
+    let is_aside =
+        |it: PersonId| keys.book.profile(it).is_none() && records.has(&all_aside(*id).and(it.0));
+    let stake = |it| match common.seats(it) {
+        _ if common.is_revoked(cx, it) => Stake::Settled,
+        true if is_keeper(it) => Stake::Keeps,
+        false if !is_aside(it) && is_settled(cx, common, it) => Stake::Settled,
+        _ => Stake::MayRead,
     };
+    let mut stakes = BTreeMap::new();
     let shelves = mail.archive.shelves_for((records, keyring), cx.me, None);
-    shelves.filter_map(|shelf| shelf.roster(records, keyring)).any(|roster| {
-        let is_reader = |it: &&PersonId| keyring.is_reader(&roster, **it);
-        // An heir is a reader whom the roster does not list.
-        let mut readers = roster.iter().chain(others.iter().filter(is_reader));
-        holders.iter().filter(is_reader).nth(1).is_none() && readers.any(|&it| may_lack(it))
-    })
+    copies::may_all_go(shelves.filter_map(|shelf| shelf.roster(records, keyring)).map(|roster| {
+        let others = keyring.heirs.with(&roster).filter(|&it| it != cx.me);
+        others.map(|it| *stakes.entry(it).or_insert_with(|| stake(it))).collect()
+    }))
+}
+
+/// Voids what these people have said that they keep, until they say it again. They may have lost a disk since.
+pub fn ask_again(cx: &mut Context, common: &mut Common, people: Vec<PersonId>) {
+    let Common { mail, sync, .. } = common;
+    let has_said = |&it: &PersonId| sync.outsiders.is_holder(it, mail.archive.total_for(it));
+    let holders = Vec::from_iter(people.into_iter().filter(has_said));
+    if !holders.is_empty() {
+        sync.outsiders.tell(holders);
+        common.emit(cx, GroupOutput::Awaiting);
+    }
+}
+
+/// Someone who is out has erased the group, and wants nothing of what was written in their seats.
+pub fn on_erased(cx: &mut Context, common: &mut Common, peer: PersonId) {
+    let mine = common.mail.archive.total_for(peer);
+    common.sync.outsiders.on_hello(&mut cx.records, peer, (mine, mine), (false, false));
 }
 
 /// Whether this is a removal that may be called settled because this node holds it.
@@ -112,7 +126,8 @@ pub fn hand_on(cx: &mut Context, common: &mut Common) {
     common.emit(cx, GroupOutput::Awaiting);
 }
 
-fn is_settled(cx: &Context, common: &Common, person: PersonId) -> bool {
+/// Whether someone has been seen to hold all that this node has for them, or is owed nothing.
+pub fn is_settled(cx: &Context, common: &Common, person: PersonId) -> bool {
     let archive = &common.mail.archive;
     common.sync.outsiders.is_level(person, archive.total_for(person))
         && !archive.may_lack_a_shelf((&cx.records, &common.keys.keyring), person)

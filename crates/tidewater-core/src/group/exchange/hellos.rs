@@ -189,6 +189,8 @@ impl Hellos {
             // They are owed what was written in a seat that they have never heard of.
             let hello = Hello { you_stand: true, ..self.draft(cx, common, peer, Tone::Ask, None) };
             common.emit(cx, GroupOutput::Greet(peer, hello));
+        } else if seat.is_some() && common.is_dismissed {
+            accounts::on_erased(cx, common, peer);
         }
         self.hearing.on_erased(cx.now, common, peer, echo);
     }

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 
-use super::{ranks, rest::Rest, serving::say};
+use super::{claims::Claims, ranks, rest::Rest, serving::say};
 use crate::{
     context::Context,
+    copies::{self, Stake},
     files::{FileTalk, Holding, catalogue::Entry},
-    group::common::Common,
+    group::{accounts, common::Common},
     ids::{FileId, PersonId},
     seam::{Class, GroupView, Output, Reach, View},
     time::{Instant, earliest},
@@ -28,7 +29,7 @@ pub enum Aim {
     Audit,
     /// The same, and if all three rank before this node and have filed it, this copy goes.
     Evict,
-    /// This copy goes once two members have filed it, or all of its readers.
+    /// The group is deleted. This copy goes once three members have filed it, or nobody needs it.
     Leave,
 }
 
@@ -71,6 +72,7 @@ enum Standing {
     Unasked,
     Silent,
     Unable,
+    Done,
 }
 
 impl Canvasses {
@@ -139,6 +141,12 @@ impl Canvasses {
         self.all.values_mut().for_each(|it| _ = it.questions.remove(&peer));
     }
 
+    /// This node has said that it keeps a file. Whoever heard that may erase theirs, so what they said before is void.
+    pub fn on_promise(&mut self, id: FileId) {
+        self.all.entry((Aim::Evict, id)).and_modify(|it| it.questions.clear());
+        self.all.remove(&(Aim::Leave, id));
+    }
+
     pub fn poll(&mut self, cx: &mut Context, common: &Common) {
         if self.due_at.is_some_and(|at| at <= cx.now) {
             let since = self.since.unwrap_or(cx.now);
@@ -171,10 +179,12 @@ impl Canvass {
         if std::mem::take(&mut self.is_resting) {
             self.questions.retain(|_, it| it.is_filed(cx.now));
         }
-        let readers = self.order(cx, common, &entry, aim);
+        (aim != Aim::Leave || common.is_dismissed).then_some(())?;
+        let claims = (aim == Aim::Leave).then(|| Claims::on(cx, common, &entry));
+        let readers = self.order(cx, common, &entry, (aim, claims.as_ref()));
         let wanted = match aim {
-            Aim::Save | Aim::Leave => readers.len().min(tuning::KEEPERS - 1),
-            Aim::Audit | Aim::Evict => tuning::KEEPERS,
+            Aim::Save => readers.len().min(tuning::KEEPERS - 1),
+            Aim::Audit | Aim::Evict | Aim::Leave => tuning::KEEPERS,
         };
         let (mut seats, mut is_keeper) = (Vec::new(), false);
         self.due_at = cx.now + tuning::FILE_REPEAT / 4;
@@ -192,14 +202,19 @@ impl Canvass {
                 seats.push(standing);
             }
         }
-        let is_met = seats.iter().filter(|&&it| it == Standing::Filed).count() == wanted;
         let is_open = seats.contains(&Standing::Awaited)
             || aim != Aim::Audit && seats.contains(&Standing::Fetching);
         match aim {
             _ if is_open => return Some(()),
             Aim::Audit => cx.vault.set_keeper(id, is_keeper),
-            Aim::Evict | Aim::Leave if is_met => cx.vault.remove(id),
-            Aim::Save | Aim::Evict | Aim::Leave => {}
+            Aim::Evict => {
+                let keepers = seats.iter().filter(|&&it| it == Standing::Filed);
+                // This node's own user may want it again.
+                let stakes = keepers.map(|_| Stake::Keeps).chain([Stake::MayRead]);
+                cx.vault.erase(id, copies::may_go(false, stakes)?);
+            }
+            Aim::Leave => return self.leave(cx, common, &entry, &claims?),
+            Aim::Save => {}
         }
         // Whoever refuses for want of room then makes some, and whoever is fetching may yet run out of it.
         let may_gain = seats.contains(&Standing::Fetching)
@@ -211,9 +226,40 @@ impl Canvass {
         (aim == Aim::Save || aim == Aim::Audit && may_gain && is_sooner).then_some(())
     }
 
+    /// The members have answered. Erases this copy if it may go, or asks those who are out if their word would do.
+    fn leave(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        entry: &Entry,
+        claims: &Claims,
+    ) -> Option<()> {
+        let is_filed = |it| self.standing(cx, it) == Standing::Filed;
+        // Until their messages are the same, they may have a handover that this node lacks.
+        let is_done =
+            |it| self.standing(cx, it) == Standing::Done && accounts::is_settled(cx, common, it);
+        if let Some(permit) = claims.permit(cx, common, is_filed, is_done) {
+            cx.vault.erase(entry.label.id(), permit);
+            return None;
+        }
+        claims.permit(cx, common, is_filed, |it| accounts::is_settled(cx, common, it))?;
+        let mut formers = claims.people(cx, common).1;
+        formers.retain(|&it| self.standing(cx, it) != Standing::Done);
+        formers.truncate(tuning::SOURCES_TRIED);
+        let is_awaited = |&it: &PersonId| self.ask(cx, entry, it) == Standing::Awaited;
+        (!formers.is_empty() && formers.iter().all(is_awaited)).then_some(())
+    }
+
     /// Whom to ask, in order.
-    fn order(&self, cx: &Context, common: &Common, entry: &Entry, aim: Aim) -> Vec<PersonId> {
-        let mut readers = ranks::readers(cx, common, entry);
+    fn order(
+        &self,
+        cx: &Context,
+        common: &Common,
+        entry: &Entry,
+        (aim, claims): (Aim, Option<&Claims>),
+    ) -> Vec<PersonId> {
+        let mut readers =
+            claims.map_or_else(|| ranks::keepers(cx, common, entry), |it| it.people(cx, common).0);
         if matches!(aim, Aim::Audit | Aim::Evict) {
             readers.truncate(tuning::MOST_AUDITED);
             // Whoever is out, or far down, has the last rank.
@@ -228,6 +274,7 @@ impl Canvass {
             let is_far = trusts_map && !common.mesh.are_together(cx.me, peer);
             let reach = cx.view().reach(peer);
             (
+                claims.is_some_and(|it| it.is_by_handover(peer)),
                 self.standing(cx, peer),
                 reach >= Reach::Suspect,
                 is_far,
@@ -263,6 +310,7 @@ impl Canvass {
         let is_down = cx.view().reach(peer) == Reach::Down && silence >= tuning::FILE_REPEAT / 4;
         match question.word.map(|(word, _)| word) {
             _ if question.is_filed(cx.now) => Standing::Filed,
+            Some(Holding::Done) => Standing::Done,
             Some(Holding::Refused) => Standing::Unable,
             _ if is_down || silence >= tuning::FILE_PATIENCE => Standing::Silent,
             Some(Holding::Fetching(_)) if stall >= tuning::HOLDER_PATIENCE => Standing::Unable,
@@ -289,7 +337,7 @@ impl Question {
         let pieces = |word| match word {
             Holding::Filed => u32::MAX,
             Holding::Fetching(pieces) => u32::from(pieces),
-            Holding::Refused | Holding::Unknown => 0,
+            Holding::Refused | Holding::Unknown | Holding::Done => 0,
         };
         let last = self.word.replace((word, self.drawn_at));
         let has_gained = pieces(word) > last.map_or(0, |it| pieces(it.0));

@@ -6,13 +6,17 @@
 //! | [`fetches`] | Which files to fetch now. A [`search`] gets one, from one source after another |
 //! | [`serving`] | Answers for pieces, and says who holds what |
 //! | [`canvass`] | Finds holders: for *saved*, for an audit, and before a copy is erased |
+//! | [`claims`] | Who has a stake in a file of a deleted group |
+//! | [`handovers`] | The files that handovers quote |
 //! | [`review`] | Goes through all files, since no duty is stored |
 //!
 //! It uses the network only through the seam. In a group without files it says nothing, draws no
 //! randomness and has no deadline.
 
 mod canvass;
+mod claims;
 mod fetches;
+pub(super) mod handovers;
 pub(super) mod ranks;
 mod rest;
 mod review;
@@ -21,6 +25,7 @@ mod serving;
 
 use canvass::{Aim, Canvasses};
 use fetches::{Fetches, Reason};
+use handovers::Given;
 use review::Review;
 use serving::Debts;
 
@@ -45,6 +50,7 @@ pub struct Files {
     fetches: Fetches,
     debts: Debts,
     canvasses: Canvasses,
+    given: Given,
 }
 
 impl Files {
@@ -55,23 +61,27 @@ impl Files {
 
     /// Acts on what has happened, and says when that is next needed.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common) -> Option<Instant> {
-        let Files { review, fetches, debts, canvasses } = self;
+        let Files { review, fetches, debts, canvasses, given } = self;
         for attached in std::mem::take(&mut common.mail.attached) {
             let entry = Entry::note(&mut cx.records, common.id, &attached);
             cx.vault.adopt(cx.now, &entry.label);
             review.get_or_insert_with(|| Review::new(cx.now));
-            review::fetch_if_due(cx, common, fetches, &entry, true);
+            let is_given = given.note(cx, &entry);
+            review::fetch_if_due(cx, common, fetches, &entry, (true, is_given));
         }
         let has_erased = std::mem::take(&mut common.mail.expiry.has_erased);
         let review = review.as_mut()?;
         canvasses.poll(cx, common);
-        review.poll(cx, common, (fetches, canvasses), has_erased);
+        review.poll(cx, common, (fetches, canvasses, given), has_erased);
         // A check may find damage, which is then to be fetched.
-        debts.poll(cx, common, fetches);
+        for id in debts.poll(cx, common, fetches) {
+            canvasses.on_promise(id);
+        }
         for id in fetches.poll(cx, common) {
             debts.on_whole(cx.now, id);
         }
         earliest([
+            given.poll(cx, common),
             review.deadline(canvasses),
             fetches.deadline(),
             debts.deadline(),
@@ -133,7 +143,7 @@ impl Files {
         self.canvasses.begin(now, id, Aim::Evict);
     }
 
-    /// The user has deleted the group. Erases each copy that two members hold, or all of its readers.
+    /// The user has deleted the group. Erases each copy that [may go](crate::copies::may_go).
     pub fn hand_over(&mut self, now: Instant) {
         self.review.iter_mut().for_each(|it| it.hand_over(now));
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::handovers;
 use crate::{
     codec,
     context::Context,
@@ -48,6 +49,25 @@ pub fn readers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
     readers
 }
 
+/// Those of them among whom it is kept. Whoever was handed it keeps it with the others who were, since
+/// those of its own epoch may all be about to go.
+pub fn keepers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
+    let mut readers = readers(cx, common, entry);
+    if entry.messages.iter().all(|it| matches!(it.1, Origin::Quoted(_))) {
+        let reliefs = reliefs(cx, entry);
+        readers.retain(|it| reliefs.contains(it));
+    }
+    readers
+}
+
+/// Those to whom it may have been handed over, by rank.
+fn reliefs(cx: &Context, entry: &Entry) -> Vec<PersonId> {
+    let mut all = Vec::from_iter(handovers::of(cx, entry).into_iter().flat_map(|it| it.to));
+    all.sort_by_cached_key(|&person| lot(entry.label.id(), person));
+    all.dedup();
+    all
+}
+
 /// What a person is ranked by.
 pub fn lot(id: FileId, person: PersonId) -> [u8; 16] {
     codec::hash("file rank", &(id, person))
@@ -56,21 +76,28 @@ pub fn lot(id: FileId, person: PersonId) -> [u8; 16] {
 /// Whether a peer may be given its ciphertext, or told anything of it. Nobody may while its message is a draft.
 pub fn is_served(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -> bool {
     let may_read = |it: Roster| common.clears(peer) || common.keys.keyring.is_reader(&it, peer);
-    !common.is_revoked(cx, peer) && rosters(cx, common, entry).any(may_read)
+    !common.is_revoked(cx, peer)
+        && (rosters(cx, common, entry).any(may_read)
+            || common.knows(peer) && reliefs(cx, entry).contains(&peer))
 }
 
 /// Whether this node fetches it without its user's word: for a group that they have touched, and a
 /// message that is not marked as after a removal.
 pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
     let Common { keys, mail, .. } = common;
-    let is_unmarked =
-        |place| mail.is_marked(&cx.records, keys, entry.label.sender, place) == Some(false);
+    let is_unmarked = |origin| {
+        let (sender, place) = match origin {
+            Origin::Draft(_) => return None,
+            Origin::Shelf(place) => (entry.label.sender, place),
+            Origin::Quoted(place) => {
+                (*roster(cx, common, place)?.get(usize::from(place.1))?, place)
+            }
+        };
+        mail.is_marked(&cx.records, keys, sender, place).map(|is_marked| !is_marked)
+    };
     common.quota.footing() == Footing::Touched
         && common.clears(cx.me)
-        && entry
-            .messages
-            .iter()
-            .any(|it| matches!(it.1, Origin::Shelf(place) if is_unmarked(place)))
+        && entry.messages.iter().any(|it| is_unmarked(it.1) == Some(true))
 }
 
 /// Whom to ask, in order, in a search after so many `failures`. `tip` has seemed to hold it.
@@ -113,9 +140,13 @@ pub fn sources(
     add(Role::Holder, &mut [sender].iter().filter(|&&it| !common.is_revoked(cx, it)));
     add(Role::Holder, &mut readers.iter());
     add(Role::Holder, &mut readers.iter().filter(|&&it| together(sender, it)));
+    let mut reliefs = if failures > 0 { reliefs(cx, entry) } else { Vec::new() };
+    reliefs.retain(|&it| !common.is_revoked(cx, it));
+    add(Role::Holder, &mut reliefs.iter());
     // Any reader may have the last copy, and so may one who has left.
     let mut rest =
         Vec::from_iter(rosters(cx, common, entry).flat_map(|it| it.to_vec()).chain(readers));
+    rest.extend(reliefs);
     rest.sort();
     rest.dedup();
     rest.retain(|&it| !common.is_revoked(cx, it));
@@ -133,7 +164,11 @@ pub fn places(entry: &Entry) -> impl Iterator<Item = Place> {
     })
 }
 
-fn rosters(cx: &Context, common: &Common, entry: &Entry) -> impl Iterator<Item = Roster> {
-    let shelves = places(entry).filter_map(|it| common.mail.archive.shelf(&cx.records, it.0));
-    shelves.filter_map(|it| it.roster(&cx.records, &common.keys.keyring))
+/// Those of the epochs of these places.
+pub fn rosters(cx: &Context, common: &Common, entry: &Entry) -> impl Iterator<Item = Roster> {
+    places(entry).filter_map(|it| roster(cx, common, it))
+}
+
+fn roster(cx: &Context, common: &Common, place: Place) -> Option<Roster> {
+    common.mail.archive.shelf(&cx.records, place.0)?.roster(&cx.records, &common.keys.keyring)
 }

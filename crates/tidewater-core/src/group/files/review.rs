@@ -8,11 +8,13 @@ use std::collections::BTreeSet;
 use super::{
     canvass::{Aim, Canvasses},
     fetches::{Fetches, Reason},
+    handovers::{self, Given},
     ranks,
 };
 use crate::{
     codec,
     context::Context,
+    copies::{self, Stake},
     files::{catalogue::Entry, vault},
     group::common::Common,
     ids::{FileId, PersonId},
@@ -114,7 +116,7 @@ impl Review {
         &mut self,
         cx: &mut Context,
         common: &Common,
-        (fetches, canvasses): (&mut Fetches, &mut Canvasses),
+        (fetches, canvasses, given): (&mut Fetches, &mut Canvasses, &mut Given),
         has_erased: bool,
     ) {
         let state = (common.keys.book.digest(), common.quota.footing());
@@ -140,12 +142,17 @@ impl Review {
                 common.mail.archive.is_expired(records, epoch)
             }
         };
-        for mut entry in self.duties.step(cx, common, tuning::FILES_PER_VISIT) {
-            if entry.prune(&mut cx.records, is_gone) {
-                fetch_if_due(cx, common, fetches, &entry, false);
+        let entries = self.duties.step(cx, common, tuning::FILES_PER_VISIT);
+        let is_relief = !entries.is_empty() && handovers::is_any_for_me(cx, common.id);
+        for mut entry in entries {
+            let (id, is_expired) = (entry.label.id(), !entry.prune(&mut cx.records, is_gone));
+            if let Some(permit) = copies::may_go(is_expired, [Stake::MayRead]) {
+                cx.vault.erase(id, permit);
+                fetches.forget(id);
+                given.forget(id);
             } else {
-                cx.vault.remove(entry.label.id());
-                fetches.forget(entry.label.id());
+                let is_given = is_relief && given.note(cx, &entry);
+                fetch_if_due(cx, common, fetches, &entry, (false, is_given));
             }
         }
         if canvasses.is_busy() {
@@ -165,13 +172,14 @@ impl Review {
     }
 }
 
-/// Has a file fetched if the user has asked for it, this node is one of its keepers, or it is small.
+/// Has a file fetched if the user has asked for it, it is a handover that this node `is_given`, this node is
+/// one of its keepers, or it is small.
 pub fn fetch_if_due(
     cx: &mut Context,
     common: &Common,
     fetches: &mut Fetches,
     entry: &Entry,
-    is_new: bool,
+    (is_new, is_given): (bool, bool),
 ) {
     let label = &entry.label;
     let reason = if cx.vault.is_whole(label.id()) {
@@ -180,7 +188,7 @@ pub fn fetch_if_due(
         Reason::User
     } else if !ranks::is_welcome(cx, common, entry) {
         return;
-    } else if rank(cx, common, entry) < tuning::KEEPERS {
+    } else if is_given || rank(cx, common, entry) < tuning::KEEPERS {
         Reason::Keeping
     } else if vault::is_small(label) && (is_new || cx.vault.fits_easily(label)) {
         Reason::Small
@@ -206,7 +214,7 @@ fn may_have_kept(
     entry: &Entry,
     people: &BTreeSet<PersonId>,
 ) -> bool {
-    let (id, readers) = (entry.label.id(), ranks::readers(cx, common, entry));
+    let (id, readers) = (entry.label.id(), ranks::keepers(cx, common, entry));
     let own = readers.iter().take_while(|&&it| it != cx.me).count();
     // Where disks are full, a keeper may have any rank.
     let bound =
@@ -217,5 +225,5 @@ fn may_have_kept(
 }
 
 fn rank(cx: &Context, common: &Common, entry: &Entry) -> usize {
-    ranks::readers(cx, common, entry).iter().take_while(|&&it| it != cx.me).count()
+    ranks::keepers(cx, common, entry).iter().take_while(|&&it| it != cx.me).count()
 }

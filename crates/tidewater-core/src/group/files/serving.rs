@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::{
     fetches::{Fetches, Reason},
-    ranks,
+    handovers, ranks,
 };
 use crate::{
     context::Context,
@@ -106,12 +106,20 @@ impl Debts {
             return;
         }
         let Some(entry) = served(cx, common, peer, id) else {
-            return say(cx, peer, common.id, id, FileTalk::Holding(nonce, Holding::Unknown));
+            let has_deleted = common.is_dismissed && !common.seats(cx.me);
+            let word = if has_deleted { Holding::Done } else { Holding::Unknown };
+            return say(cx, peer, common.id, id, FileTalk::Holding(nonce, word));
         };
+        if common.is_dismissed && may_release(cx, common, &entry, peer) {
+            return say(cx, peer, common.id, id, FileTalk::Holding(nonce, Holding::Done));
+        }
         let label = entry.label;
         // Whoever is out may be about to delete the group.
         let word = if cx.vault.is_whole(id) && common.clears(cx.me) {
             cx.vault.set_keeper(id, true);
+            self.due_at = Some(cx.now);
+            None
+        } else if cx.vault.is_whole(id) && may_release(cx, common, &entry, peer) {
             self.due_at = Some(cx.now);
             None
         } else if (common.clears(peer) || peer == label.sender || has_left(cx, common, peer))
@@ -135,10 +143,16 @@ impl Debts {
         }
     }
 
-    /// Checks and syncs the whole files that have been asked about, and says when they are filed.
-    pub fn poll(&mut self, cx: &mut Context, common: &Common, fetches: &mut Fetches) {
+    /// Checks and syncs the whole files that have been asked about, and says when they are filed. Returns those.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        fetches: &mut Fetches,
+    ) -> Vec<FileId> {
+        let mut promised = Vec::new();
         if self.due_at.take_if(|at| *at <= cx.now).is_none() {
-            return;
+            return promised;
         }
         let whole = BTreeSet::from_iter(
             self.all.iter().map(|it| it.id).filter(|&it| cx.vault.is_whole(it)),
@@ -146,8 +160,15 @@ impl Debts {
         _ = whole.iter().all(|&id| cx.vault.check_some(id));
         self.all.retain(|&Debt { peer, id, label, nonce, is_refused }| {
             if cx.vault.is_filed(&mut cx.records, id) {
-                let is_sure = !is_refused && common.clears(cx.me);
-                let word = if is_sure { Holding::Filed } else { Holding::Fetching(label.pieces()) };
+                let is_done = |it: Entry| may_release(cx, common, &it, peer);
+                let word = if !is_refused && common.clears(cx.me) && !common.is_dismissed {
+                    promised.push(id);
+                    Holding::Filed
+                } else if Entry::load(&cx.records, common.id, id).is_some_and(is_done) {
+                    Holding::Done
+                } else {
+                    Holding::Fetching(label.pieces())
+                };
                 say(cx, peer, label.group, id, FileTalk::Holding(nonce, word));
                 return false;
             }
@@ -158,7 +179,14 @@ impl Debts {
             }
             true
         });
+        promised
     }
+}
+
+/// Whether this node is out, and a peer who has the same messages knows of all who may read a file.
+fn may_release(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -> bool {
+    let is_told = |it: &handovers::Handed| common.keys.keyring.is_reader(&it.roster, peer);
+    !common.seats(cx.me) && handovers::of(cx, entry).iter().all(is_told)
 }
 
 fn served(cx: &Context, common: &Common, peer: PersonId, id: FileId) -> Option<Entry> {

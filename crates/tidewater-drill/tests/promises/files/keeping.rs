@@ -136,9 +136,9 @@ fn one_sender_fills_only_an_eighth_of_the_cap() {
 }
 
 #[test]
-fn a_deleted_group_stays_on_the_disk_until_two_members_hold_its_file() {
-    let (mut mesh, group) = accepted(4, 4);
-    (2..4).for_each(|node| cap(&mut mesh, node, 1));
+fn a_deleted_group_stays_on_the_disk_until_three_members_hold_its_file() {
+    let (mut mesh, group) = accepted(5, 5);
+    (2..5).for_each(|node| cap(&mut mesh, node, 1));
     let sent = send(&mut mesh, 0, group, PHOTO);
     mesh.wait_for(secs(10), |mesh| sent.is_at(mesh, [1]));
     mesh.remove(1, group, 1);
@@ -148,9 +148,9 @@ fn a_deleted_group_stays_on_the_disk_until_two_members_hold_its_file() {
     assert_eq!(blobs(&mesh, 1), 1);
 
     mesh.inflict(0, NodeFault::Destroy);
-    (2..4).for_each(|node| cap(&mut mesh, node, PLAN));
+    (2..5).for_each(|node| cap(&mut mesh, node, PLAN));
     mesh.run_for(secs(1800));
-    assert_eq!((blobs(&mesh, 1), sent.holders(&mesh)), (0, vec![2, 3]));
+    assert_eq!((blobs(&mesh, 1), sent.holders(&mesh)), (0, vec![2, 3, 4]));
     assert_eq!(mesh.events(1, group), [Happening::Deleted]);
 }
 

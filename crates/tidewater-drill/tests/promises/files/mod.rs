@@ -4,6 +4,8 @@ mod keeping;
 mod links;
 mod secrecy;
 mod sending;
+mod shift_swarm;
+mod shifts;
 
 use std::time::Duration;
 

@@ -1,0 +1,111 @@
+//! What is left when those who hold a file hand over, leave and delete the group.
+
+use tidewater_core::api::Happening;
+use tidewater_drill::scenario::NodeFault;
+
+use super::*;
+use crate::{handovers::quotable, held};
+
+pub fn join(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: &[NodeIndex]) {
+    whom.iter().for_each(|&it| _ = mesh.add(by, group, it));
+    mesh.run_for(secs(15));
+    whom.iter().for_each(|&it| _ = mesh.call(it, |node, now| node.accept(now, group).unwrap()));
+}
+
+/// Shares all that can be.
+pub fn hand_over(
+    mesh: &mut Script,
+    by: NodeIndex,
+    group: GroupId,
+    to: &[NodeIndex],
+) -> Result<MessageId, Error> {
+    let (quotes, to) = (quotable(mesh, by, group), to.iter().map(|&it| mesh.person(it)).collect());
+    let share = |node: &mut Node, now| {
+        let sealed = node.sealer(group, None)?.seal_handover(&quotes, to, 0)?;
+        node.send_handover(now, sealed, None)
+    };
+    mesh.call(by, share).unwrap().inspect(|_| mesh.run_for(ms(10)))
+}
+
+fn leave_and_delete(mesh: &mut Script, nodes: std::ops::Range<NodeIndex>, group: GroupId) {
+    for node in nodes {
+        mesh.run_for(secs(10));
+        mesh.remove(node, group, node);
+        mesh.run_for(secs(2));
+        mesh.command(node, |node, now| node.delete(now, group));
+    }
+    mesh.run_for(secs(700));
+}
+
+fn are_erased(mesh: &Script, mut nodes: std::ops::Range<NodeIndex>, group: GroupId) -> bool {
+    nodes.all(|it| mesh.events(it, group) == [Happening::Deleted] && blobs(mesh, it) == 0)
+}
+
+#[test_case::test_matrix([PHOTO, PLAN])]
+fn a_new_shift_keeps_the_files_that_it_was_handed_unasked_and_then_the_old_one_erases_them(
+    size: usize,
+) {
+    let (mut mesh, group) = accepted(6, 3);
+    let sent = save(&mut mesh, 1, group, size);
+    join(&mut mesh, 0, group, &[3, 4, 5]);
+    hand_over(&mut mesh, 0, group, &[3, 4, 5]).unwrap();
+    mesh.wait_for(secs(60), |mesh| sent.is_at(mesh, 3..6));
+    leave_and_delete(&mut mesh, 0..3, group);
+    mesh.wait_for(secs(900), |mesh| are_erased(mesh, 0..3, group));
+    sent.open(&mut mesh, 3);
+
+    leave_and_delete(&mut mesh, 3..6, group);
+    mesh.wait_for(secs(900), |mesh| are_erased(mesh, 3..6, group));
+}
+
+#[test]
+fn an_old_shift_keeps_a_handed_over_file_for_a_relief_who_is_off() {
+    let (mut mesh, group) = accepted(4, 3);
+    let sent = save(&mut mesh, 1, group, PLAN);
+    join(&mut mesh, 0, group, &[3]);
+    mesh.inflict(3, NodeFault::Kill);
+    let handover = hand_over(&mut mesh, 0, group, &[3]).unwrap();
+    leave_and_delete(&mut mesh, 0..3, group);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(600), |mesh| held(mesh, 3, group) == 1);
+    mesh.command(3, |node, now| node.fetch_file(now, group, handover));
+    sent.open(&mut mesh, 3);
+}
+
+#[test]
+fn leavers_keep_a_file_for_a_removed_reader_until_it_has_that_too() {
+    let (mut mesh, group) = accepted(5, 4);
+    mesh.inflict(3, NodeFault::Kill);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    join(&mut mesh, 0, group, &[4]);
+    mesh.remove(0, group, 3);
+    leave_and_delete(&mut mesh, 0..3, group);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(1500));
+    sent.open(&mut mesh, 3);
+    mesh.wait_for(secs(1500), |mesh| are_erased(mesh, 0..3, group));
+}
+
+#[test]
+fn two_deletions_and_one_lost_disk_lose_neither_a_saved_message_nor_its_file() {
+    let (mut mesh, group) = accepted(5, 3);
+    let sent = save(&mut mesh, 2, group, PHOTO);
+    join(&mut mesh, 0, group, &[3, 4]);
+    leave_and_delete(&mut mesh, 0..2, group);
+    assert!((0..3).all(|it| (held(&mesh, it, group), blobs(&mesh, it)) == (1, 1)));
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    sent.open(&mut mesh, 2);
+}
+
+#[test]
+fn a_leaver_does_not_count_a_keeper_who_has_been_lost_since_the_leave() {
+    let (mut mesh, group) = accepted(4, 4);
+    crate::save(&mut mesh, 1, group, "list of the missing");
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(600));
+    mesh.inflict(3, NodeFault::Destroy);
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.run_for(secs(1500));
+    assert_eq!(held(&mesh, 0, group), 1);
+}
