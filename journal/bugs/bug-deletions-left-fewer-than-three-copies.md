@@ -19,6 +19,9 @@ Former members say `Done` of a file that they need no more. Whoever is given a h
 
 Members can't tell which files a handover quotes, so they take all of its hours. Listing them in the message would tell the group what was shared, and only a few hundred would fit.
 
+The first fix failed on seed 64 of the new swarm. The holders had left before the handover, and so knew nothing of it. Its sharer lacked the file, erased the group, and then said `Done`.
+A node now stays for such a file even without a copy, and a handover's readers also look among former members.
+
 ## Cost
 
 While one or two of a message's readers stay, a leaver's hidden copy stays, until it expires. So does the rest of that group on its disk. A declined request that is kept so uses the requests' share of the disk.

@@ -44,6 +44,12 @@ impl Entry {
         records.scan_from(&all, &first, limit)
     }
 
+    /// All of a group's.
+    pub fn all(records: &Records, group: GroupId) -> impl Iterator<Item = Entry> {
+        let page = move |after| Some(Entry::page(records, group, after, tuning::ROWS_PER_VISIT));
+        std::iter::successors(page(None), move |last| page(Some(last.last()?.label.id()))).flatten()
+    }
+
     /// Notes that a message names a file.
     pub fn note(records: &mut Records, group: GroupId, new: &Attached) -> Entry {
         let label = Label::of(group, new.sender, &new.file);
@@ -128,15 +134,9 @@ pub fn label(records: &Records, id: FileId) -> Option<Label> {
 
 /// Erases what the node's own rows say of a group's files, and returns those.
 pub fn forget_group(records: &mut Records, group: GroupId) -> Vec<FileId> {
-    let mut ids = Vec::new();
-    loop {
-        let page = Entry::page(records, group, ids.last().copied(), tuning::ROWS_PER_VISIT);
-        if page.is_empty() {
-            ids.iter().for_each(|&id| records.erase_all(&group_key(id)));
-            return ids;
-        }
-        ids.extend(page.iter().map(|it| it.label.id()));
-    }
+    let ids = Vec::from_iter(Entry::all(records, group).map(|it| it.label.id()));
+    ids.iter().for_each(|&id| records.erase_all(&group_key(id)));
+    ids
 }
 
 fn message_key(group: GroupId, message: MessageId) -> Key {

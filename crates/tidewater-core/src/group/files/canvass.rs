@@ -3,11 +3,11 @@
 //! A *canvass* goes down a list of readers and asks each to keep the file, until enough have a
 //! *seat*: they hold it, or may be about to. Whoever refuses, or stays silent, gives theirs to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
-use super::{claims::Claims, ranks, rest::Rest, serving::say};
+use super::{claims::Claims, handovers, ranks, rest::Rest, serving::say};
 use crate::{
     context::Context,
     copies::{self, Stake},
@@ -39,6 +39,8 @@ pub struct Canvasses {
     due_at: Option<Instant>,
     /// When the first began. Whoever has not been heard since the start is missing from then.
     since: Option<Instant>,
+    /// The files of a deleted group that the rule has let go in this run.
+    released: BTreeSet<FileId>,
 }
 
 #[derive(Default)]
@@ -48,6 +50,7 @@ struct Canvass {
     /// One for saving rests, and begins again. So does an audit that found too few with room, or one at work.
     rest: Rest,
     is_resting: bool,
+    has_released: bool,
 }
 
 /// What one reader has been asked, and has said.
@@ -84,6 +87,12 @@ impl Canvasses {
     pub fn is_busy(&self) -> bool {
         self.all.range((Aim::Audit, FileId::default())..).filter(|it| !it.1.is_resting).count()
             >= tuning::AUDITS_AT_ONCE
+    }
+
+    /// Whether a deleted group has to stay for a file, whether or not that is here.
+    pub fn answers_for(&self, cx: &Context, common: &Common, entry: &Entry) -> bool {
+        !self.released.contains(&entry.label.id())
+            && handovers::is_unknown_to_some(cx, common, entry)
     }
 
     pub fn begin(&mut self, now: Instant, id: FileId, aim: Aim) {
@@ -153,7 +162,8 @@ impl Canvasses {
             let is_over = |&subject: &_, it: &mut Canvass| {
                 it.due_at <= cx.now && it.poll(cx, common, subject, since).is_none()
             };
-            for ((aim, id), _) in Vec::from_iter(self.all.extract_if(.., is_over)) {
+            for ((aim, id), canvass) in Vec::from_iter(self.all.extract_if(.., is_over)) {
+                self.released.extend(canvass.has_released.then_some(id));
                 // Only a holder's question passes over the keepers who are full.
                 if aim == Aim::Save && cx.vault.is_keeper(id) {
                     self.begin(cx.now, id, Aim::Audit);
@@ -240,6 +250,7 @@ impl Canvass {
             |it| self.standing(cx, it) == Standing::Done && accounts::is_settled(cx, common, it);
         if let Some(permit) = claims.permit(cx, common, is_filed, is_done) {
             cx.vault.erase(entry.label.id(), permit);
+            self.has_released = true;
             return None;
         }
         claims.permit(cx, common, is_filed, |it| accounts::is_settled(cx, common, it))?;

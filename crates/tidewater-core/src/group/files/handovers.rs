@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
+use super::ranks;
 use crate::{
-    api::{Extension, Handover, Message},
+    api::{Extension, Handover, MAX_QUOTES, Message},
     context::Context,
     epochs::{keyring, roster::Roster},
     files::catalogue::{self, Entry},
@@ -48,6 +49,14 @@ pub fn of(cx: &Context, entry: &Entry) -> Vec<Handed> {
         Some(Handed { to: at(records, group, place)?.to, roster })
     };
     places.into_iter().filter_map(handed).collect()
+}
+
+/// Whether a file may be in a handover that some of its holders can't read, having left before. They erase
+/// theirs once this node has erased the group, so it answers for the file even without a copy.
+pub fn is_unknown_to_some(cx: &Context, common: &Common, entry: &Entry) -> bool {
+    of(cx, entry).iter().any(|handed| {
+        ranks::rosters(cx, common, entry).any(|own| own.without(&handed.roster).next().is_some())
+    })
 }
 
 /// The files of the handovers for this node. Each run opens them once, since no duty is stored.
@@ -107,7 +116,7 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let mut all =
         Quotes::open(&cx.identity, (common.id, entry.label.sender), &handover, &bytes).ok()?;
     // Signatures are dear, so only those are checked that would add a file.
-    all.quotes.truncate(crate::api::MAX_QUOTES);
+    all.quotes.truncate(MAX_QUOTES);
     all.quotes.retain(|quote| {
         quote.unchecked(common.id).is_some_and(|it| {
             it.attachment().is_some() && catalogue::file_of(&cx.records, common.id, it.id).is_none()

@@ -143,6 +143,13 @@ impl Files {
         self.canvasses.begin(now, id, Aim::Evict);
     }
 
+    /// Whether the rule has yet to let some file go.
+    pub fn are_needed(&self, cx: &Context, common: &Common) -> bool {
+        cx.vault.holds_any_of(common.id)
+            || Entry::all(&cx.records, common.id)
+                .any(|it| self.canvasses.answers_for(cx, common, &it))
+    }
+
     /// The user has deleted the group. Erases each copy that [may go](crate::copies::may_go).
     pub fn hand_over(&mut self, now: Instant) {
         self.review.iter_mut().for_each(|it| it.hand_over(now));

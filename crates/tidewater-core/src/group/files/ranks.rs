@@ -146,6 +146,7 @@ pub fn sources(
     // Any reader may have the last copy, and so may one who has left.
     let mut rest =
         Vec::from_iter(rosters(cx, common, entry).flat_map(|it| it.to_vec()).chain(readers));
+    rest.extend(common.unseated().filter(|_| reliefs.contains(&cx.me)));
     rest.extend(reliefs);
     rest.sort();
     rest.dedup();

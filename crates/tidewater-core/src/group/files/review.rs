@@ -160,6 +160,7 @@ impl Review {
         }
         for entry in self.audits.0.step(cx, common, tuning::AUDITS_AT_ONCE) {
             let aim = match &self.audits.1 {
+                Occasion::Deletion if canvasses.answers_for(cx, common, &entry) => Aim::Leave,
                 _ if !cx.vault.is_whole(entry.label.id()) => continue,
                 Occasion::Deletion => Aim::Leave,
                 _ if !common.clears(cx.me) => continue,

@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     files::{catalogue::Entry, vault},
     group::{common::Common, files::ranks},
-    ids::{FileId, PersonId},
+    ids::PersonId,
     mail::inventory::{Inventory, Print, Stock},
     messages::archive::Shelf,
     records::{Key, Table},
@@ -30,11 +30,7 @@ pub fn shelves(cx: &Context, common: &Common) -> Vec<Stock> {
 
 /// The files that are small enough for the mail, whole or not.
 pub fn small_files(cx: &Context, common: &Common) -> impl Iterator<Item = Entry> {
-    let page = |after: Option<FileId>| {
-        Some(Entry::page(&cx.records, common.id, after, tuning::ROWS_PER_VISIT))
-    };
-    let pages = std::iter::successors(page(None), move |last| page(Some(last.last()?.label.id())));
-    pages.flatten().filter(|it| vault::is_small(&it.label))
+    Entry::all(&cx.records, common.id).filter(|it| vault::is_small(&it.label))
 }
 
 /// Whether this node would fetch a file, if it had a link.

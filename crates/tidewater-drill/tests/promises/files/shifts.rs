@@ -73,6 +73,23 @@ fn an_old_shift_keeps_a_handed_over_file_for_a_relief_who_is_off() {
 }
 
 #[test]
+fn holders_who_left_before_a_handover_keep_its_file_though_the_sharer_never_had_it() {
+    let (mut mesh, group) = accepted(7, 4);
+    mesh.call(3, |node, _| node.set_file_cap(8));
+    let sent = save(&mut mesh, 0, group, PLAN);
+    leave_and_delete(&mut mesh, 0..3, group);
+    join(&mut mesh, 3, group, &[4, 5, 6]);
+    // There is room for the handover, and not for what it quotes.
+    (3..7).for_each(|it| _ = mesh.call(it, |node, _| node.set_file_cap(8 * PHOTO as u64)));
+    hand_over(&mut mesh, 3, group, &[4, 5, 6]).unwrap();
+    leave_and_delete(&mut mesh, 3..4, group);
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(1500));
+    mesh.call(4, |node, _| node.set_file_cap(80 * PLAN as u64));
+    sent.open(&mut mesh, 4);
+}
+
+#[test]
 fn leavers_keep_a_file_for_a_removed_reader_until_it_has_that_too() {
     let (mut mesh, group) = accepted(5, 4);
     mesh.inflict(3, NodeFault::Kill);
