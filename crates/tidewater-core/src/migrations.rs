@@ -15,6 +15,7 @@
 //!   makes the release before refuse the folder.
 
 mod ages;
+mod answers;
 mod diaries;
 
 use crate::{
@@ -45,6 +46,7 @@ const STEPS: &[Step] = &[
     // To 14: new rows and variants.
     |records| {
         ages::begin(records);
+        answers::list_by_partner(records);
     },
 ];
 

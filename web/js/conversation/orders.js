@@ -17,7 +17,8 @@ function MyOrder({ entry }) {
   const { run } = useCommand();
   const { id } = messageOf(entry);
   const roll = useAnswer(`/groups/${entry.group}/messages/${id}/roll-call`, state.revision);
-  const [done, awaited] = [roll?.acknowledged.length, roll?.awaited.length];
+  const done = roll?.acknowledged.length;
+  const awaited = roll?.awaited.length + (roll?.gone?.length ?? 0);
   const unable = roll?.unable.length;
   const isDone = done > 0 && awaited + unable === 0;
   return html`

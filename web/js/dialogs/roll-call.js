@@ -31,7 +31,8 @@ const Meter = ({ label, value, max }) => html`
 export function RollCall({ group, message: { id, content } }) {
   const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
   if (!roll) return null;
-  const { reached, missing, left_out, acknowledged, unable, awaited } = roll;
+  const { reached, missing, left_out, acknowledged, unable } = roll;
+  const awaited = [...roll.awaited, ...(roll.gone ?? [])];
   const [asked, readers] = [
     acknowledged.length + unable.length + awaited.length,
     reached.length + missing.length,

@@ -103,7 +103,10 @@ async fn entries(
             *tally = node.roll_call(now, group, id).ok().map(|roll| Tally {
                 acknowledged: roll.acknowledged.len(),
                 unable: roll.unable.len(),
-                asked: roll.acknowledged.len() + roll.unable.len() + roll.awaited.len(),
+                asked: roll.acknowledged.len()
+                    + roll.unable.len()
+                    + roll.awaited.len()
+                    + roll.gone.len(),
             });
         }
         Ok(page)

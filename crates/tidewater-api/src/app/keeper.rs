@@ -79,7 +79,12 @@ impl IndexKeeper {
             look(&*one, move |node| Ok(hindsight::is_earlier(node, cursor)))
         }));
         file.fates = Some(Arc::new(move |all| {
-            look(&*other, move |node| Ok(all.iter().map(|&it| node.fate(it)).collect()))
+            look(&*other, move |node| {
+                Ok(all
+                    .iter()
+                    .map(|&it| (node.fate(it), node.own_answer(it.group, it.id)))
+                    .collect())
+            })
         }));
         IndexKeeper {
             node: node.clone(),

@@ -83,10 +83,14 @@ pub struct Answers {
 impl Answers {
     /// Asks the node.
     pub(super) fn of(node: &mut Node, now: Now, group: GroupId, id: MessageId) -> Answers {
-        let mut acknowledgers = node.acknowledgers(group, id);
-        acknowledgers.sort_by_key(|it| it.at_unix_s);
+        let acknowledgers = node.acknowledgers(group, id);
         let roll = node.roll_call(now, group, id).ok();
-        let (awaited, unable) = roll.map_or((None, Vec::new()), |it| (Some(it.awaited), it.unable));
+        // A log is of the past, so it reads the same whoever has left since.
+        let sorted =
+            |people: Vec<PersonId>| Vec::from_iter(std::collections::BTreeSet::from_iter(people));
+        let lists =
+            roll.map(|it| (Some(sorted([it.awaited, it.gone].concat())), sorted(it.unable)));
+        let (awaited, unable) = lists.unwrap_or_default();
         let state = node.delivery(group, id).ok().map(|it| it.state);
         Answers { state, acknowledgers, unable, awaited, ..Answers::default() }
     }

@@ -94,6 +94,14 @@ impl Revision {
     }
 }
 
+impl OrderAnswer {
+    /// The one among a message's extensions.
+    pub fn among(extensions: &[Extension]) -> Option<OrderAnswer> {
+        let answer = |it: &_| if let &Extension::Answer(it) = it { Some(it) } else { None };
+        extensions.iter().find_map(answer)
+    }
+}
+
 impl Message {
     /// What it corrects or withdraws.
     pub fn revision(&self) -> Option<&Revision> {
@@ -102,8 +110,7 @@ impl Message {
 
     /// What it says to an order.
     pub fn answer(&self) -> Option<OrderAnswer> {
-        let answer = |it: &_| if let &Extension::Answer(it) = it { Some(it) } else { None };
-        self.extensions.iter().find_map(answer)
+        OrderAnswer::among(&self.extensions)
     }
 
     /// Whether it only stands for an acknowledgement, whose receipt had no way. Nobody is shown such a one.

@@ -1,15 +1,14 @@
-//! What the user writes and acknowledges while this node listens, on a disk that may be behind.
+//! What the user writes and answers while this node listens, on a disk that may be behind.
 //!
-//! Those messages are for whichever seat the node turns out to have. And an acknowledgement has to undo
-//! any "unable" that the disk has forgotten. Both hold across a restart, until a listening has ended.
+//! Those messages are for whichever seat the node turns out to have, also across a restart, until a listening has
+//! ended. And those answers are later than any that the disk turns out to have forgotten.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{common::Common, post};
+use super::{common::Common, orders};
 use crate::{
-    api::{Extension, OrderAnswer},
     context::Context,
     ids::{GroupId, MessageId, Run},
     records::{Key, Records, Table},
@@ -19,7 +18,7 @@ use crate::{
 pub(crate) struct Row {
     /// The runs that have written so.
     runs: BTreeSet<Run>,
-    /// The orders that have been acknowledged so, each with its run.
+    /// The orders that have been answered so, each with its run.
     orders: BTreeSet<(MessageId, Run)>,
 }
 
@@ -40,19 +39,17 @@ impl Blind {
         }
     }
 
-    pub fn on_acknowledged(&mut self, records: &mut Records, common: &Common, order: MessageId) {
+    pub fn on_answered(&mut self, records: &mut Records, common: &Common, order: MessageId) {
         self.row.orders.insert((order, common.mail.outbox.run()));
         records.put(&key(self.group), &self.row);
     }
 
-    /// The user has answered an order by a message, which is their last word.
-    pub fn on_answered(&mut self, records: &mut Records, order: MessageId) {
-        self.forget_orders(records, |it| it.0 == order);
-    }
-
-    /// What an old disk has acknowledged, its user may have declined since.
-    pub fn on_old_disk(&mut self, records: &mut Records, common: &Common) {
-        self.forget_orders(records, |it| it.1 != common.mail.outbox.run());
+    /// What an old disk has answered, its user may have taken back since. Not so what they have in this run.
+    pub fn on_old_disk(&self, cx: &mut Context, common: &mut Common) {
+        let run = common.mail.outbox.run();
+        for &(order, _) in self.row.orders.iter().filter(|it| it.1 == run) {
+            orders::on_given_since_loss(cx, common, order);
+        }
     }
 
     /// Acts on what the node has heard so far.
@@ -66,25 +63,8 @@ impl Blind {
         if is_listening {
             return;
         }
-        for (of, _) in std::mem::take(&mut self.row).orders {
-            if common.mail.roll_calls.is_unable(&cx.records, of)
-                && let Ok(content) = post::answer_to(cx, common, of, String::new())
-            {
-                let answer = Extension::Answer(OrderAnswer { of, can: true });
-                _ = post::accept(cx, common, (content, vec![answer.part()]), None);
-            }
-        }
+        self.row = Row::default();
         cx.records.delete(&key(self.group));
-    }
-
-    fn forget_orders(
-        &mut self,
-        records: &mut Records,
-        is_meant: impl Fn(&(MessageId, Run)) -> bool,
-    ) {
-        if self.row.orders.extract_if(.., is_meant).count() > 0 {
-            records.put(&key(self.group), &self.row);
-        }
     }
 }
 

@@ -4,7 +4,7 @@ use super::Node;
 use crate::{
     api::{Error, Extension, Fate, OrderAnswer, Version},
     ids::{GroupId, MessageId},
-    messages::versions,
+    messages::{answers, versions},
     time::Now,
 };
 
@@ -12,8 +12,7 @@ impl Node {
     /// Acknowledges a message that asks for it. Its sender alone is told, however long that takes. After
     /// [`Node::decline_order`] it is a message instead, as that was.
     pub fn acknowledge(&mut self, now: Now, group: GroupId, id: MessageId) -> Result<(), Error> {
-        let (_, is_unable) = self.listed(group)?.asking(&self.cx, id)?;
-        if is_unable {
+        if self.own_answer(group, id) == Some(false) {
             self.send_answer(now, group, OrderAnswer { of: id, can: true }, String::new(), None)
                 .map(drop)
         } else {
@@ -32,6 +31,11 @@ impl Node {
         self.send_answer(now, group, OrderAnswer { of: order, can: false }, reason, retry_key)
     }
 
+    /// The user's latest answer to an order: true for an acknowledgement, and false for "unable".
+    pub fn own_answer(&self, group: GroupId, order: MessageId) -> Option<bool> {
+        answers::Row { group, order, by: self.cx.me }.word(&self.cx.records).map(|it| it.can)
+    }
+
     /// What its sender has made of a message since, if anything. A correction counts once it is sealed.
     pub fn fate(&self, version: Version) -> Option<Fate> {
         versions::fate(&self.cx.records, version)
@@ -46,8 +50,6 @@ impl Node {
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
         let content = self.listed(group)?.answer_to(&self.cx, answer.of, text)?;
-        let id = self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)?;
-        self.groups.with(&mut self.cx, group, |group, cx| group.on_answered(cx, answer.of));
-        Ok(id)
+        self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     api::{Acknowledger, Error, Event, Renamed, Shortlist, Sieve, Slice},
     context::Context,
     ids::{GroupId, MessageId},
-    messages::{activities, roll_call, search},
+    messages::{activities, answers, search},
 };
 
 impl Node {
@@ -27,7 +27,7 @@ impl Node {
 
     /// Who has acknowledged one of this node's messages and when, or whether its user has another's.
     pub fn acknowledgers(&self, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
-        roll_call::acknowledgers(&self.cx.records, group, id)
+        answers::acknowledgers(&self.cx.records, group, id)
     }
 
     /// Those who have had several names in a group.

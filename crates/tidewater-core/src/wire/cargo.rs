@@ -62,6 +62,7 @@ fn kind_of(talk: &Talk) -> (&'static str, &'static str) {
         Talk::Answer(_, answer) => ("answer", answer.name()),
         Talk::Query(_) | Talk::QueryShelf(..) => ("receipt", "query"),
         Talk::Receipt(..) => ("receipt", ""),
+        Talk::Words(_) => ("receipt", "words"),
         Talk::File(_, talk) => ("file", talk.name()),
         Talk::Mesh(talk) => ("mesh", talk.kind()),
         _ => ("other talk", ""),

@@ -151,6 +151,7 @@ pub fn roll_call(
             ("Not sent to", &roll.left_out),
             ("Reached", &roll.reached),
             ("Not yet acknowledged by", &roll.awaited),
+            ("Gone without an answer", &roll.gone),
             ("Unable", &roll.unable),
             ("Acknowledged by", &roll.acknowledged),
         ];

@@ -96,7 +96,6 @@ struct Stub {
     pin: Option<Stored<Pin>>,
     group: GroupId,
     is_cleared: bool,
-    answered: i64,
 }
 
 /// The entries, known as `e`, that `selection` picks: conditions, order and limit.
@@ -119,12 +118,26 @@ pub(super) fn select(
     let asked = entries.iter_mut().flat_map(|it| {
         let version = |message: Option<&Message>| message.map(|each| each.version(it.group));
         [
-            version(it.what.message()).zip(Some(&mut it.fate)),
-            version(it.quoted.as_ref()).zip(Some(&mut it.quoted_fate)),
+            version(it.what.message())
+                .zip(Some((&mut it.fate, Some((&mut it.answered, &mut it.unable))))),
+            version(it.quoted.as_ref()).zip(Some((&mut it.quoted_fate, None))),
         ]
     });
     let (versions, places): (_, Vec<_>) = asked.flatten().unzip();
-    places.into_iter().zip(db.fates_of(versions)?).for_each(|(place, fate)| *place = fate);
+    for ((place, answer), (fate, can)) in places.into_iter().zip(db.fates_of(versions)?) {
+        *place = fate;
+        if let Some((answered, unable)) = answer {
+            (*answered, *unable) = (can == Some(true), can == Some(false));
+        }
+    }
+    for entry in entries.iter_mut().filter(|it| it.answered || it.unable) {
+        // An answer that comes back after a lost disk may bring no event. An index that can't be written keeps the pin.
+        if entry.pin.take_if(|it| matches!(it, Pin::Asked | Pin::Earlier)).is_some()
+            && let Some(order) = entry.what.message()
+        {
+            _ = super::pins::on_answered(db, db.conv(entry.group)?, order.id);
+        }
+    }
     Ok(entries)
 }
 
@@ -150,7 +163,7 @@ pub(super) fn of_message(db: &Index, conv: i64, id: MessageId) -> Result<Option<
 fn unquoted(db: &Index, selection: &str, params: impl Params + Copy) -> Result<Vec<Entry>> {
     let sql = format!(
         "SELECT e.clock, e.turn, e.arrival, e.what, e.delivery, e.unread, e.late, e.also, e.pin,
-            (SELECT grp FROM conversation WHERE number = e.conv), e.cleared, e.answered
+            (SELECT grp FROM conversation WHERE number = e.conv), e.cleared
         FROM {selection}"
     );
     loop {
@@ -192,7 +205,6 @@ fn read(row: &Row<'_>) -> Result<Stub> {
         pin: row.get(8)?,
         group: GroupId(row.get(9)?),
         is_cleared: row.get(10)?,
-        answered: row.get(11)?,
     })
 }
 
@@ -201,7 +213,7 @@ impl Stub {
         if let Happening::Shown(it) | Happening::Ahead(it) | Happening::Late(it) = &mut what {
             it.after_removal &= !self.is_cleared;
         }
-        let Stub { group, place, arrival, unread, late, answered, .. } = self;
+        let Stub { group, place, arrival, unread, late, .. } = self;
         let delivery = if let Some(Happening::Delivery(it)) = delivery { Some(it) } else { None };
         let (also, pin) = (self.also.map_or(Vec::new(), |it| it.0), self.pin.map(|it| it.0));
         Entry {
@@ -219,8 +231,8 @@ impl Stub {
             quoted_fate: None,
             also,
             pin,
-            answered: answered > 0,
-            unable: answered < 0,
+            answered: false,
+            unable: false,
             tally: None,
         }
     }

@@ -62,8 +62,11 @@ pub type Lookup = Box<dyn Fn(&[u64]) -> Result<Vec<Option<Event>>, CallError> + 
 /// Says whether the message at a cursor may have been dealt with on a device or a disk that is lost.
 pub type Hindsight = Arc<dyn Fn(u64) -> Result<bool, CallError> + Send + Sync>;
 
+/// What its sender has made of a message, and whether the user has said that they can carry it out.
+pub type Outcome = (Option<Fate>, Option<bool>);
+
 /// Says what has become of each of some messages.
-pub type Fates = Arc<dyn Fn(Vec<Version>) -> Result<Vec<Option<Fate>>, CallError> + Send + Sync>;
+pub type Fates = Arc<dyn Fn(Vec<Version>) -> Result<Vec<Outcome>, CallError> + Send + Sync>;
 
 /// An open index.
 pub struct Index {
@@ -320,10 +323,10 @@ impl Index {
     }
 
     /// What has become of each of these messages.
-    fn fates_of(&self, versions: Vec<Version>) -> Result<Vec<Option<Fate>>> {
+    fn fates_of(&self, versions: Vec<Version>) -> Result<Vec<Outcome>> {
         match &self.fates {
             Some(fates) if !versions.is_empty() => fates(versions).map_err(node_error),
-            _ => Ok(vec![None; versions.len()]),
+            _ => Ok(vec![(None, None); versions.len()]),
         }
     }
 

@@ -61,7 +61,7 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
         _ => (is_heeded && content.urgent).then_some(Pin::Urgent),
     };
     let pin = match pin {
-        Some(_) if is_void(db, conv, message)? => None,
+        Some(_) if is_over(db, conv, message)? => None,
         Some(Pin::Asked | Pin::Urgent) if is_earlier(db, arrival)? => Some(Pin::Earlier),
         pin => pin,
     };
@@ -83,14 +83,15 @@ fn settle_earlier(db: &Index, conv: i64, message: &Message) -> Result<()> {
         }
     }
     match message.answer().filter(|_| message.sender == db.me) {
-        Some(answer) => on_answered(db, conv, answer.of, answer.can),
+        Some(answer) => on_answered(db, conv, answer.of),
         None => Ok(()),
     }
 }
 
-fn is_void(db: &Index, conv: i64, message: &Message) -> Result<bool> {
+/// Whether a message no longer holds, or the user has answered it.
+fn is_over(db: &Index, conv: i64, message: &Message) -> Result<bool> {
     let fates = db.fates_of(vec![message.version(group_of(db, conv)?)])?;
-    Ok(fates.iter().flatten().any(Fate::is_void))
+    Ok(fates.iter().any(|(fate, can)| fate.as_ref().is_some_and(Fate::is_void) || can.is_some()))
 }
 
 fn group_of(db: &Index, conv: i64) -> Result<GroupId> {
@@ -142,16 +143,12 @@ pub(super) fn on_acknowledged(
     conv: i64,
     acknowledgement: &Acknowledgement,
 ) -> Result<()> {
-    if acknowledgement.by == db.me {
-        on_answered(db, conv, acknowledgement.id, true)
-    } else {
-        Ok(())
-    }
+    if acknowledgement.by == db.me { on_answered(db, conv, acknowledgement.id) } else { Ok(()) }
 }
 
-fn on_answered(db: &Index, conv: i64, order: MessageId, can: bool) -> Result<()> {
-    db.sql("UPDATE entry INDEXED BY by_id SET answered = iif(?, 1, -1) WHERE id = ? AND conv = ?")?
-        .execute(params![can, short(&order.0), conv])?;
+pub(super) fn on_answered(db: &Index, conv: i64, order: MessageId) -> Result<()> {
+    db.sql("UPDATE entry INDEXED BY by_id SET answered = 1 WHERE id = ? AND conv = ?")?
+        .execute(params![short(&order.0), conv])?;
     unpin(db, conv, order, Pin::Earlier)?;
     unpin(db, conv, order, Pin::Asked)
 }
@@ -186,10 +183,12 @@ pub(super) fn pinned(db: &Index, conv: i64) -> Result<(Vec<Entry>, u64)> {
         "entry e INDEXED BY pinned WHERE e.conv = ? AND e.pin IS NOT NULL AND e.pin IN (?, ?)";
     let values = params![conv, stored(&Pin::Urgent), stored(&Pin::Asked)];
     let first = format!("{all} ORDER BY e.urgent DESC, e.arrival DESC LIMIT {MOST_PINNED}");
+    let mut first = select(db, &first, values)?;
+    first.retain(|it| it.pin.is_some());
     let count = db
         .sql(&format!("SELECT count(*) FROM {all}"))?
         .query_one(values, |row| row.get(0).map(i64::unsigned_abs))?;
-    Ok((select(db, &first, values)?, count))
+    Ok((first, count))
 }
 
 /// Leaves as many pins in all as one conversation may have. Their counts stay.

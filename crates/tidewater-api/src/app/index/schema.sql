@@ -30,7 +30,7 @@ CREATE TABLE entry (
     asks     INTEGER NOT NULL DEFAULT 0, -- anyone for acknowledgement
     for_me   INTEGER NOT NULL DEFAULT 0, -- it mentions or asks the user
     cleared  INTEGER NOT NULL DEFAULT 0, -- of the mark that its event has
-    answered INTEGER NOT NULL DEFAULT 0, -- 1 if the user has acknowledged it, and -1 if they are unable
+    answered INTEGER NOT NULL DEFAULT 0, -- it is not to be pinned again. The node has the user's answer
     pin      TEXT,              -- JSON
     also     TEXT               -- JSON
 );

@@ -20,7 +20,7 @@ pub use plan::Left;
 pub use reading::{Progress, Reading};
 pub use writing::{Consignment, Written};
 
-use super::{Group, common::Common, post};
+use super::{Group, common::Common};
 use crate::{
     context::Context,
     identity,
@@ -110,8 +110,8 @@ impl Group {
 
     /// Its user has asked for mail to be written, and so has found that the link won't do.
     pub fn prepare_for_all(&mut self, cx: &mut Context) {
-        for sender in Vec::from_iter(self.common.mail.roll_calls.creditors()) {
-            post::acknowledge_by_message(cx, &mut self.common, sender);
+        for sender in Vec::from_iter(self.common.mail.roll_calls.debts.creditors()) {
+            super::orders::acknowledge_by_message(cx, &mut self.common, sender);
         }
     }
 

@@ -1,0 +1,265 @@
+//! Answers to orders on their way: from the user's tap to the order's sender, and back to a disk that has lost them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{common::Common, post, pushes::Pushes};
+use crate::{
+    api::{Content, Error, Extension, OrderAnswer},
+    context::Context,
+    ids::{MessageId, PersonId},
+    ledger::update::Cause,
+    messages::{
+        answers::{Row, Word, is_later},
+        debts::{Debt, Life, Words},
+        roll_call,
+    },
+    records::Key,
+    seam::{Output, Reach, View},
+    tuning,
+};
+
+/// The last answer to an order that the user has given on this disk.
+///
+/// One that is given after a loss is later than any that was forgotten with it, whatever the clocks say.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tap {
+    can: bool,
+    life: Life,
+    told: Told,
+}
+
+/// What the group has read.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Told {
+    Nothing,
+    TheSame,
+    /// An "unable" that the disk had forgotten.
+    TheOpposite,
+}
+
+/// The user's latest answer to an order.
+pub fn own_word(cx: &Context, common: &Common, order: MessageId) -> Option<Word> {
+    Row { group: common.id, order, by: cx.me }.word(&cx.records)
+}
+
+/// What a message says that answers this order.
+pub fn answer_to(
+    cx: &Context,
+    common: &Common,
+    order: MessageId,
+    text: String,
+) -> Result<Content, Error> {
+    let sender = common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)?;
+    Ok(Content { text, reply_to: Some(order), mentions: vec![sender], ..Content::default() })
+}
+
+/// The user acknowledges an order, to its sender alone.
+pub fn acknowledge(cx: &mut Context, common: &mut Common, order: MessageId) -> Result<(), Error> {
+    let sender = common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)?;
+    if own_word(cx, common, order).is_none() {
+        common.mail.roll_calls.debts.on_unsaid(&mut cx.records, sender, order);
+    }
+    let word = date(cx, common, true);
+    give(cx, common, (order, word), Told::Nothing);
+    Ok(())
+}
+
+/// The user has written a message that answers an order. That counts at once, whatever becomes of the message.
+pub fn on_written(cx: &mut Context, common: &mut Common, order: MessageId, word: Word) {
+    if let Some(sender) = give(cx, common, (order, word), Told::TheSame) {
+        common.mail.roll_calls.debts.on_said(&mut cx.records, sender, order);
+    }
+}
+
+/// The disk has turned out to be old, and the user's last answer to this order was given since it was put back.
+pub fn on_given_since_loss(cx: &mut Context, common: &mut Common, order: MessageId) {
+    if let Some(tap) = cx.records.get::<Tap>(&tap_key(common, order)) {
+        cx.records.put(&tap_key(common, order), &Tap { life: life(cx), ..tap });
+        owe(cx, common, order);
+    }
+}
+
+/// Acts on what has come back from a lost life, and writes the messages that answers need.
+pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listening: bool) {
+    let life = life(cx);
+    common.mail.roll_calls.debts.follow_life(&mut cx.records, cx.now, life);
+    for (order, word) in std::mem::take(&mut common.mail.returned_words) {
+        let is_here = roll_call::subject(&cx.records, common.id, order).is_some();
+        Row { group: common.id, order, by: cx.me }.take(&mut cx.records, word, is_here);
+        let tap = cx.records.get::<Tap>(&tap_key(common, order));
+        if let Some(tap) = tap.filter(|it| it.told == Told::Nothing && !word.can) {
+            cx.records.put(&tap_key(common, order), &Tap { told: Told::TheOpposite, ..tap });
+        }
+        owe(cx, common, order);
+    }
+    acknowledge_to_the_absent(cx, common, pushes);
+    let Common { keys, mail, .. } = common;
+    let (stands, is_congested) = (|it| keys.book.seats().stands(it), || cx.view().is_congested());
+    for (partner, debts) in mail.roll_calls.debts.poll(cx.now, stands, is_congested) {
+        let mut words = Words { wants_all: debts.contains(&Debt::Request), ..Words::default() };
+        for debt in debts {
+            let Debt::Answer(order) = debt else { continue };
+            // Until the listening has ended, the disk may be an image of the life that a tap is of.
+            if let Some(can) = gainsaid_tap(cx, common, order).filter(|_| !is_listening) {
+                insist(cx, common, order, can);
+            }
+            let word = row_between(cx, common, partner, order).and_then(|it| it.word(&cx.records));
+            words.words.extend(word.map(|it| (order, Some(it))));
+        }
+        // Gossip needs no way to a partner, so nothing else may look for one.
+        if cx.view().reach(partner) >= Reach::Suspect {
+            let is_new = common.mail.roll_calls.debts.is_lately_owed(cx.now, partner);
+            cx.emit(Output::Seek { person: partner, is_eager: is_new && !words.words.is_empty() });
+        }
+        promise(cx, common, partner, words);
+    }
+}
+
+/// Takes in what a partner says, and notes it.
+pub fn on_words(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: Words) {
+    if peer == cx.me || !is_believed(cx, common, peer) {
+        return;
+    }
+    let mut reply = Words { is_reply: true, wants_all: theirs.wants_all, words: Vec::new() };
+    let debts = &mut common.mail.roll_calls.debts;
+    match (theirs.wants_all, theirs.is_reply) {
+        (true, true) => debts.on_noted(&mut cx.records, cx.now, peer, Debt::Request),
+        (true, false) => debts.owe_all(&mut cx.records, cx.now, peer),
+        (false, _) => {}
+    }
+    for (order, word) in theirs.words.into_iter().take(tuning::WORDS_PER_FRAME) {
+        let Some(row) = row_between(cx, common, peer, order) else { continue };
+        let debts = &mut common.mail.roll_calls.debts;
+        // A disk that has lost nothing takes nobody's word for what its own user has said.
+        if let Some(word) = word.filter(|_| row.by == peer || life(cx).is_some()) {
+            row.take(&mut cx.records, word, true);
+            debts.share(&mut cx.records, peer, order);
+        }
+        let later = row.word(&cx.records).filter(|&it| word.is_none_or(|word| is_later(it, word)));
+        reply.words.extend(later.or(word).map(|it| (order, Some(it))));
+        if gainsaid_tap(cx, common, order).is_some() {
+            // A reply finds it owed, and to have it due again at once would begin a rally.
+            (!theirs.is_reply).then(|| owe(cx, common, order));
+        } else if word.is_some() && later.is_none() {
+            common.mail.roll_calls.debts.on_noted(
+                &mut cx.records,
+                cx.now,
+                peer,
+                Debt::Answer(order),
+            );
+        }
+    }
+    if !theirs.is_reply {
+        promise(cx, common, peer, reply);
+    }
+}
+
+/// Whether someone's answers count: they are a member, or nobody has said that they can't be trusted.
+pub fn is_believed(cx: &Context, common: &Common, person: PersonId) -> bool {
+    let book = &common.keys.book;
+    common.seats(person)
+        || post::has_left(cx, common, person)
+        || book.is_out_without_cause(person)
+            && !book.seats().unanswered_cause(person).is_none_or(Cause::is_grave)
+}
+
+/// Makes a message of each acknowledgement that this sender has yet to note, once.
+pub fn acknowledge_by_message(cx: &mut Context, common: &mut Common, sender: PersonId) {
+    for of in common.mail.roll_calls.debts.unsaid(&cx.records, sender) {
+        let answer = Extension::Answer(OrderAnswer { of, can: true }).part();
+        if own_word(cx, common, of).is_none_or(|it| !it.can)
+            || post::accept(cx, common, (Content::default(), vec![answer]), None).is_ok()
+        {
+            common.mail.roll_calls.debts.on_said(&mut cx.records, sender, of);
+        }
+    }
+}
+
+/// A word needs a link, and a message goes by any way. Slowness alone is no reason for one, or a
+/// jam would be answered with a message from every member.
+fn acknowledge_to_the_absent(cx: &mut Context, common: &mut Common, pushes: &Pushes) {
+    let net = cx.view();
+    let is_gone = |&sender: &PersonId| {
+        let members = common.keys.book.seats().standing().len() as u32;
+        let silence = tuning::LISTEN_LIMITS.1 + tuning::SLOWEST_ACKNOWLEDGEMENT * members;
+        let sign_at = net.heard_at(sender).max(pushes.spoke_at(sender));
+        net.reach(sender) == Reach::Down
+            && !net.is_congested()
+            && sign_at.is_none_or(|at| cx.now - at >= silence)
+    };
+    let gone = Vec::from_iter(common.mail.roll_calls.debts.due(cx.now).filter(is_gone));
+    gone.into_iter().for_each(|sender| acknowledge_by_message(cx, common, sender));
+}
+
+/// Keeps an answer of the user's as their latest. Gives the order's sender, to whom it is owed now.
+fn give(
+    cx: &mut Context,
+    common: &mut Common,
+    (order, word): (MessageId, Word),
+    told: Told,
+) -> Option<PersonId> {
+    let (row, sender) = (Row { group: common.id, order, by: cx.me }, owe(cx, common, order));
+    let word = word.after(row.word(&cx.records));
+    row.take(&mut cx.records, word, told == Told::Nothing);
+    if sender.is_some() {
+        cx.records.put(&tap_key(common, order), &Tap { can: word.can, life: life(cx), told });
+    }
+    sender
+}
+
+/// An answer of this moment. The user's next message will be dated after it.
+fn date(cx: &mut Context, Common { mail, .. }: &mut Common, can: bool) -> Word {
+    mail.inbox.date_from(&mut cx.records, cx.unix_s);
+    Word { can, clocks: (mail.inbox.steady_unix_s(), mail.inbox.clock()) }
+}
+
+/// Has the user's answer said to an order's sender, whom it gives, if that order is here and asks them.
+fn owe(cx: &mut Context, common: &mut Common, order: MessageId) -> Option<PersonId> {
+    let subject = roll_call::subject(&cx.records, common.id, order)?;
+    let sender = subject.sender.filter(|_| subject.asks(&common.keys.keyring.heirs, cx.me))?;
+    common.mail.roll_calls.debts.owe(&mut cx.records, cx.now, sender, order);
+    Some(sender)
+}
+
+/// What the user has answered since the last loss, if something from before it says otherwise.
+fn gainsaid_tap(cx: &Context, common: &Common, order: MessageId) -> Option<bool> {
+    let (life, tap) = (life(cx)?, cx.records.get::<Tap>(&tap_key(common, order))?);
+    let is_gainsaid = tap.told == Told::TheOpposite || own_word(cx, common, order)?.can != tap.can;
+    (tap.life == Some(life) && is_gainsaid).then_some(tap.can)
+}
+
+/// Gives that answer again. The order's sender gets it even if the group can't be written to.
+fn insist(cx: &mut Context, common: &mut Common, of: MessageId, can: bool) {
+    let word = date(cx, common, can);
+    give(cx, common, (of, word), Told::TheSame);
+    if can && let Ok(content) = answer_to(cx, common, of, String::new()) {
+        let answer = Extension::Answer(OrderAnswer { of, can });
+        _ = post::accept(cx, common, (content, vec![answer.part()]), None);
+    }
+}
+
+/// The answer to an order, if one of this node and a peer has sent that and it asks the other.
+///
+/// One that this disk lacks may yet come back from others, so its answer is not called noted.
+fn row_between(cx: &Context, common: &Common, peer: PersonId, order: MessageId) -> Option<Row> {
+    let subject = roll_call::subject(&cx.records, common.id, order)?;
+    let by = subject.sender.map_or(Some(peer), |sender| (sender == peer).then_some(cx.me))?;
+    subject.asks(&common.keys.keyring.heirs, by).then_some(Row { group: common.id, order, by })
+}
+
+/// Has something sent once all that has been written is synced.
+fn promise(cx: &mut Context, common: &Common, to: PersonId, words: Words) {
+    debug_assert!(to != cx.me && words.words.len() <= tuning::WORDS_PER_FRAME);
+    if (words.wants_all || !words.words.is_empty()) && cx.words.len() < tuning::MOST_RECEIPTS {
+        let mark = cx.records.sync_soon();
+        cx.words.push((mark, common.id, to, words));
+    }
+}
+
+fn life(cx: &Context) -> Life {
+    cx.lives.has_lost_one().then(|| cx.own.profile().card)
+}
+
+fn tap_key(common: &Common, order: MessageId) -> Key {
+    roll_call::subject_key(common.id, order).and([2])
+}

@@ -1,0 +1,185 @@
+//! A person's latest answer to an order. It is one row, which the roll call, the log and the app all read.
+//!
+//! A [`Word`] comes by a tap, by a message, or [straight from the other end](super::debts). It may come
+//! twice, late or from an old disk, so [`is_later`] alone says which one the row keeps.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{outbox, roll_call};
+use crate::{
+    api::{Acknowledgement, Acknowledger, Happening, Message},
+    ids::{GroupId, MessageId, PersonId},
+    ledger::official::Heirs,
+    records::{Key, Records, Table},
+};
+
+/// One answer to an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    /// False is "unable".
+    pub can: bool,
+    /// Its giver's steady wall clock and logical one, when they gave it.
+    pub clocks: (u64, u64),
+}
+
+/// Whether one answer takes the place of another of the same person's. If the clocks can't tell, "unable" does.
+pub fn is_later(word: Word, than: Word) -> bool {
+    (word.clocks, !word.can) > (than.clocks, !than.can)
+}
+
+impl Word {
+    /// An acknowledgement of which nobody knows when it was given, and which so undoes nothing.
+    const UNDATED: Word = Word { can: true, clocks: (0, 0) };
+
+    /// What a message says to which order. One that only stands for a tap is not dated as that was.
+    pub(crate) fn of(message: &Message) -> Option<(MessageId, Word)> {
+        let answer = message.answer().filter(|_| !message.after_removal)?;
+        let word = Word { can: answer.can, clocks: (message.steady_unix_s, message.clock) };
+        Some((answer.of, if message.is_bare_acknowledgement() { Word::UNDATED } else { word }))
+    }
+
+    /// The same answer, with clocks that put it after another.
+    pub(crate) fn after(self, last: Option<Word>) -> Word {
+        let least = last.map(|it| (it.clocks.0, it.clocks.1.saturating_add(1)));
+        Word { clocks: self.clocks.max(least.unwrap_or_default()), ..self }
+    }
+}
+
+/// What one reader has said of a message. Only earlier releases wrote the three in the middle.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Reached,
+    Acknowledged,
+    AcknowledgedAt(u64),
+    Said(Word, Option<u64>),
+    Heard(Word, Heard),
+}
+
+/// When this node heard of an answer. The cursor tells apart those of one second.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    cursor: u64,
+    pub at_unix_s: Option<u64>,
+}
+
+impl Answer {
+    pub fn heard(self) -> Option<(Word, Heard)> {
+        let at = |at_unix_s| Heard { cursor: 0, at_unix_s };
+        match self {
+            Answer::Reached => None,
+            Answer::Acknowledged => Some((Word::UNDATED, at(None))),
+            Answer::AcknowledgedAt(unix_s) => Some((Word::UNDATED, at(Some(unix_s)))),
+            Answer::Said(word, unix_s) => Some((word, at(unix_s))),
+            Answer::Heard(word, heard) => Some((word, heard)),
+        }
+    }
+}
+
+/// Names the row of one person's answer to one message.
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    pub group: GroupId,
+    pub order: MessageId,
+    pub by: PersonId,
+}
+
+impl Row {
+    pub fn word(self, records: &Records) -> Option<Word> {
+        self.heard(records).map(|(word, _)| word)
+    }
+
+    /// Keeps a word if it is the latest. If it `is_for_client`, that is told of a new acknowledgement.
+    pub fn take(self, records: &mut Records, word: Word, is_for_client: bool) {
+        let last = self.heard(records);
+        if last.is_some_and(|(last, _)| !is_later(word, last)) {
+            return;
+        }
+        let first = last.filter(|(last, _)| last.can == word.can).map(|(_, heard)| heard);
+        let now = Heard { cursor: records.last_cursor(), at_unix_s: records.unix_s };
+        records.put(&self.key(), &(self.by, Answer::Heard(word, first.unwrap_or(now))));
+        if word.can && first.is_none() && is_for_client {
+            let news = Acknowledgement { id: self.order, by: self.by };
+            records.emit(self.group, Happening::Acknowledged(news));
+        }
+    }
+
+    /// Their node has the message.
+    pub fn on_reached(self, records: &mut Records) {
+        if !records.has(&self.key()) {
+            records.put(&self.key(), &(self.by, Answer::Reached));
+        }
+    }
+
+    fn heard(self, records: &Records) -> Option<(Word, Heard)> {
+        records.get::<(PersonId, Answer)>(&self.key())?.1.heard()
+    }
+
+    fn key(self) -> Key {
+        key(self.group, self.order).and(self.by.0)
+    }
+}
+
+/// Keeps what a sealed message says to an order. That may be yet to come back to a disk that has lost it.
+pub(crate) fn note(records: &mut Records, group: GroupId, message: &Message) {
+    // One that was written on this disk has counted since then.
+    if let Some((order, word)) = Word::of(message)
+        && !outbox::has_accepted(records, group, message.id)
+    {
+        let is_asked = roll_call::subject(records, group, order)
+            .is_some_and(|it| it.sender.is_none() && it.asks(&Heirs::default(), message.sender));
+        Row { group, order, by: message.sender }.take(records, word, is_asked);
+    }
+}
+
+/// Such a message has expired. If its order is here, what it said goes with that instead.
+pub(crate) fn forget(records: &mut Records, group: GroupId, message: &Message) {
+    if let Some(it) = message.answer()
+        && roll_call::subject(records, group, it.of).is_none()
+    {
+        erase(records, group, it.of);
+    }
+}
+
+pub(crate) fn erase(records: &mut Records, group: GroupId, order: MessageId) {
+    records.erase_all(&key(group, order));
+}
+
+/// All that this node knows of, from members or not.
+pub(crate) fn all(records: &Records, group: GroupId, id: MessageId) -> BTreeMap<PersonId, Answer> {
+    BTreeMap::from_iter(records.scan::<(PersonId, Answer)>(&key(group, id), usize::MAX))
+}
+
+/// Those of them who have acknowledged, in the order in which that arrived. Of another's message this
+/// node knows only its own user, and those who have answered by a message.
+pub(crate) fn acknowledgers(records: &Records, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
+    let acknowledger = |(person, answer): (_, Answer)| {
+        answer.heard().filter(|(word, _)| word.can).map(|(_, heard)| (heard, person))
+    };
+    let mut all = Vec::from_iter(all(records, group, id).into_iter().filter_map(acknowledger));
+    all.sort_unstable();
+    all.into_iter().map(|(it, person)| Acknowledger { person, at_unix_s: it.at_unix_s }).collect()
+}
+
+fn key(group: GroupId, order: MessageId) -> Key {
+    Key::of(Table::Answer, group).and(order.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_different_answers_exactly_one_is_the_later() {
+        let rising = [(0, 0), (5, 9), (6, 1), (6, 2)]
+            .map(|clocks| [true, false].map(|can| Word { can, clocks }))
+            .concat();
+        for (i, &one) in rising.iter().enumerate() {
+            for (j, &other) in rising.iter().enumerate() {
+                assert_eq!(is_later(one, other), i > j);
+                assert!(is_later(one.after(Some(other)), other));
+            }
+        }
+    }
+}

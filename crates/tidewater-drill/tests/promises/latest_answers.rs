@@ -1,0 +1,242 @@
+//! A person's latest answer to an order reaches its sender, whatever becomes of either's seat or disk.
+
+use tidewater_core::{
+    GroupId, MessageId,
+    api::{Acknowledgement, Addressees, Content, Happening},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{
+    expiry::{GONE_S, KEEP_S, keep},
+    secs, settled,
+};
+
+/// Four members, of whom node 0 has sent an order to everyone.
+struct Order {
+    mesh: Script,
+    group: GroupId,
+    id: MessageId,
+}
+
+impl Order {
+    fn new() -> Order {
+        let (mut mesh, group) = settled(4, 4);
+        let content = Content { acknowledge: Some(Addressees::Everyone), ..Content::default() };
+        let id = mesh.command(0, |node, now| node.send(now, group, content, None));
+        mesh.run_for(secs(10));
+        Order { mesh, group, id }
+    }
+
+    fn answer(&mut self, by: NodeIndex, can: bool) {
+        let Order { group, id, .. } = *self;
+        self.mesh.command(by, |node, now| match can {
+            true => node.acknowledge(now, group, id),
+            false => node.decline_order(now, (group, id), "no fuel".into(), None).map(drop),
+        });
+        self.mesh.run_for(secs(3));
+    }
+
+    fn cut_off(&mut self, node: NodeIndex) {
+        self.mesh.partition([NodeSet::from_iter((0..4).filter(|&it| it != node)), [node].into()]);
+    }
+
+    /// What the sender has of the other three after a calm minute, with no question from its user.
+    fn outcome(&mut self) -> [Option<bool>; 3] {
+        let Order { ref mut mesh, group, id } = *self;
+        mesh.heal();
+        mesh.run_for(secs(60));
+        let roll = mesh.command(0, |node, now| node.roll_call(now, group, id));
+        let lists =
+            [(roll.acknowledged, Some(true)), (roll.unable, Some(false)), (roll.awaited, None)];
+        [1, 2, 3].map(|node| {
+            lists.iter().find(|it| it.0.contains(&mesh.person(node))).expect("it is listed").1
+        })
+    }
+
+    fn has_told_its_user(&self, node: NodeIndex) -> bool {
+        let own = Acknowledgement { id: self.id, by: self.mesh.person(node) };
+        self.mesh.events(node, self.group).contains(&Happening::Acknowledged(own))
+    }
+}
+
+#[test]
+fn an_acknowledgement_in_a_backup_does_not_undo_a_later_unable() {
+    let mut it = Order::new();
+    it.cut_off(1);
+    it.answer(1, true);
+    it.mesh.inflict(1, NodeFault::Backup);
+    it.answer(1, false);
+    assert_eq!(it.outcome()[0], Some(false));
+    it.cut_off(1);
+    it.mesh.restart(1, NodeFault::Restore);
+    it.mesh.run_for(secs(120));
+    assert_eq!(it.outcome()[0], Some(false));
+}
+
+#[test]
+fn answers_that_are_given_while_the_sender_is_out_reach_it_in_its_next_seat() {
+    let mut it = Order::new();
+    it.answer(1, true);
+    it.answer(2, false);
+    it.mesh.remove(3, it.group, 0);
+    it.mesh.converge(it.group, 1..4);
+    it.answer(1, false);
+    it.answer(2, true);
+    it.mesh.run_for(secs(900));
+    it.mesh.add(3, it.group, 0);
+    assert_eq!(it.outcome(), [Some(false), Some(true), None]);
+}
+
+#[test]
+fn an_unable_reaches_a_sender_who_was_off_for_longer_than_the_group_keeps_messages() {
+    let mut it = Order::new();
+    it.answer(1, true);
+    keep(&mut it.mesh, 2, it.group, Some(KEEP_S));
+    it.mesh.inflict(0, NodeFault::Kill);
+    it.answer(1, false);
+    it.mesh.run_for(secs(GONE_S));
+    it.mesh.inflict(0, NodeFault::Start);
+    assert_eq!(it.outcome()[0], Some(false));
+}
+
+#[test]
+fn an_acknowledgement_arrives_though_its_message_was_found_in_a_copied_folder() {
+    let mut it = Order::new();
+    it.answer(1, false);
+    it.cut_off(1);
+    it.mesh.restart(1, NodeFault::Kill);
+    it.answer(1, true);
+    it.mesh.inflict(1, NodeFault::Backup);
+    it.mesh.restart(1, NodeFault::Restore);
+    assert_eq!(it.outcome()[0], Some(true));
+}
+
+#[test]
+fn a_sender_that_has_lost_its_disk_gets_its_answers_back_unasked() {
+    for fault in [NodeFault::Wipe, NodeFault::Restore] {
+        let mut it = Order::new();
+        it.mesh.inflict(0, NodeFault::Backup);
+        it.answer(1, true);
+        it.mesh.restart(0, fault);
+        assert_eq!(it.outcome(), [Some(true), None, None], "{fault:?}");
+    }
+}
+
+#[test]
+fn a_giver_gets_its_own_answer_back_and_so_it_outlasts_the_loss_of_both_disks_in_turn() {
+    for fault in [NodeFault::Wipe, NodeFault::Restore] {
+        let mut it = Order::new();
+        it.mesh.inflict(1, NodeFault::Backup);
+        it.answer(1, true);
+        it.mesh.restart(1, fault);
+        it.outcome();
+        assert!(it.has_told_its_user(1), "{fault:?}");
+        it.mesh.restart(0, NodeFault::Wipe);
+        assert_eq!(it.outcome()[0], Some(true), "{fault:?}");
+    }
+}
+
+#[test]
+fn a_restored_giver_is_told_of_its_own_acknowledgement_that_went_as_a_message() {
+    let mut it = Order::new();
+    it.mesh.inflict(1, NodeFault::Backup);
+    it.cut_off(0);
+    it.answer(1, true);
+    it.mesh.run_for(secs(120));
+    it.mesh.restart(1, NodeFault::Restore);
+    it.mesh.run_for(secs(30));
+    assert!(it.has_told_its_user(1));
+}
+
+#[test]
+fn an_acknowledgement_arrives_after_its_givers_removal_unless_that_was_for_cause() {
+    for (remove, outcome) in
+        [(Script::remove as fn(&mut _, _, _, _) -> _, Some(true)), (Script::remove_for_cause, None)]
+    {
+        let mut it = Order::new();
+        it.mesh.inflict(0, NodeFault::Kill);
+        it.answer(1, true);
+        remove(&mut it.mesh, 2, it.group, 1);
+        it.mesh.run_for(secs(5));
+        it.cut_off(1);
+        it.mesh.inflict(0, NodeFault::Start);
+        it.mesh.converge(it.group, [0, 2, 3]);
+        assert_eq!(it.outcome()[0], outcome);
+    }
+}
+
+#[test]
+fn an_answer_after_a_restore_beats_one_whose_holders_were_passed_over_whatever_the_clock() {
+    for (can, clock_s) in [(true, 0.0), (true, -3600.0), (false, -3600.0)] {
+        let mut it = Order::new();
+        it.mesh.inflict(1, NodeFault::Backup);
+        it.answer(1, !can);
+        it.cut_off(1);
+        it.mesh.inflict(1, NodeFault::Clock(clock_s));
+        it.mesh.restart(1, NodeFault::Restore);
+        it.mesh.run_for(secs(60));
+        it.mesh.command(1, |node, now| node.pass_over_all(now, it.group));
+        it.answer(1, can);
+        it.mesh.restart(1, NodeFault::Kill);
+        assert_eq!(it.outcome()[0], Some(can), "with a clock that is off by {clock_s}");
+    }
+}
+
+#[test]
+fn a_roll_call_keeps_those_who_have_left() {
+    let mut it = Order::new();
+    it.answer(1, true);
+    it.answer(2, false);
+    (1..4).for_each(|node| _ = it.mesh.remove(node, it.group, node));
+    assert_eq!(it.outcome(), [Some(true), Some(false), None]);
+}
+
+#[test]
+fn acknowledgers_are_given_in_the_order_of_their_arrival_though_the_clock_goes_back() {
+    let mut it = Order::new();
+    for node in 1..4 {
+        it.answer(node, true);
+        it.mesh.inflict(0, NodeFault::Clock(-60.0 * f64::from(node)));
+    }
+    let all = it.mesh.node(0).unwrap().0.acknowledgers(it.group, it.id);
+    assert!(all.iter().map(|it| it.person).eq((1..4).map(|node| it.mesh.person(node))));
+}
+
+#[test]
+fn both_ends_have_the_last_answer_after_any_mix_of_splits_absences_and_lost_disks() {
+    for seed in 0..24 {
+        let (mut it, mut rng) = (Order::new(), fastrand::Rng::with_seed(seed));
+        let mut last = [None; 3];
+        (0..4).for_each(|node| it.mesh.inflict(node, NodeFault::Backup));
+        for round in 0..8 {
+            let (node, is_out) = (rng.u32(0..3), rng.u8(..4) == 0);
+            if is_out {
+                it.mesh.remove(3, it.group, 0);
+                it.mesh.converge(it.group, 1..4);
+            }
+            rng.bool().then(|| it.cut_off(node));
+            let faults = [NodeFault::Kill, NodeFault::PowerLoss, NodeFault::Restore];
+            it.mesh.inflict(node, NodeFault::Clock(rng.i32(-900..900).into()));
+            it.mesh.restart(node, faults[rng.usize(0..3)]);
+            for _ in 0..rng.u32(0..4) {
+                let (by, can) = (rng.u32(1..3), rng.bool());
+                it.answer(by, can);
+                last[by as usize - 1] = Some(can);
+                (rng.u8(..3) == 0).then(|| it.mesh.inflict(by, NodeFault::Backup));
+                it.mesh.run_for(secs(rng.u64(0..40)));
+            }
+            is_out.then(|| it.mesh.add(3, it.group, 0));
+            assert_eq!(it.outcome(), last, "seed {seed}, round {round}");
+            let own = [1, 2, 3].map(|by| it.mesh.node(by).unwrap().0.own_answer(it.group, it.id));
+            assert_eq!(own, last, "seed {seed}, round {round}");
+            if rng.u8(..4) == 0 {
+                it.mesh.restart(node, NodeFault::Wipe);
+                assert_eq!(it.outcome(), last, "seed {seed}, after round {round}");
+            }
+        }
+    }
+}
