@@ -32,4 +32,4 @@ Of seeds 0 to 399, 16 went wrong: 11 by a false `applied`, 3 by a refused yes, 1
 
 ## What is left
 
-A join that was applied in a split stays `applied` when the other side's removal ends its seat, as it does after any later removal. An "unable" that comes back only after its holders were passed over still wins.
+A join that was applied in a split stays `applied` when the other side's removal ends its seat, as it does after any later removal.

@@ -84,8 +84,6 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
     let life = life(cx);
     common.mail.roll_calls.debts.follow_life(&mut cx.records, cx.now, life);
     for (order, word) in std::mem::take(&mut common.mail.returned_words) {
-        let is_here = roll_call::subject(&cx.records, common.id, order).is_some();
-        Row { group: common.id, order, by: cx.me }.take(&mut cx.records, word, is_here);
         let tap = cx.records.get::<Tap>(&tap_key(common, order));
         if let Some(tap) = tap.filter(|it| it.told == Told::Nothing && !word.can) {
             cx.records.put(&tap_key(common, order), &Tap { told: Told::TheOpposite, ..tap });

@@ -34,7 +34,7 @@ impl Word {
     const UNDATED: Word = Word { can: true, clocks: (0, 0) };
 
     /// What a message says to which order. One that only stands for a tap is not dated as that was.
-    pub(crate) fn of(message: &Message) -> Option<(MessageId, Word)> {
+    fn of(message: &Message) -> Option<(MessageId, Word)> {
         let answer = message.answer().filter(|_| !message.after_removal)?;
         let word = Word { can: answer.can, clocks: (message.steady_unix_s, message.clock) };
         Some((answer.of, if message.is_bare_acknowledgement() { Word::UNDATED } else { word }))
@@ -131,6 +131,18 @@ pub(crate) fn note(records: &mut Records, group: GroupId, message: &Message) {
             .is_some_and(|it| it.sender.is_none() && it.asks(&Heirs::default(), message.sender));
         Row { group, order, by: message.sender }.take(records, word, is_asked);
     }
+}
+
+/// The same for one of a lost life of this node's, as soon as it has come back. Gives what it says to which order.
+pub(crate) fn note_returned(
+    records: &mut Records,
+    group: GroupId,
+    message: &Message,
+) -> Option<(MessageId, Word)> {
+    Word::of(message).inspect(|&(order, word)| {
+        let is_here = roll_call::subject(records, group, order).is_some();
+        Row { group, order, by: message.sender }.take(records, word, is_here);
+    })
 }
 
 /// Such a message has expired. If its order is here, what it said goes with that instead.

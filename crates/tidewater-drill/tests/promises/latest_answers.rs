@@ -50,8 +50,11 @@ impl Order {
         mesh.heal();
         mesh.run_for(secs(60));
         let roll = mesh.command(0, |node, now| node.roll_call(now, group, id));
-        let lists =
-            [(roll.acknowledged, Some(true)), (roll.unable, Some(false)), (roll.awaited, None)];
+        let lists = [
+            (roll.acknowledged, Some(true)),
+            (roll.unable, Some(false)),
+            ([roll.awaited, roll.gone].concat(), None),
+        ];
         [1, 2, 3].map(|node| {
             lists.iter().find(|it| it.0.contains(&mesh.person(node))).expect("it is listed").1
         })
@@ -147,8 +150,10 @@ fn a_restored_giver_is_told_of_its_own_acknowledgement_that_went_as_a_message() 
     it.cut_off(0);
     it.answer(1, true);
     it.mesh.run_for(secs(120));
+    assert_eq!(crate::held(&it.mesh, 2, it.group), 2, "it has become a message");
     it.mesh.restart(1, NodeFault::Restore);
     it.mesh.run_for(secs(30));
+    assert_eq!(crate::held(&it.mesh, 1, it.group), 2, "that has come back");
     assert!(it.has_told_its_user(1));
 }
 
