@@ -144,7 +144,7 @@ impl Inquiry {
         let is_open = |it: &Question| !it.is_answered && now - it.at < tuning::HEALTH_TRY;
         self.open.retain(|it| self.asked.get(it).is_some_and(is_open));
         (self.open.len() < tuning::MOST_OPEN_HEALTH_QUESTIONS).then_some(())?;
-        let person = self.queue.pop_front().filter(|&it| has_room(it))?;
+        let person = self.queue.remove(self.queue.iter().position(|&it| has_room(it))?)?;
         let last = self.asked.get(&person);
         let number = last.map_or(0, |it| it.number.wrapping_add(1));
         let is_first = last.is_none_or(|it| it.at < self.since);

@@ -1,6 +1,9 @@
 //! The mesh's [health](crate::health): who may ask, and what all that is known amounts to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::Node;
 use crate::{
@@ -37,8 +40,9 @@ impl Node {
         }));
         let mut people = Vec::from_iter(members.iter().filter(|it| it.id != self.cx.me));
         people.sort_by_cached_key(|it| {
-            it.concerns.first().is_some_and(|&it| it <= Concern::NeverSeen)
-                || seats[&it.id].iter().any(|group| group.is_away(it.id))
+            let is_missed = it.concerns.first().is_some_and(|&it| it <= Concern::NeverSeen)
+                || seats[&it.id].iter().any(|group| group.is_away(it.id));
+            (!it.is_in_reach, is_missed, it.heard_s_ago.is_none())
         });
         let people = Vec::from_iter(people.iter().map(|it| it.id));
         let to_ask = self.inquiry.look(self.cx.now, &people, |it| is_silent(&self.cx, it));
@@ -46,12 +50,9 @@ impl Node {
     }
 
     pub(super) fn tick_health(&mut self) {
-        let (cx, net) = (&self.cx, self.cx.view());
-        let has_room = |it| {
-            !net.is_congested()
-                && net.has_room(Demand::Deferrable)
-                && net.has_room(Demand::Small(it))
-        };
+        let (cx, net) = (&self.cx, &self.cx.view());
+        let is_calm = LazyCell::new(|| !net.is_congested() && net.has_room(Demand::Deferrable));
+        let has_room = move |it| *is_calm && net.has_room(Demand::Small(it));
         if let Some((person, number)) = self.inquiry.next(cx.now, |it| net.heard_at(it), has_room) {
             self.cx.emit(Output::SayNow(person, Class::Bulk, &Frame::Health(number, None)));
         }

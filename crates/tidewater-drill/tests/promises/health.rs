@@ -183,3 +183,16 @@ fn three_hundred_who_have_never_started_are_named_in_a_minute_and_hold_up_no_mes
         Vec::from_iter((5..305).map(|it| (it, Concern::NeverSeen)))
     );
 }
+
+#[test]
+fn members_in_reach_are_asked_before_hundreds_who_have_never_been_heard() {
+    let (mut mesh, group) = settled(305, 5);
+    (0..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    (5..305).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    let cards = Vec::from_iter((5..305).map(|it| mesh.card(it)));
+    mesh.command(0, |node, now| node.add(now, group, &cards));
+    glance(&mut mesh, 0);
+    mesh.run_for(secs(2));
+    let health = glance(&mut mesh, 0);
+    assert!((1..5).all(|it| of(&mesh, &health, it).report.is_some()));
+}
