@@ -248,7 +248,7 @@ class Node:
 
     def of(self, *kinds):
         """What the events of these kinds say."""
-        whats = [event["what"] for event in self.events() if isinstance(event["what"], dict)]
+        whats = [{it["what"]: None} if isinstance(it["what"], str) else it["what"] for it in self.events()]
         return [what[kind] for what in whats for kind in kinds if kind in what]
 
     def ids(self, *kinds):
