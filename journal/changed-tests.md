@@ -1090,3 +1090,15 @@ These demanded that a deleted group be erased while only one or two members kept
 | `keeping::a_deleted_group_stays_on_the_disk_until_three_members_hold_its_file` | It was two |
 | `former_holders::a_sender_who_has_deleted_the_group…`, `leavers::nobody_waits_for_a_message_that_they_had…` | Three holders stay |
 | `leavers::holders_who_leave_apart…`, `what_a_reader_lacks…`, `a_deleted_group_is_kept_for_a_reader_who_lacks…`, `a_deleted_group_is_erased_ten_minutes…` | The last reader leaves too before the erasure is awaited. The first three also assert that the copies stay until then |
+
+
+## Tests that could not fail as they should
+
+These are stricter, with the same seeds, workloads and limits.
+
+| | was | is |
+|---|---|---|
+| T40, T41: `jams`, and four places in `places` | Only some clauses were looked at, so a leak or a wrong order passed | No seed may be wrong, by the swarm's own rule. Nothing was |
+| T42: their expected failures, the wiped in `witnesses`, and two in `camps` | They stopped at the first bad seed, and took "never" for "late" | Every seed is played, and must drain within 300 s, or the minute that `camps` had. That also holds the thin pipe's seeds to a bound (T44), though not to the ten seconds |
+| T43: the 312 seeds of `simulated` | Any number could be late or stuck | At most 12 fail and 3 are stuck after a minute, and those drain in five. Seed 148 does not, and has an expected failure of its own |
+| T45: long splits in `simulated` | Two clauses | Nothing may be wrong or stuck |

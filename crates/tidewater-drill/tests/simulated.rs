@@ -49,13 +49,32 @@ fn known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_
 {
     let some = |count, sizes| swarm::seeds(0, sizes).take(count);
     let seeds = some(1, 141..=200).chain(some(3, 61..=140)).chain(some(8, 25..=60));
+    let mut stuck = Vec::new();
     let summary = swarm::run(seeds.chain(some(300, 3..=24)), |seed, trial, _| {
         let is_unusable = trial.failures.iter().any(|it| it.kind.starts_with("unusable"));
         let is_wrong = matches!(trial.outlook, Some(Outlook::Wrong(_)));
         assert!(!is_unusable && !is_wrong, "seed {seed}: {trial:#?}");
+        stuck.extend(matches!(trial.outlook, Some(Outlook::Stuck(_))).then_some(seed));
     });
     assert_eq!(summary.seeds, 312);
+    assert!(summary.failed <= 12 && stuck.len() <= 3, "too many, with {stuck:?}: {summary}");
+    stuck.into_iter().filter(|&it| it != JAMMED_SEED).for_each(assert_drains_in_five_minutes);
     assert!(summary.failed == 0, "some are late or stuck: {summary}");
+}
+
+const JAMMED_SEED: u64 = 148;
+
+fn assert_drains_in_five_minutes(seed: u64) {
+    let drawn = swarm::scenario(seed).parse().unwrap();
+    let outlook = swarm::trial(&Scenario { drain_s: 300.0, ..drawn }).outlook;
+    assert!(!matches!(outlook, Some(Outlook::Wrong(_))), "seed {seed} is {outlook:?}");
+    assert!(!matches!(outlook, Some(Outlook::Stuck(_))), "it never drains: {seed}, {outlook:?}");
+}
+
+#[test]
+#[should_panic(expected = "it never drains")]
+fn known_issue_a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
+    assert_drains_in_five_minutes(JAMMED_SEED);
 }
 
 #[test]
@@ -164,7 +183,9 @@ fn the_nodes_kinds_of_datagram_add_up_to_the_air_that_the_drill_counts() {
 #[test_matrix([43, 67, 104])]
 fn words_and_rosters_are_true_after_long_splits_with_much_turnover(seed: u64) {
     let text = include_str!("../../../scenarios/regressions/formers-owe-each-other.toml");
-    let failures = swarm::trial(&Scenario { seed, ..text.parse().unwrap() }).failures;
+    let swarm::Trial { failures, outlook, .. } =
+        swarm::trial(&Scenario { seed, ..text.parse().unwrap() });
+    assert!(matches!(outlook, None | Some(Outlook::Late { .. })), "{outlook:?}: {failures:#?}");
     let is_wrong = failures.iter().any(|it| it.kind == "UntrueWord" || it.kind == "WrongRoster");
     assert!(!is_wrong, "a word or a roster is wrong");
 }

@@ -47,8 +47,8 @@ impl Outlook {
         Ok(end.filter(|end| matches!(end, Outlook::Wrong(_))).unwrap_or(outlook))
     }
 
-    /// Reads the report of a prolonged run.
-    fn of(report: &Report) -> Outlook {
+    /// How a run stands at its end. One that broke nothing is late by as long as it took to agree.
+    pub fn of(report: &Report) -> Outlook {
         use Clause::*;
         let agreed = report.diagnostics.agreed_for_good_ms;
         let only_late = |clause: &Clause| {

@@ -1,5 +1,6 @@
 //! Two camps work apart for so long that few who knew both are left.
 
+use rayon::prelude::*;
 use tidewater_core::{
     GroupId, UpdateId,
     api::{Happening, Standing, UpdateKind, UpdateState},
@@ -217,7 +218,7 @@ fn known_issue_a_member_who_lost_its_disk_in_a_long_schism_has_heard_everyone_te
 }
 
 fn hears_everyone_after_a_long_split(remove: Remove, seeds: u64) {
-    for seed in 1..=seeds {
+    let is_late = |&seed: &u64| {
         let link = LinkKeys { loss: Some(0.05), ..crate::reference_link() };
         let (mut mesh, group) = settled_on(Script::start_with(seed, 14, link), 2);
         mesh.partition([0, 1].map(|side| NodeSet::from_iter((side..14).step_by(2))));
@@ -239,8 +240,10 @@ fn hears_everyone_after_a_long_split(remove: Remove, seeds: u64) {
         let is_heard = |mesh: &Script| !mesh.group(2, group).unwrap().is_in_doubt;
         let is_in_time = is_heard(&mesh);
         mesh.wait_for(secs(60), is_heard);
-        assert!(is_in_time, "node 2 is still listening");
-    }
+        !is_in_time
+    };
+    let late: Vec<u64> = (1..=seeds).into_par_iter().filter(is_late).collect();
+    assert!(late.is_empty(), "node 2 is still listening, on seeds {late:?}");
 }
 
 /// Nobody answers. Each side goes on in an epoch of its own, and writes to all whom it lists.
@@ -329,16 +332,21 @@ fn two_who_are_out_do_not_make_a_third_side_of_their_stale_ledgers() {
 /// So much loss makes messages yield to keys, and each side takes a while to give up on the other's.
 #[test]
 fn what_is_owed_after_crossed_removals_comes_in_fifteen_seconds_on_lossy_links() {
-    (1..=8).for_each(|seed| crosses_in_fifteen_seconds(seed, Script::remove));
+    crosses_in_fifteen_seconds(Script::remove);
 }
 
 #[test]
 #[should_panic(expected = "is still owed messages")]
 fn known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links() {
-    (1..=8).for_each(|seed| crosses_in_fifteen_seconds(seed, Script::remove_for_cause));
+    crosses_in_fifteen_seconds(Script::remove_for_cause);
 }
 
-fn crosses_in_fifteen_seconds(seed: u64, remove: Remove) {
+fn crosses_in_fifteen_seconds(remove: Remove) {
+    let late = Vec::from_iter((1..=8).filter(|&seed| crosses_late(seed, remove)));
+    assert!(late.is_empty(), "a reader is still owed messages, on seeds {late:?}");
+}
+
+fn crosses_late(seed: u64, remove: Remove) -> bool {
     let link = LinkKeys { loss: Some(0.2), ..crate::reference_link() };
     let (mut mesh, group) = settled_on(Script::start_with(seed, 10, link), 2);
     mesh.partition([NodeSet::from([0, 2, 4, 6, 8]), NodeSet::from([1, 3, 5, 7, 9])]);
@@ -358,7 +366,7 @@ fn crosses_in_fifteen_seconds(seed: u64, remove: Remove) {
     let owed = |mesh: &Script| (2..10).find(|&it| mesh.inbox(it, group).len() < 20);
     let late = owed(&mesh);
     mesh.wait_for(secs(45), |mesh| owed(mesh).is_none());
-    assert_eq!(late, None, "a reader is still owed messages");
+    late.is_some()
 }
 
 /// Node 2 has kept its seat on both sides, so its word would count on both.

@@ -28,8 +28,7 @@ fn a_burst_over_thin_links_in_series_sets_off_no_search_that_fills_them(seed: u6
 #[should_panic(expected = "they agreed late")]
 fn known_issue_one_pair_joins_the_halves_of_four_places_soon_after_they_are_split() {
     let text = include_str!("../../../../scenarios/jams/one-pair.toml");
-    let report = play(&text.replace("count = 2", "count = 4"), 1);
-    assert!(report.diagnostics.broken.is_empty(), "they agreed late");
+    crate::jams::assert_agrees_in_time(&text.replace("count = 2", "count = 4"), [1]);
 }
 
 #[test]

@@ -10,10 +10,11 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{Between, LinkKeys, NodeFault, NodeSet},
+    scenario::{Between, LinkKeys, NodeFault, NodeSet, Scenario},
     sim::Script,
     swarm,
 };
+use tidewater_verdict::report::Clause;
 
 use crate::{pass_over, secs, settled, settled_on};
 
@@ -501,9 +502,11 @@ fn known_issue_a_user_who_passes_over_the_witness_gives_nothing_away() {
 #[test]
 #[should_panic(expected = "they were late")]
 fn known_issue_many_who_are_wiped_together_on_a_thin_network_are_back_in_time() {
-    for seed in [771_000_353, 771_000_162] {
-        let trial = swarm::trial(&swarm::scenario(seed).parse().unwrap());
-        let is_late = |kind: &str| kind.contains("NeverSent") || kind.contains("DifferentEpochs");
-        assert!(!trial.failures.iter().any(|it| is_late(&it.kind)), "they were late: seed {seed}");
-    }
+    let late = [771_000_353, 771_000_162].map(|seed| {
+        let scenario: Scenario = swarm::scenario(seed).parse().unwrap();
+        crate::jams::late_seeds(&scenario, [scenario.seed], |it| {
+            it.broken.keys().any(|it| matches!(it, Clause::NeverSent | Clause::DifferentEpochs))
+        })
+    });
+    assert!(late.iter().all(Vec::is_empty), "they were late: {late:?}");
 }
