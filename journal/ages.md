@@ -19,6 +19,8 @@ That takes the place of the urgent sync at each of expiry's looks, and a node th
 
 Running time is the *least* that has passed. That is the safe side for "old enough to erase", and the wrong one for "this draft is younger than that setting". So only a draft or a choice of this run can shorten a message's life.
 
+A phone learns of its time asleep only when it is back at its box. Until then the wall clock says how much that can be at most, and new ages begin so much later. If the box never confirms it, they last that much longer.
+
 ## Every use of the wall clock that erases, drops or forgets
 
 | | now |

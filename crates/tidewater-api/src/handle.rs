@@ -1,7 +1,7 @@
 //! How everything else reaches the node, which one task owns: its driver.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -50,6 +50,9 @@ pub enum CallError {
     /// The node is stopped until its disk works again. A command may or may not have taken effect.
     #[error("{0}; the node will then carry on by itself")]
     Disk(Arc<str>),
+    /// The disk has failed since an earlier call of the same request.
+    #[error("the disk failed while this was under way, and some of it may be lost; repeat it")]
+    Reopened,
     /// The program is ending.
     #[error("the node is stopping; start it again, then repeat this")]
     Stopping,
@@ -111,7 +114,12 @@ pub struct NodeHandle {
     is_read_only: watch::Sender<bool>,
     /// It has a receiver for each client that follows the events.
     listeners: watch::Sender<()>,
+    /// If this is one request's: the opening that its first call has reached.
+    opening: Option<Arc<OnceLock<Opening>>>,
 }
+
+/// One opening of the node. Those that only show what a full disk has are all alike, and have no name.
+type Opening = Option<tidewater_core::Run>;
 
 /// The driver's end of the handles.
 pub struct Callers {
@@ -127,7 +135,15 @@ impl Default for Callers {
         let (stamps, space, is_read_only, listeners) = Default::default();
         Callers {
             calls: queue,
-            handle: NodeHandle { calls, feed, stamps, space, is_read_only, listeners },
+            handle: NodeHandle {
+                calls,
+                feed,
+                stamps,
+                space,
+                is_read_only,
+                listeners,
+                opening: None,
+            },
         }
     }
 }
@@ -165,6 +181,12 @@ impl Callers {
 }
 
 impl NodeHandle {
+    /// A handle whose calls fail once the node has been opened again since its first. What the earlier
+    /// ones have done or seen may be gone then.
+    pub fn for_one_request(&self) -> NodeHandle {
+        NodeHandle { opening: Some(Arc::default()), ..self.clone() }
+    }
+
     /// Looks at the node. Events that have come while nobody listened are synced first.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -237,7 +259,13 @@ impl NodeHandle {
         needs_sync: fn(&Node) -> bool,
     ) -> Result<T, CallError> {
         let (reply, answer) = oneshot::channel();
+        let (first, is_read_only) = (self.opening.clone(), self.is_read_only.clone());
         let run: Run = Box::new(move |node, now| {
+            let node = node.and_then(|node| {
+                let opening = (!*is_read_only.borrow()).then(|| node.run());
+                let is_same = first.is_none_or(|it| *it.get_or_init(|| opening) == opening);
+                is_same.then_some(node).ok_or(CallError::Reopened)
+            });
             let result = node.and_then(|node| Ok((act(node, now)?, needs_sync(node))));
             let needs_sync = matches!(result, Ok((_, true)));
             let result = result.map(|(answer, _)| answer);

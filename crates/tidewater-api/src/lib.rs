@@ -34,14 +34,15 @@ mod schema;
 pub mod search;
 mod stamps;
 mod strict;
+pub mod vital;
 
-use std::sync::Arc;
+use std::{convert::Infallible, ops::Deref, sync::Arc};
 
 use axum::{
     Router,
     body::Bytes,
-    extract::DefaultBodyLimit,
-    http::{StatusCode, header},
+    extract::{DefaultBodyLimit, FromRequestParts},
+    http::{StatusCode, header, request::Parts},
     middleware,
     routing::get,
 };
@@ -62,7 +63,7 @@ pub struct Context {
     /// Whose node it is.
     pub identity: Identity,
     /// The device that it runs on.
-    pub host: Box<dyn Host>,
+    pub host: Arc<dyn Host>,
 }
 
 impl Context {
@@ -81,12 +82,34 @@ async fn aside<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, CallError> {
     let (reply, answer) = oneshot::channel();
-    run(Box::new(move || drop(reply.send(work()))));
+    run(Box::new(move || {
+        let _vital = vital::Vital;
+        drop(reply.send(work()));
+    }));
     answer.await.map_err(|_| CallError::Stopping)
 }
 
-/// The extractor that gives a handler its [`Context`].
-pub type Api = axum::extract::State<Arc<Context>>;
+/// The extractor that gives a handler its [`Context`]. All calls on its node reach
+/// [one opening](NodeHandle::for_one_request) of that, or fail.
+#[derive(Clone)]
+pub struct Api(Arc<Context>);
+
+impl FromRequestParts<Arc<Context>> for Api {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(_: &mut Parts, all: &Arc<Context>) -> Result<Api, Infallible> {
+        let (identity, host) = (all.identity.clone(), all.host.clone());
+        Ok(Api(Arc::new(Context { node: all.node.for_one_request(), identity, host })))
+    }
+}
+
+impl Deref for Api {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.0
+    }
+}
 
 /// The routes that every kind of node has.
 pub fn routes() -> Routes {

@@ -126,7 +126,7 @@ impl From<CallError> for Problem {
     fn from(error: CallError) -> Problem {
         let code = match error {
             CallError::Refused(refusal) => return refusal.into(),
-            CallError::Disk(_) => "disk_failing",
+            CallError::Disk(_) | CallError::Reopened => "disk_failing",
             CallError::Stopping => "stopping",
         };
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, code, error)

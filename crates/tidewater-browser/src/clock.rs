@@ -66,18 +66,27 @@ impl Clock {
     pub fn compare(&mut self, gate_run: u32, gate_s: u64) {
         let reading = Reading { gate_run, gate_s: gate_s as f64, unix_s: unix_s() };
         if let Some(zero) = self.zero.filter(|it| it.gate_run == gate_run) {
-            // A reading comes in whole seconds, and late.
             let agreed = (reading.gate_s - zero.gate_s).min(reading.unix_s - zero.unix_s);
-            let agreed = Duration::try_from_secs_f64(agreed).unwrap_or_default();
-            self.missed += agreed.saturating_sub(self.elapsed() + HEARTBEAT);
+            self.missed += self.missed_of(agreed);
         }
         self.zero = Some(reading.later_by(-self.elapsed().as_secs_f64()));
+    }
+
+    /// The most that a gate's word could add just now.
+    pub fn unconfirmed(&self) -> Duration {
+        self.zero.map_or(Duration::ZERO, |zero| self.missed_of(unix_s() - zero.unix_s))
     }
 
     /// For how long the node has slept since this was last called. Awake, each heartbeat gives it a turn.
     pub fn take_sleep(&mut self) -> Duration {
         let now = self.now().instant;
         (now - std::mem::replace(&mut self.ran_at, now)).saturating_sub(HEARTBEAT)
+    }
+
+    /// What this clock has missed of so many seconds since it read zero. A reading comes in whole seconds, and late.
+    fn missed_of(&self, seconds: f64) -> Duration {
+        let time = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        time.saturating_sub(self.elapsed() + HEARTBEAT)
     }
 
     fn elapsed(&self) -> Duration {

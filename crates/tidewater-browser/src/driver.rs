@@ -176,6 +176,7 @@ impl Driver {
         self.node.add_entropy(&random_bytes());
         let slept = self.clock.take_sleep();
         self.node.on_woken(self.clock.now(), slept);
+        self.node.set_unconfirmed_time(self.clock.unconfirmed());
     }
 
     fn turn(&mut self) -> Result<Duration> {

@@ -5,12 +5,12 @@
 //! | `own.db` | The identity, its papers and a few settings. They outlast a damaged store. |
 //! | `rows.db` | The store. |
 //! | `conversations.db` | The index. |
-//! | `damaged-SECONDS.db` | The last store that was set aside. |
+//! | `damaged-SECONDS.db` | Each store that was set aside. |
 
 use std::cell::OnceCell;
 
 use anyhow::Result;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, ToSql, types::FromSql};
+use rusqlite::{Connection, OptionalExtension, ToSql, types::FromSql};
 use sqlite_wasm_rs::{WasmOsCallback, vfs::VfsFilesManager};
 use sqlite_wasm_vfs::sahpool::{OpfsSAHError, OpfsSAHPoolCfgBuilder, OpfsSAHPoolUtil, install};
 use tidewater_api::host::SetAside;
@@ -24,6 +24,7 @@ const ASIDE: (&str, &str) = ("damaged-", ".db");
 /// A database's file, and its log.
 const ENDINGS: [&str; 2] = ["", "-wal"];
 /// Files can only be made ahead of time: four databases, their logs, and a journal while one is new.
+/// Stores that were set aside before come on top.
 const MOST_FILES: usize = 10;
 
 thread_local! {
@@ -37,6 +38,8 @@ pub async fn take() -> Result<(), JsError> {
     std::panic::set_hook(Box::new(|panic| browser::fail(&panic.to_string())));
     let settings = OpfsSAHPoolCfgBuilder::new().directory("node").initial_capacity(MOST_FILES);
     let pool = install::<WasmOsCallback>(&settings.build(), true).await?;
+    let set_aside = pool.names()?.iter().filter(|it| it.starts_with(ASIDE.0)).count();
+    pool.ensure_capacity(MOST_FILES + set_aside).await?;
     POOL.with(|it| drop(it.set(pool)));
     let own = connect("own.db")?;
     own.execute_batch("CREATE TABLE IF NOT EXISTS own (name TEXT PRIMARY KEY, value)")?;
@@ -76,26 +79,13 @@ pub fn keep(name: &str, value: impl ToSql) -> rusqlite::Result<()> {
 
 /// Opens the store, or an empty one if it is damaged.
 pub fn open_store(is_suspect: bool) -> Result<PlainStore> {
-    let open = || {
-        let store = PlainStore::open(Connection::open(STORE)?)?;
-        if is_suspect { store.verify() } else { Ok(()) }.map(|()| store)
-    };
-    let is_damage = |error: &rusqlite::Error| {
-        matches!(
-            error.sqlite_error_code(),
-            None | Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
-        )
-    };
-    match open() {
-        Err(error) if is_damage(&error) => start_over(),
-        opened => Ok(opened?),
-    }
+    PlainStore::open_if_sound(|| Connection::open(STORE), is_suspect)?.map_or_else(start_over, Ok)
 }
 
 /// Sets the store aside, which is closed, and opens an empty one.
 pub fn start_over() -> Result<PlainStore> {
-    stores_set_aside().iter().try_for_each(|it| delete(&it.folder))?;
     let at = clock::system_time().duration_since(std::time::UNIX_EPOCH)?.as_secs();
+    let at = stores_set_aside().iter().map(|it| it.at_unix_s + 1).fold(at.cast_signed(), i64::max);
     for end in ENDINGS {
         let (from, to) = (format!("{STORE}{end}"), format!("{}{at}{}{end}", ASIDE.0, ASIDE.1));
         pool(|pool| if pool.contains(&from)? { pool.rename(&from, &to) } else { Ok(()) })?;

@@ -51,7 +51,7 @@ pub fn open(is_suspect: bool) -> Result<(), JsError> {
     spawn_local(api::search::prepare(node.clone()));
     spawn_local(api::app::tending::follow(node.clone(), index.clone()));
     spawn_local(device::renew_papers(node.clone()));
-    let host = Box::new(device::Phone { node: node.clone(), index });
+    let host = Arc::new(device::Phone { node: node.clone(), index });
     let router = api::router(api::routes).fallback(api::no_such_route);
     ROUTER.with(|it| drop(it.set(router.with_state(Arc::new(Context { node, identity, host })))));
     Ok(())

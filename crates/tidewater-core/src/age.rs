@@ -24,7 +24,12 @@ impl Age {
 
     /// Of what is so old already.
     pub fn of(age: Duration, ran: RunningTime) -> Age {
-        Age(ms(ran.total) - ms(age))
+        Age(ms(ran.total.saturating_add(ran.unconfirmed)) - ms(age))
+    }
+
+    /// Of what happens now, for telling within this run that it is young. It is never too low.
+    pub fn at_most(ran: RunningTime) -> Age {
+        Age(ms(ran.total))
     }
 
     /// What it is now.
@@ -46,13 +51,21 @@ pub struct RunningTime {
     /// The part of that from before this run.
     earlier: Duration,
     counted_to: Option<Instant>,
+    /// Time that is past, and may yet be counted. What happens now must not seem the older for it.
+    pub unconfirmed: Duration,
 }
 
 impl RunningTime {
     /// Goes on from what [`RunningTime::take_unsaved_ms`] last gave.
     pub fn resume(saved_ms: u64) -> RunningTime {
         let saved = Duration::from_millis(saved_ms);
-        RunningTime { total: saved, saved, earlier: saved, counted_to: None }
+        RunningTime {
+            total: saved,
+            saved,
+            earlier: saved,
+            counted_to: None,
+            unconfirmed: Duration::ZERO,
+        }
     }
 
     pub fn count_to(&mut self, now: Instant) {

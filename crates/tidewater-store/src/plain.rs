@@ -58,6 +58,26 @@ impl PlainStore {
         Ok(PlainStore(Arc::new(Mutex::new(Inner { db, open, recent, has_traces: true, failure }))))
     }
 
+    /// The same, or none if it is damaged. One that `is_suspect` is read in full.
+    ///
+    /// A disk may give wrong bytes once, so damage counts only if a second connection meets it too.
+    pub fn open_if_sound(
+        connect: impl Fn() -> Result<Connection>,
+        is_suspect: bool,
+    ) -> Result<Option<PlainStore>> {
+        for is_suspect in [is_suspect, true] {
+            let check = |store: PlainStore| {
+                store.mark_and_note()?;
+                if is_suspect { store.verify() } else { Ok(()) }.map(|()| store)
+            };
+            match connect().and_then(PlainStore::open).and_then(check) {
+                Err(error) if is_damage(&error) => {}
+                opened => return opened.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
     /// What tells this database from one that is made in its place, and the note of the last sync.
     pub fn mark_and_note(&self) -> Result<([u8; 16], String)> {
         self.lock().db.query_one("SELECT mark, note FROM synced", [], |row| row.try_into())
@@ -134,6 +154,21 @@ impl PlainStore {
 
 fn kept_digest(db: &Connection) -> Result<i64> {
     db.prepare_cached("SELECT digest FROM synced")?.query_one([], |row| row.get(0))
+}
+
+/// Whether an error is about what the database holds, and not about reaching it.
+fn is_damage(error: &rusqlite::Error) -> bool {
+    use rusqlite::{Error::*, ErrorCode::*};
+    matches!(error.sqlite_error_code(), Some(DatabaseCorrupt | NotADatabase))
+        || matches!(
+            error,
+            FromSqlConversionFailure(..)
+                | IntegralValueOutOfRange(..)
+                | InvalidColumnType(..)
+                | Utf8Error(..)
+                | QueryReturnedNoRows
+                | QueryReturnedMoreThanOneRow
+        )
 }
 
 fn damage(detail: &str) -> rusqlite::Error {

@@ -70,7 +70,7 @@ impl View {
 
 impl Disk for View {
     fn blobs(&self) -> Option<Box<dyn Blobs>> {
-        Some(Box::new(BlobFolder::beside(&self.lock().folder.store())))
+        Some(Box::new(BlobFolder::beside(&self.lock().folder.store()).read_only()))
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {

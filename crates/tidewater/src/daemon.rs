@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     addresses,
-    api::{self, app::keeper::IndexKeeper, host::PAPERS_INTERVAL},
+    api::{self, app::keeper::IndexKeeper, host::PAPERS_INTERVAL, vital::vital},
     config::Settings,
     discovery::Discovery,
     driver::{DiskNews, Driver, NodeHandle, Recipe, rest},
@@ -83,9 +83,9 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let is_findable = !settings.no_discovery && !folder.is_hidden();
     let discovery =
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
-    tokio::spawn(interfaces.clone().follow(node.clone(), phones.clone()));
-    tokio::spawn(api::search::prepare(node.clone()));
-    tokio::spawn(renew_papers(node.clone(), settings.identity_in(&folder)));
+    tokio::spawn(vital(interfaces.clone().follow(node.clone(), phones.clone())));
+    tokio::spawn(vital(api::search::prepare(node.clone())));
+    tokio::spawn(vital(renew_papers(node.clone(), settings.identity_in(&folder))));
     let (is_copy, disk_mark) = started.origin();
     if is_copy && !folder.keeps_births() {
         phones.unpair_all();
@@ -94,13 +94,13 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     }
     driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
-    tokio::spawn(api::app::tending::follow(node.clone(), index.clone()));
+    tokio::spawn(vital(api::app::tending::follow(node.clone(), index.clone())));
     let gate =
         Gate::start((folder.clone(), identity.clone()), node.clone(), discovery.clone(), listen);
     let device = Device { node, identity, folder, interfaces, discovery, gate, index };
     let router =
         server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
-    tokio::spawn(phones.server(router.clone()));
+    tokio::spawn(vital(phones.server(router.clone())));
     let (close, closed) = watch::channel(());
     let serve = |listener: TcpListener| {
         // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
@@ -108,7 +108,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         let mut closed = closed.clone();
         let server = axum::serve(listener, router.clone().into_make_service())
             .with_graceful_shutdown(async move { closed.changed().await.unwrap_or_default() });
-        tokio::spawn(server.into_future())
+        tokio::spawn(vital(server.into_future()))
     };
     let servers = Vec::from_iter([listener].into_iter().chain(twin).map(serve));
 

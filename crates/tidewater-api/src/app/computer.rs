@@ -49,7 +49,7 @@ impl Workshop for Threads {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(task);
+        self.runtime.spawn(crate::vital::vital(task));
     }
 
     fn slice(&self) -> Option<usize> {

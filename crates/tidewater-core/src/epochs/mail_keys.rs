@@ -43,7 +43,7 @@ pub(crate) struct MailKeys {
     /// When the next is to be erased.
     erase_at: Option<Instant>,
     /// When the latest is to be replaced, once that has been worked out.
-    renew_at: Option<Instant>,
+    pub(super) renew_at: Option<Instant>,
 }
 
 impl MailKeys {

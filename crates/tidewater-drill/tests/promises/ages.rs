@@ -105,3 +105,23 @@ fn an_unable_lasts_as_long_as_its_order() {
     let roll = mesh.command(0, |node, now| node.call_roll(now, group, id));
     assert_eq!(roll.unable, [mesh.person(1)]);
 }
+
+#[test]
+fn time_off_that_a_phone_counts_late_ages_only_what_was_there_before() {
+    let (mut mesh, group) = settled(3, 3);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    mesh.send(0, group, "before");
+    mesh.run_for(secs(KEEP_S / 2));
+    mesh.call(0, |node, _| node.set_unconfirmed_time(secs(5000)));
+    mesh.send(0, group, "since");
+    mesh.run_for(secs(5));
+    // To the node, a suspend is the same leap of its clock.
+    mesh.inflict(0, NodeFault::Pause);
+    mesh.run_for(secs(5000));
+    mesh.inflict(0, NodeFault::Resume);
+    mesh.call(0, |node, _| node.set_unconfirmed_time(secs(0)));
+    mesh.run_for(secs(KEEP_S));
+    assert!(!has(&mesh, 0, group, "before") && has(&mesh, 0, group, "since"));
+    mesh.run_for(secs(GONE_S - KEEP_S));
+    assert!(!has(&mesh, 0, group, "since"));
+}

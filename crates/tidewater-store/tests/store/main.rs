@@ -1,5 +1,6 @@
 //! The real store on real files.
 
+mod blobs;
 mod copies;
 mod damage;
 mod erasure;

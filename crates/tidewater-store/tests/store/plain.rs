@@ -97,3 +97,19 @@ fn a_changed_byte_in_a_value_fails_the_check() {
     fs::write(&path, bytes).unwrap();
     assert!(open(dir.path()).verify().is_err());
 }
+
+#[test]
+fn a_store_counts_as_damaged_only_if_it_reads_wrong_twice() {
+    let dir = tempfile::tempdir().unwrap();
+    let mark = open(dir.path()).mark_and_note().unwrap().0;
+    fs::write(dir.path().join("noise.db"), [7; 4096]).unwrap();
+    for (bad_reads, expected) in [(1, Some(mark)), (2, None)] {
+        let tries = std::cell::Cell::new(0);
+        let connect = || {
+            let is_bad = tries.replace(tries.get() + 1) < bad_reads;
+            Connection::open(dir.path().join(if is_bad { "noise.db" } else { "rows.db" }))
+        };
+        let store = PlainStore::open_if_sound(connect, false).unwrap();
+        assert_eq!(store.map(|it| it.mark_and_note().unwrap().0), expected);
+    }
+}

@@ -38,3 +38,26 @@ async fn a_copy_of_a_nodes_memory_does_not_foretell_what_it_draws_for_the_very_n
         }
     }
 }
+
+#[tokio::test]
+async fn a_request_fails_if_the_node_was_opened_again_between_two_of_its_calls() {
+    let (folder, now) = (tempfile::tempdir().unwrap(), Clock::start().now());
+    let (identity, config) = (Identity::from_secret(&[1; 32]), Config::default());
+    let recipe = Recipe { folder: folder.path().into(), identity, config };
+    let mut callers = Callers::default();
+    let [request, next] = [(); 2].map(|()| callers.handle().for_one_request());
+    let drive = async {
+        while let Some(call) = callers.calls.recv().await {
+            (call.run)(Ok(&mut recipe.open(now).unwrap().node), now).0(Ok(()));
+        }
+    };
+    let ask = async {
+        request.inquire(|node, now| Ok(draw(node, now))).await.unwrap();
+        assert!(matches!(request.command(|_, _| Ok(())).await, Err(CallError::Reopened)));
+        assert_eq!(next.read(|node, _| Ok(node.groups())).await.unwrap(), []);
+    };
+    tokio::select! {
+        () = drive => unreachable!(),
+        () = ask => {}
+    }
+}

@@ -345,7 +345,7 @@ impl Gate {
         };
         std::thread::spawn(|| {
             match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => _ = runtime.block_on(serve),
+                Ok(runtime) => _ = runtime.block_on(crate::api::vital::vital(serve)),
                 Err(error) => tracing::warn!(%error, "phones can't be served; restart the node"),
             }
         });

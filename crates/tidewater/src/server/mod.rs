@@ -62,7 +62,7 @@ pub fn router(
         .with_state(Arc::new(Context {
             node: device.node.clone(),
             identity: device.identity.clone(),
-            host: Box::new(device),
+            host: Arc::new(device),
         }))
 }
 

@@ -250,3 +250,23 @@ fn no_view_has_a_removal_that_a_hanging_disk_lacks() {
         assert!(reader.join().unwrap(), "it was shown while the disk hung");
     });
 }
+
+#[test]
+fn a_restored_folder_with_no_spare_file_starts_on_a_full_disk_and_keeps_its_new_token() {
+    let mut it = Shimmed::start();
+    let (group, old) = (it.node.found(&[]), it.node.api.endpoint().token.clone());
+    let id = it.node.send(group, "the bridge is out");
+    it.node.stop();
+    fs::remove_file(it.node.data.join("api.spare")).unwrap();
+    it.copy("data", "backup");
+    it.copy("backup", "data");
+    it.control("full", 1);
+    it.start_again();
+    it.node.delivery(group, id);
+    assert!(it.node.try_send(group, json!({ "text": "no room" })).is_err());
+    let token = it.node.api.endpoint().token.clone();
+    it.control("full", 0);
+    await_recovery(&it.node);
+    it.restart();
+    assert!(token != old && it.node.api.endpoint().token == token);
+}

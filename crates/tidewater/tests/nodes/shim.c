@@ -6,6 +6,7 @@
 //   clock       Seconds to add to the wall clock.
 //   slept       Seconds to add to it and to the time since boot, as a suspend does.
 //   hang        "1": no sync ends until it is "0".
+//   full        "1": no file in the folder `data` can grow by a block, as on a full disk.
 //   syncs       Gets the path of each file or folder that is synced.
 
 #define _GNU_SOURCE
@@ -16,6 +17,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -101,7 +103,23 @@ int fsync(int fd) {
     return REAL(fsync)(fd);
 }
 
+static int lacks_room(int fd, size_t length, off64_t offset) {
+    char path[PATH_MAX];
+    struct stat file;
+    long is_full = 0;
+    int saved = errno;
+    int lacks = read_control("full", &is_full, &is_full) && is_full && strstr(path_of(fd, path), "/data/") &&
+                !fstat(fd, &file) && (offset < 0 ? lseek(fd, 0, SEEK_CUR) : offset) + length > (file.st_size + 4095) / 4096 * 4096;
+    errno = lacks ? ENOSPC : saved;
+    return lacks;
+}
+
+ssize_t write(int fd, const void *bytes, size_t length) {
+    return lacks_room(fd, length, -1) ? -1 : REAL(write)(fd, bytes, length);
+}
+
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
+    if (lacks_room(fd, length, offset)) return -1;
     if (fcntl(fd, F_GETFL) & O_DSYNC) begin_sync(fd);
     return REAL(pwrite64)(fd, bytes, length, offset);
 }

@@ -39,13 +39,13 @@ impl Choices {
             inherited: row.len(),
             row,
             ages: BTreeMap::new(),
-            loaded: Age::new(records.ran()),
+            loaded: Age::at_most(records.ran()),
         }
     }
 
     pub fn note(&mut self, records: &mut Records, id: UpdateId, action: Action) {
         records.put(&time_key(self.group, &action), &records.unix_s.unwrap_or_default());
-        self.ages.insert(kind(&action), Age::new(records.ran()));
+        self.ages.insert(kind(&action), Age::at_most(records.ran()));
         if let Some(at) = self.row.iter().position(|it| is_same_kind(&it.1, &action)) {
             self.remove(at);
         }

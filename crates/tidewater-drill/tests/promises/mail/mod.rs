@@ -7,6 +7,7 @@ mod orders;
 mod replays;
 mod secrecy;
 mod sticks;
+mod syncs;
 
 use tidewater_core::{
     GroupId, Loading, MessageId, Stick,
