@@ -1102,3 +1102,7 @@ These are stricter, with the same seeds, workloads and limits.
 | T42: their expected failures, the wiped in `witnesses`, and two in `camps` | They stopped at the first bad seed, and took "never" for "late" | Every seed is played, and must drain within 300 s, or the minute that `camps` had. That also holds the thin pipe's seeds to a bound (T44), though not to the ten seconds |
 | T43: the 312 seeds of `simulated` | Any number could be late or stuck | At most 12 fail and 3 are stuck after a minute, and those drain in five. Seed 148 does not, and has an expected failure of its own |
 | T45: long splits in `simulated` | Two clauses | Nothing may be wrong or stuck |
+## Blobs that were gone before their sync
+
+`files::sending::input_past_a_limit_is_refused_and_leaves_nothing`, and the last line of that test of the fortnight, looked for a blob in the instant of the command that freed it, and so asserted
+[that it goes before the sync](bugs/bug-a-blob-was-unlinked-before-its-sync.md). They now look 1 s and 5 s later, with the same assertions.

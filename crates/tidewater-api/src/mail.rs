@@ -95,21 +95,26 @@ async fn write_mail(api: Api) -> Result<impl IntoResponse, Problem> {
 async fn load_mail(api: Api, body: Body) -> Reply<Loaded> {
     let (mut pieces, mut loading) = (body.into_data_stream(), Loading::default());
     while let Some(Ok(piece)) = pieces.next().await {
-        if let Err(error) = loading.push(&piece) {
+        let outcome = load_piece(&api, loading, &piece).await;
+        if outcome.is_err() {
             // A client that is cut off while it sends would never see why.
             while let Some(Ok(_)) = pieces.next().await {}
-            return Err(error.into());
         }
-        loop {
-            let load = move |node: &mut Node, now| Ok((node.load_mail(now, &mut loading), loading));
-            let wait;
-            (wait, loading) = api.node.inquire(load).await?;
-            match wait {
-                None => break,
-                Some(wait) if wait.is_zero() => {}
-                Some(wait) => api.host.sleep(wait).await,
-            }
-        }
+        loading = outcome?;
     }
     Ok(Json(api.node.command(move |_, _| loading.finish()).await?))
+}
+
+async fn load_piece(api: &Api, mut loading: Loading, piece: &[u8]) -> Result<Loading, Problem> {
+    loading.push(piece)?;
+    loop {
+        let load = move |node: &mut Node, now| Ok((node.load_mail(now, &mut loading), loading));
+        let wait;
+        (wait, loading) = api.node.inquire(load).await?;
+        match wait {
+            None => return Ok(loading),
+            Some(wait) if wait.is_zero() => {}
+            Some(wait) => api.host.sleep(wait).await,
+        }
+    }
 }

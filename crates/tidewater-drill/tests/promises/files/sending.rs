@@ -63,6 +63,7 @@ fn input_past_a_limit_is_refused_and_leaves_nothing() {
         refusal(&mut mesh, 0, |it, now| offer(it, now, group, b"a", None)),
         Error::NotAMember
     );
+    mesh.run_for(secs(1));
     assert_eq!(blobs(&mesh, 0), 0);
 }
 

@@ -115,6 +115,7 @@ fn a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on() {
     mesh.run_for(secs(20));
     assert!(carried(&mesh, 3).is_empty() && !carried(&mesh, 2).is_empty());
     mesh.command(2, |node, now| node.set_carrying(now, false));
+    mesh.run_for(secs(5));
     assert!(carried(&mesh, 2).is_empty());
 }
 
