@@ -1104,5 +1104,5 @@ These are stricter, with the same seeds, workloads and limits.
 | T45: long splits in `simulated` | Two clauses | Nothing may be wrong or stuck |
 ## Blobs that were gone before their sync
 
-`files::sending::input_past_a_limit_is_refused_and_leaves_nothing`, and the last line of that test of the fortnight, looked for a blob in the instant of the command that freed it, and so asserted
-[that it goes before the sync](bugs/bug-a-blob-was-unlinked-before-its-sync.md). They now look 1 s and 5 s later, with the same assertions.
+`files::sending::input_past_a_limit_is_refused_and_leaves_nothing`, `files::keeping::a_file_expires_with_its_message` and the last line of that test of the fortnight, looked for a blob in the instant in which it was freed, and so asserted
+[that it goes before the sync](bugs/bug-a-blob-was-unlinked-before-its-sync.md). They now look 1 s, 1 s and 5 s later, with the same assertions.

@@ -1,6 +1,6 @@
 # A box confirmed mail before it had synced it
 
-**Fixed.** Loss. Found by a review of the design, and shown by an outside test of mail.
+**Fixed.** B4. Loss. Found by a review of the design, and shown by an outside test of mail.
 
 ## How it showed
 
