@@ -3,6 +3,7 @@
 import { hasTicket } from "./node/pass.js";
 import { change, go } from "./state.js";
 import { trust } from "./workers.js";
+import { store } from "./storage.js";
 
 const WORKER = "/worker.js";
 
@@ -39,7 +40,7 @@ let wakeLock = null;
 
 /** With no internet nothing can wake a sleeping page, so the only sure alarm is a lit screen. */
 export function stayAwake(isWanted) {
-  localStorage.setItem("stay-awake", isWanted);
+  store("stay-awake", isWanted);
   return renewWakeLock();
 }
 

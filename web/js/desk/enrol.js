@@ -11,6 +11,7 @@ import { Dialog, Problem } from "../widgets/dialog.js";
 import { Scanner } from "../widgets/scanner.js";
 import { isolated } from "../words/text.js";
 import { Placings } from "./placings.js";
+import { store } from "../storage.js";
 
 /** Where a code is kept until its last step, so that a reload on the way goes on with it. */
 const KEPT = "enrolment";
@@ -27,7 +28,7 @@ export const deskCode = () => hasOwnNode && (codeIn(location.href) || localStora
 
 /** @param {string | null} code */
 function keep(code) {
-  if (code) localStorage.setItem(KEPT, code);
+  if (code) store(KEPT, code);
   else localStorage.removeItem(KEPT);
   history.replaceState(history.state, "", location.pathname);
   change({});

@@ -4,6 +4,7 @@
 import { api } from "../node/api.js";
 import { change, onChange, state } from "../state.js";
 import { fromDegrees } from "../words/position.js";
+import { store } from "../storage.js";
 
 const LOOK_EVERY_MS = 15_000;
 /** Set in the browser in which the user said yes. Another may be in an office, and think that it knows where it is. */
@@ -27,7 +28,7 @@ export const locate = async (position, accuracy_m) =>
 /** @type {(group: { id: string }, hours: number) => Promise<void>} */
 export async function startSharing({ id }, hours) {
   note({ shares: await api.put(`/groups/${id}/location`, { hours }) });
-  localStorage.setItem(IS_THE_ONE, "yes");
+  store(IS_THE_ONE, "yes");
   look();
 }
 

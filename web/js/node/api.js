@@ -5,6 +5,7 @@ import { change } from "../state.js";
 import { t } from "../strings/index.js";
 import { gate } from "./gate.js";
 import { forgetPort, hasTicket, isOverheard, passFor } from "./pass.js";
+import { store } from "../storage.js";
 
 /** The node said no (`status` is HTTP's), or did not answer (`status` is 0). */
 export class ApiError extends Error {
@@ -42,7 +43,7 @@ function findToken() {
   // trick the user into clicking.
   if (top !== self) return given;
   if (given) {
-    localStorage.setItem("token", given);
+    store("token", given);
     forgetPort();
     history.replaceState(history.state, "", location.pathname);
   }
@@ -63,7 +64,7 @@ addEventListener("hashchange", () => {
 /** Trades a pairing code for this phone's own token. */
 export async function pair(code) {
   ({ token } = await (await send("POST", "/pair", { code })).json());
-  localStorage.setItem("token", token);
+  store("token", token);
   history.replaceState(history.state, "", location.pathname);
   change({ link: "starting", me: null });
 }

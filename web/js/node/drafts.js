@@ -5,6 +5,7 @@ import { change, onChange, state } from "../state.js";
 import { wellFormed } from "../words/text.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
+import { store } from "../storage.js";
 
 const SAVE_EVERY_MS = 500;
 const RETRY_MS = 2000;
@@ -92,9 +93,7 @@ export function onErased({ group, what }) {
 function strand() {
   for (const [group, draft] of unsaved) {
     draft.isLate = true;
-    if (hasTicket) continue;
-    localStorage.setItem(STRANDED + group, JSON.stringify(draft));
-    unsaved.delete(group);
+    if (!hasTicket && store(STRANDED + group, JSON.stringify(draft))) unsaved.delete(group);
   }
 }
 
@@ -142,7 +141,8 @@ const save = coalesced(async () => {
 document.addEventListener("visibilitychange", () => document.hidden && strandAndSave());
 addEventListener("pagehide", strandAndSave);
 addEventListener("beforeunload", (event) => {
-  if (hasTicket && unsaved.size > 0) event.preventDefault();
+  strand();
+  if (unsaved.size > 0) event.preventDefault();
 });
 addEventListener("storage", ({ key, oldValue, newValue }) => {
   if (hasTicket || !key?.startsWith(STRANDED)) return;

@@ -6,6 +6,7 @@ import { change, onChange, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { api, coalesced, sleep } from "./api.js";
 import { hasTicket } from "./pass.js";
+import { store } from "../storage.js";
 
 const RETRY_MS = 1000;
 /** As a rule the node takes a message at once. One that it has not by now is shown, and stored. */
@@ -58,12 +59,12 @@ function strand(isLeaving) {
     const size = item.content.file?.size ?? 0;
     if (size > room) continue;
     room -= size;
-    item.isStored = true;
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
       ? { ...item.error, message: item.error.message, passing: false }
       : null;
-    localStorage.setItem(STORED + item.key, JSON.stringify({ ...item, error, isSlow: true }));
+    if (store(STORED + item.key, JSON.stringify({ ...item, error, isSlow: true })))
+      item.isStored = true;
   }
 }
 
@@ -179,8 +180,7 @@ document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
 addEventListener("storage", takeStored);
 addEventListener("beforeunload", (event) => {
-  strand(state.outbox.some((it) => it.content.file));
-  if (state.outbox.some((it) => hasTicket || (it.content.file && !it.isStored)))
-    event.preventDefault();
+  strand(true);
+  if (state.outbox.some((it) => !it.isStored)) event.preventDefault();
 });
 takeStored();

@@ -4,6 +4,7 @@
 
 import en from "./en.js";
 import es from "./es.js";
+import { store } from "../storage.js";
 
 export const LANGUAGES = { en, es };
 
@@ -21,6 +22,6 @@ export const language = base(locale);
 export const t = LANGUAGES[language];
 
 export function chooseLanguage(code) {
-  localStorage.setItem("language", code);
+  store("language", code);
   location.reload();
 }

@@ -6,6 +6,7 @@ import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Dialog } from "../widgets/dialog.js";
 import { span } from "../words/text.js";
+import { store } from "../storage.js";
 
 export function DiskWarning() {
   if (!state.disk?.is_filling) return null;
@@ -28,7 +29,7 @@ export function DamageWarning() {
   if (!latest || latest === localStorage.getItem("damage-seen")) return null;
   const warning = state.disk.set_aside.at(-1).is_only_journal ? t.damagedLately : t.damaged;
   function dismiss() {
-    localStorage.setItem("damage-seen", latest);
+    store("damage-seen", latest);
     closeDialog();
   }
   const advice = () => html`
