@@ -151,7 +151,7 @@ pub fn all(node: &Node, now: Now) -> Result<Vec<Group>, Error> {
 }
 
 /// A group of two by that name would pass for a private conversation, which offers no renaming.
-fn ensure_unreserved(name: &str) -> Result<(), Problem> {
+pub(crate) fn ensure_unreserved(name: &str) -> Result<(), Problem> {
     let advice = "that name is kept for private conversations; choose another";
     let refusal = || Problem::new(StatusCode::BAD_REQUEST, "reserved_name", advice);
     (name != names::DIRECT).then_some(()).ok_or_else(refusal)
@@ -276,7 +276,8 @@ async fn add_members(
     Ok(Json(joins.await?))
 }
 
-/// Adds those of these people who have never had a seat in the group, and are not lost.
+/// Adds those of these people who have never had a seat in the group, are not lost, and have not been
+/// removed for cause from any of this node's groups.
 #[utoipa::path(post, path = "/v1/groups/{group}/newcomers", tag = "groups",
     params(("group" = GroupId, Path), Retry), responses((status = OK, body = Newcomers)))]
 async fn admit(

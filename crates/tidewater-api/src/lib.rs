@@ -30,6 +30,7 @@ pub mod organisation;
 pub mod people;
 mod problem;
 mod retry;
+pub mod rosters;
 mod schema;
 pub mod search;
 mod stamps;
@@ -129,6 +130,7 @@ pub fn routes() -> Routes {
         .merge(search::routes())
         .merge(log::routes())
         .merge(people::routes())
+        .merge(rosters::routes())
         .merge(organisation::routes())
         .merge(app::routes())
 }

@@ -5,8 +5,8 @@ use std::{net::SocketAddr, time::Duration};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    IpNet, Node, Now, PersonId,
-    api::{Error, Peer, Stats, Warnings, Whereabouts},
+    IpNet, Node, PersonId,
+    api::{Peer, Stats, Warnings, Whereabouts},
 };
 use utoipa::ToSchema;
 
@@ -165,22 +165,23 @@ async fn warnings(api: Api) -> Reply<Warnings> {
 /// The groups that this node was provisioned for, and has not been invited to yet.
 #[utoipa::path(get, path = "/v1/me/awaited", tag = "node", responses((status = OK, body = [KitGroup])))]
 async fn awaited_groups(api: Api) -> Reply<Vec<KitGroup>> {
-    let listed = api
-        .host
-        .kit_groups()
-        .map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", error))?;
-    Ok(Json(api.node.read(|node, now| awaited(listed, node, now)).await?))
+    let listed = kit_groups(&api)?;
+    Ok(Json(api.node.read(|node, _| Ok(awaited(listed, node))).await?))
+}
+
+pub(crate) fn kit_groups(api: &Api) -> Result<Vec<KitGroup>, Problem> {
+    let listed = api.host.kit_groups();
+    listed.map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", error))
 }
 
 /// Those of the list that the node has not had. One that its user has left and deleted has come.
-fn awaited(mut listed: Vec<KitGroup>, node: &Node, now: Now) -> Result<Vec<KitGroup>, Error> {
-    let had = node.groups().into_iter().map(|id| Ok(node.group(now, id)?.name.to_lowercase()));
-    let had = had.collect::<Result<Vec<_>, Error>>()?;
+fn awaited(mut listed: Vec<KitGroup>, node: &Node) -> Vec<KitGroup> {
+    let had = Vec::from_iter(node.foundings().iter().map(|it| it.name.to_lowercase()));
     listed.retain(|it| match it.id {
         Some(id) => node.awaits(id),
         None => !had.contains(&it.name.to_lowercase()),
     });
-    Ok(listed)
+    listed
 }
 
 /// Those whom this node has tried to talk to, and whether they answer.

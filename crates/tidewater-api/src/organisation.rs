@@ -1,11 +1,12 @@
 //! Routes about this node's organisation: enrolment, lost devices, and what each group confirms.
 
+use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, Node, Now, PersonId, UpdateId,
     api::{Colleague, Error, Group, Organisation, SignedRevocation, Standing},
 };
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Api, Json, Path, Problem, Query, Reply, Routes,
@@ -77,6 +78,27 @@ pub struct Warrant {
     pub deputy: PersonId,
 }
 
+/// An ID has no check digits, so one that this node has never seen may be a slip.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Sure {
+    /// Go on although this node has never heard of that person.
+    #[serde(default)]
+    #[param(required = false)]
+    unknown: bool,
+}
+
+impl Sure {
+    async fn of(self, api: &Api, person: PersonId) -> Result<(), Problem> {
+        if self.unknown || api.node.read(move |node, _| Ok(node.has_heard_of(person))).await? {
+            return Ok(());
+        }
+        let advice = "nothing was done, since this node knows no device with that ID; check each \
+                      digit, and if it is right, give --unknown";
+        Err(Problem::new(StatusCode::NOT_FOUND, "unknown_person", advice))
+    }
+}
+
 /// A notice that has been carried by hand.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -143,14 +165,16 @@ async fn revocations(api: Api) -> Reply<Vec<SignedRevocation>> {
 }
 
 /// As an officer, revokes a key: every group puts it out, and no node gives it anything more.
-#[utoipa::path(post, path = "/v1/organisation/revocations", tag = "organisation", params(Retry),
+#[utoipa::path(post, path = "/v1/organisation/revocations", tag = "organisation", params(Sure, Retry),
     responses((status = OK, body = Membership)))]
 async fn revoke(
     api: Api,
     Query(retry): Query<Retry>,
+    Query(sure): Query<Sure>,
     Json(body): Json<Revocation>,
 ) -> Reply<Membership> {
     let Revocation { person, age_s } = body;
+    sure.of(&api, person).await?;
     retry
         .once(&api, ("revoke", person, age_s), move |node, now| node.revoke(now, person, age_s))
         .await?;
@@ -158,9 +182,14 @@ async fn revoke(
 }
 
 /// As an officer, lets one of a thief's victims bring back the groups that it left nobody in.
-#[utoipa::path(post, path = "/v1/organisation/warrants", tag = "organisation",
+#[utoipa::path(post, path = "/v1/organisation/warrants", tag = "organisation", params(Sure),
     responses((status = OK, body = Membership)))]
-async fn deputise(api: Api, Json(Warrant { lost, deputy }): Json<Warrant>) -> Reply<Membership> {
+async fn deputise(
+    api: Api,
+    Query(sure): Query<Sure>,
+    Json(Warrant { lost, deputy }): Json<Warrant>,
+) -> Reply<Membership> {
+    sure.of(&api, deputy).await?;
     api.node.command(move |node, now| node.deputise(now, lost, deputy)).await?;
     membership(api).await
 }

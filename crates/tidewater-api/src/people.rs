@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use super::{
     Api, Json, Path, Problem, Query, Reply, Routes,
-    groups::{self, Created},
+    groups::{self, Created, Done},
     retry::Retry,
 };
 use crate::{
@@ -25,7 +25,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(meet))
         .with(route!(show_person))
         .with(route!(direct))
-        .with(route!(report_lost))
+        .with(route!(report_lost, report_found))
         .with(route!(lookalikes))
         .with(route!(renamed))
         .with(route!(long_gone))
@@ -110,7 +110,7 @@ async fn show_person(api: Api, Path(id): Path<PersonId>) -> Reply<Person> {
 }
 
 /// The group in which to write to this person alone. It is made if there is none yet, and they are
-/// invited again if they have left it.
+/// invited again if they have left it. A device that is lost, or was removed for cause, is not.
 #[utoipa::path(post, path = "/v1/people/{person}/direct", tag = "people",
     params(("person" = PersonId, Path)), responses((status = OK, body = Created)))]
 async fn direct(api: Api, Path(person): Path<PersonId>) -> Reply<Created> {
@@ -126,9 +126,7 @@ async fn direct(api: Api, Path(person): Path<PersonId>) -> Reply<Created> {
             return node.accept(now, id).map(|()| id);
         }
         // Found out first, or the refusal would leave a group of one behind.
-        if node.organisation().is_some_and(|it| it.lost.iter().any(|it| it.person == person)) {
-            return Err(Error::Revoked);
-        }
+        node.may_seat(person)?;
         let is_left = |it: &&Group| it.members.len() == 1 && has(&it.former, person);
         let id = match ours.iter().filter(|it| !it.is_request).find(is_left) {
             Some(left) => left.id,
@@ -230,6 +228,17 @@ async fn report_lost(
     Ok(Json(removals.await?))
 }
 
+/// Takes back this node's report, so that the device can be added again. It ends no revocation.
+#[utoipa::path(delete, path = "/v1/people/{person}/lost", tag = "people",
+    params(("person" = PersonId, Path)), responses((status = OK, body = Done)))]
+async fn report_found(api: Api, Path(person): Path<PersonId>) -> Reply<Done> {
+    let found = api.node.command(move |node, _| {
+        node.note_found(person);
+        Ok(Done {})
+    });
+    Ok(Json(found.await?))
+}
+
 /// Those whose invitations are declined unseen.
 #[utoipa::path(get, path = "/v1/blocked", tag = "people", responses((status = OK, body = [PersonId])))]
 async fn blocked(api: Api) -> Reply<Vec<PersonId>> {
@@ -289,7 +298,7 @@ pub(super) fn is_deserted(node: &Node, now: Now, group: GroupId) -> Result<bool,
 
 pub(super) fn deserted() -> Problem {
     let advice = "the other person is no longer in this private conversation; \
-                  `tidewater direct` invites them again";
+                  if they have left, and their device is not lost, `tidewater direct` invites them again";
     Problem::new(StatusCode::CONFLICT, "deserted", advice)
 }
 

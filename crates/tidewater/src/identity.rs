@@ -91,6 +91,11 @@ impl Secret {
         write(path, &self.encode(passphrase), &papers(path))
     }
 
+    /// The same with these papers, in one write.
+    pub fn save_with(&self, path: &Path, passphrase: Option<&str>, papers: &[u8]) -> Result<()> {
+        write(path, &self.encode(passphrase), papers)
+    }
+
     fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
         let (kind, payload) = match passphrase {
             None => ("plain", [&self.0[..], &self.check()].concat()),

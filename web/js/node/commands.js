@@ -26,6 +26,8 @@ export async function writeTo(person) {
 /** Invites people whose cards the node already has. */
 export async function inviteAgain(group, people) {
   const known = await Promise.all(people.map(({ id }) => api.get(`/people/${id}`)));
+  // The user has been warned that these are the same devices.
+  await Promise.all(people.map(({ id }) => api.delete(`/people/${id}/lost`)));
   await api.post(`/groups/${group.id}/members`, { cards: known.map(({ card }) => card) });
 }
 

@@ -9,11 +9,16 @@ use super::Table;
 /// Without it, Excel does not take a file for UTF-8.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-/// Writes rows of any length, with every cell in quotes.
+/// Writes rows of any length.
 pub struct Sheet(csv::Writer<Vec<u8>>);
 
 impl Sheet {
-    /// With no rows.
+    /// With no rows, for a file that scripts read too: it has quotes only where it needs them.
+    pub fn plain() -> Sheet {
+        Sheet(csv::Writer::from_writer(Vec::new()))
+    }
+
+    /// With no rows. Every cell will be in quotes.
     pub fn empty() -> Sheet {
         let mut builder = csv::WriterBuilder::new();
         builder.terminator(csv::Terminator::CRLF).quote_style(csv::QuoteStyle::Always);

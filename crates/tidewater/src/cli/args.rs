@@ -195,9 +195,14 @@ pub enum Remote {
         /// Only for an officer: how long ago its owner last had it. If in doubt, say more [default: 1h]
         #[arg(long, value_name = "AGE", value_parser = age)]
         since: Option<u32>,
+        /// Go on although this node has never heard of that ID
+        #[arg(long)]
+        unknown: bool,
         #[command(flatten)]
         retry: Retry,
     },
+    /// Take back your own report of a lost device, so that you can add it again. It ends no revocation
+    Found { person: String },
     /// Decline a person's invitations, now and in future. With no one named, list who is blocked
     Block { person: Option<String> },
     /// Hear a person's invitations again
@@ -354,6 +359,9 @@ pub enum OrgCommand {
         /// The lost device
         #[arg(long, value_name = "PERSON")]
         lost: String,
+        /// Go on although this node has never heard of the deputy's ID
+        #[arg(long)]
+        unknown: bool,
     },
     /// Take a notice that `tidewater charter` has printed, and spread it
     Take { notice: String },
@@ -429,9 +437,17 @@ pub enum CharterCommand {
         /// But not this one, as `tidewater org revocations` prints it. It can be given several times
         #[arg(long, value_name = "NOTICE", requires = "rule")]
         uphold: Vec<String>,
+        /// Go on although the register lacks that ID, as it does for those whom an officer has enrolled
+        #[arg(long)]
+        unknown: bool,
     },
     /// Print a notice that lets an officer sign 256 more, for `tidewater org take` on their node
-    Renew { officer: String },
+    Renew {
+        officer: String,
+        /// Go on although the register lacks that ID
+        #[arg(long)]
+        unknown: bool,
+    },
 }
 
 #[derive(Args)]

@@ -5,9 +5,8 @@
 //! lists the devices that the key has revoked.
 
 use std::{
-    fs,
-    io::ErrorKind,
-    path::{Path, PathBuf},
+    fs::{self, File},
+    path::Path,
     time::{SystemTime, UNIX_EPOCH},
 };
 
@@ -15,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_core::{
     PersonId,
-    api::{check_name, check_title},
+    api::{Error, check_name, check_title},
     identity::Card,
     organisation::notice::{Enrolment, Notice, Order, Signatory, kit_colleagues},
 };
@@ -27,16 +26,17 @@ use super::{
     register::{Entry, Register},
 };
 use crate::{
-    folder::{create_private_dir, write_private},
+    draft::Draft,
+    folder::write_private,
     identity::{Passphrase, Secret},
 };
 
 /// The cards that fit in one request to a node.
 const MOST_AS_TEXT: usize = 1000;
 
-/// An organisation's folder, unlocked.
+/// An organisation's folder, unlocked. No other command can open it meanwhile.
 pub struct Charter {
-    folder: PathBuf,
+    _turn: File,
     pub signatory: Signatory,
     pub register: Register,
 }
@@ -47,8 +47,14 @@ impl Charter {
             format!("{} holds no organisation; make one with `tidewater charter`", folder.display())
         })?;
         let key = Secret::load(&folder.join("key"), passphrase)?.identity();
+        let turn = File::open(folder)?;
+        if turn.try_lock().is_err() {
+            eprintln!("Waiting for another command that is using {}.", folder.display());
+            turn.lock().with_context(|| format!("can't lock {}", folder.display()))?;
+        }
+        Register::settle(folder).context("can't clear away a kit that was not finished")?;
         Ok(Charter {
-            folder: folder.to_owned(),
+            _turn: turn,
             signatory: Signatory::organisation(key, name.trim()),
             register: Register::read(folder)?,
         })
@@ -58,30 +64,33 @@ impl Charter {
         folder.join("key").exists()
     }
 
-    /// The ID of each device that the key has revoked, one a line.
-    fn revoked(&self) -> Result<String> {
-        match fs::read_to_string(self.folder.join("revoked")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
-            read => read.context("can't read which devices the key has revoked"),
-        }
-    }
-
-    fn person(&self, typed: &str) -> Result<PersonId> {
-        let known = self.register.people.iter().map(|entry| (entry.id, entry.name.as_str()));
-        typed.parse().or_else(|_| lookup::the_one(typed, known, "person", "register.csv"))
+    fn person(&self, typed: &str, may_be_unknown: bool) -> Result<PersonId> {
+        let Register { people, revoked, .. } = &self.register;
+        let known = people.iter().map(|entry| (entry.id, entry.name.as_str()));
+        let Ok(id) = typed.parse() else {
+            return lookup::the_one(typed, known, "person", "register.csv");
+        };
+        let mut known = revoked.keys().map(|&id| (id, "")).chain(known);
+        lookup::no_slip(id, known.clone())?;
+        ensure!(
+            may_be_unknown || known.any(|it| it.0 == id),
+            "nothing was signed, since register.csv lacks that ID; check each digit, and if an \
+             officer has enrolled that device, give --unknown"
+        );
+        Ok(id)
     }
 }
 
-/// The enrolment of the person at this place in the register. An officer may have to revoke
+/// The enrolment of the person whose card has this place. An officer may have to revoke
 /// anyone, so theirs names everyone, unless that is too many for text and it is not for a kit.
 pub fn enrolment(
     signatory: &Signatory,
-    people: &[Entry],
+    Entry { name, role, is_officer, id, .. }: &Entry,
     place: usize,
     cards: &[Card],
     is_for_a_kit: bool,
 ) -> Result<String> {
-    let Entry { name, role, is_officer, id, .. } = &people[place];
+    debug_assert_eq!(cards[place].profile.person, *id);
     let colleagues = match *is_officer && (is_for_a_kit || cards.len() <= MOST_AS_TEXT) {
         true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
         false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
@@ -90,12 +99,12 @@ pub fn enrolment(
     Ok(Enrolment { certificate, colleagues }.to_text())
 }
 
-/// The card of everyone in the register.
-pub fn cards(people: &[Entry]) -> Result<Vec<Card>> {
-    let read = |entry: &Entry| {
+/// The card of each device in the register that is not revoked.
+pub fn cards(register: &Register) -> Result<Vec<Card>> {
+    let read = |(_, entry): (_, &Entry)| {
         Card::from_text(&entry.card).with_context(|| format!("{}, in register.csv", entry.name))
     };
-    people.iter().map(read).collect()
+    register.in_use().map(read).collect()
 }
 
 pub fn run(
@@ -112,24 +121,33 @@ pub fn run(
             let profile = Card::from_text(&card)?.profile;
             charter.signatory.may_enrol(&profile)?;
             let id = profile.person;
+            ensure!(!charter.register.revoked.contains_key(&id), Error::Revoked);
             let people = &mut charter.register.people;
             let earlier = people.extract_if(.., |entry| entry.id == id).last();
+            // The certificate that made them one stays good, whatever this one says.
+            let was_officer = earlier.as_ref().is_some_and(|it| it.is_officer)
+                || profile.certificate.as_ref().is_some_and(|it| it.is_officer);
+            ensure!(
+                is_officer || !was_officer,
+                "that is an officer's device, and stays one until it is revoked; give --officer"
+            );
             let groups = earlier.map(|entry| entry.groups).unwrap_or_default();
-            people.push(Entry { name, role, is_officer, groups, id, card });
-            let enrolment =
-                enrolment(&charter.signatory, people, people.len() - 1, &cards(people)?, false)?;
+            let entry = Entry { name, role, is_officer, groups, id, card };
+            people.push(entry.clone());
+            let cards = cards(&charter.register)?;
+            let enrolment = enrolment(&charter.signatory, &entry, cards.len() - 1, &cards, false)?;
             charter.register.save(&folder)?;
             out.show(json!({ "enrolment": enrolment }), |_| enrolment.clone())
         }
-        CharterCommand::Revoke { person, since: age_s, rule, uphold } => {
+        CharterCommand::Revoke { person, since: age_s, rule, uphold, unknown } => {
             let charter = Charter::open(&folder, passphrase)?;
-            let lost = charter.person(&person)?;
+            let lost = charter.person(&person, unknown)?;
             let upheld: Vec<_> =
                 uphold.iter().map(|it| fingerprint(it, lost)).collect::<Result<_>>()?;
             let at_unix_s = unix_s()?;
             let order = Order::Revoke { at_unix_s, age_s, upheld: rule.then_some(upheld) };
-            let (is_by_name, revoked) = (person.parse::<PersonId>().is_err(), charter.revoked()?);
-            let is_again = revoked.lines().any(|it| it == lost.to_string());
+            let is_by_name = person.parse::<PersonId>().is_err();
+            let is_again = charter.register.revoked.contains_key(&lost);
             ensure!(
                 !(is_by_name && is_again),
                 "this key has revoked the device {lost} already. To revoke one that has replaced \
@@ -149,18 +167,16 @@ pub fn run(
             }
             let notice = charter.signatory.announce(lost, order)?.to_text();
             // A folder that can't be written to must not hold up a revocation.
-            if !is_again
-                && let Err(error) =
-                    write_private(&folder.join("revoked"), format!("{revoked}{lost}\n").as_bytes())
-            {
+            if let Err(error) = Register::save_revocation(&folder, lost, &notice) {
                 eprintln!("The folder will not remember this revocation: {error:#}");
             }
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
-        CharterCommand::Renew { officer } => {
+        CharterCommand::Renew { officer, unknown } => {
             let charter = Charter::open(&folder, passphrase)?;
             let order = Order::Renew { at_unix_s: unix_s()? };
-            let notice = charter.signatory.announce(charter.person(&officer)?, order)?.to_text();
+            let notice =
+                charter.signatory.announce(charter.person(&officer, unknown)?, order)?.to_text();
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }
     }
@@ -187,13 +203,14 @@ fn unix_s() -> Result<u64> {
 
 fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Result<()> {
     check_name(name)?;
-    let is_new = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    let is_new = Draft::has_room(folder);
     ensure!(is_new, "{} is not empty, and is left as it is; name a new folder", folder.display());
     let (secret, passphrase) = (Secret::generate(), passphrase.choose()?);
-    create_private_dir(folder).with_context(|| format!("can't create {}", folder.display()))?;
-    secret.save(&folder.join("key"), Some(&passphrase))?;
-    write_private(&folder.join("register.csv"), b"")?;
-    write_private(&folder.join("name"), name.as_bytes())?;
+    let draft = Draft::begin(folder)?;
+    secret.save(&draft.path().join("key"), Some(&passphrase))?;
+    write_private(&draft.path().join("register.csv"), b"")?;
+    write_private(&draft.path().join("name"), name.as_bytes())?;
+    draft.finish()?;
     let id = secret.identity().id();
     out.show(json!({ "id": id, "name": name }), |_| {
         format!(

@@ -255,7 +255,7 @@ fn recruit(args: EnrolArgs, client: &Client, out: Output) -> Result<Recruit> {
         let groups = groups.iter().map(|it| Ok(lookup::group(client, it)?.to_string()));
         let (groups, role) = (groups.collect::<Result<_>>()?, role.unwrap_or_default());
         let replaces = replaces.map(|it| lookup::device(client, &it)).transpose()?;
-        return Ok(Recruit { name, role, groups, founds: Vec::new(), replaces, again });
+        return Ok(Recruit { name, role, groups, replaces, again, ..Recruit::default() });
     };
     let options = serde_urlencoded::to_string(RosterOptions { sheet, encoding })?;
     let read = || client.upload(&format!("/v1/desk/roster?{options}"), &mut File::open(&path)?);

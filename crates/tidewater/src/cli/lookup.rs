@@ -53,15 +53,32 @@ pub fn group_to_write_in(client: &Client, typed: &str) -> Result<GroupId> {
 }
 
 pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
-    if let Ok(id) = typed.parse() {
-        return Ok(id);
-    }
     let groups = groups(client)?;
     let colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
     // A replacement has the name of the device that it replaces, and goes by it once it is a member.
     let in_kit = colleagues.iter().map(|it| (it.id, it.replaces.map_or(it.name.as_str(), |_| "")));
     let known = in_kit.chain(everyone(&groups).map(|member| (member.id, member.name.as_str())));
-    the_one(typed, known, "person", "tidewater group show GROUP")
+    match typed.parse() {
+        Ok(id) => no_slip(id, known),
+        Err(_) => the_one(typed, known, "person", "tidewater group show GROUP"),
+    }
+}
+
+/// Refuses a whole ID that is nearly a known one. Two keys never share a quarter of their bytes by chance.
+pub fn no_slip<'a>(
+    id: PersonId,
+    known: impl Iterator<Item = (PersonId, &'a str)>,
+) -> Result<PersonId> {
+    let shared = |other: PersonId| other.0.iter().zip(&id.0).filter(|(a, b)| a == b).count();
+    match known.max_by_key(|it| shared(it.0)) {
+        Some((near, name)) if near != id && shared(near) >= id.0.len() / 4 => {
+            bail!(
+                "nothing was done: no device has that ID, which is nearly\n  {near}  {}",
+                one_line(name)
+            )
+        }
+        _ => Ok(id),
+    }
 }
 
 /// The card of each person who is to be invited, whether that was typed, or their name or ID.

@@ -67,12 +67,12 @@ pub fn run(command: OrgCommand, client: &Client, out: Output) -> Result<()> {
             let made = client.post(&format!("{ROOT}/certificates"), applicant)?;
             out.show(made, |Enrolment { enrolment }| enrolment.clone())
         }
-        OrgCommand::Allow { deputy, lost } => {
+        OrgCommand::Allow { deputy, lost, unknown } => {
             let [lost, deputy] = [lost, deputy].map(|it| lookup::person(client, &it));
-            show(
-                client
-                    .post(&format!("{ROOT}/warrants"), Warrant { lost: lost?, deputy: deputy? })?,
-            )
+            show(client.post(
+                &format!("{ROOT}/warrants?unknown={unknown}"),
+                Warrant { lost: lost?, deputy: deputy? },
+            )?)
         }
         OrgCommand::Take { notice } => {
             let all = || client.get::<Vec<SignedRevocation>>(&format!("{ROOT}/revocations"));
@@ -108,7 +108,7 @@ fn report(it: &SignedRevocation) -> String {
 /// An officer revokes the key. Anyone else can only remove it from the groups that the two share,
 /// which undoes nothing. So if they say since when it is lost, the node refuses.
 pub fn lost(
-    typed: &str,
+    (typed, unknown): (&str, bool),
     since: Option<u32>,
     retry: &Retry,
     client: &Client,
@@ -125,7 +125,8 @@ pub fn lost(
     let is_enrolled = organisation.is_some();
     let is_officer = organisation.and_then(|it| it.verified).is_some_and(|it| it.is_officer);
     if let Some(age_s) = since.or(is_officer.then_some(USUAL_AGE_S)) {
-        let path = format!("{ROOT}/revocations{}", retry.query());
+        let path =
+            format!("{ROOT}/revocations?unknown={unknown}{}", retry.query().replace('?', "&"));
         let mut after: Membership = client.post(&path, Revocation { person, age_s })?;
         if !lookup::is_start_of(typed, person) {
             // Those who are told of it answer with the notices that this node has missed.
@@ -141,12 +142,14 @@ pub fn lost(
                 );
             }
         }
-        return out.show(after, |_: &Membership| {
+        return out.show(after, |after: &Membership| {
+            let mut lost = after.organisation.iter().flat_map(|it| &it.lost);
+            let name = lost.find(|it| it.person == person).and_then(|it| it.name.as_deref());
             format!(
                 "Revoked. Every group puts that device out as soon as it hears, with whomever it \
-                 invited in the last {} minutes.\nThat is the device {}.",
+                 invited in the last {} minutes.\nThat is the device {person}, of {}.",
                 age_s / 60,
-                short(person)
+                name.map_or("someone whom this node does not know".to_owned(), one_line)
             )
         });
     }
@@ -163,6 +166,16 @@ pub fn lost(
             for_admins.iter().map(tell).collect::<String>(),
             if is_enrolled { "\nTell an officer, who can shut it out of all others." } else { "" }
         )
+    })
+}
+
+/// Takes back the user's own report.
+pub fn found(typed: &str, client: &Client, out: Output) -> Result<()> {
+    let (person, Membership { organisation }) = (lookup::person(client, typed)?, client.get(ROOT)?);
+    let is_revoked = organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == person);
+    ensure!(!is_revoked, tidewater_core::api::Error::Revoked);
+    out.show(client.delete(&format!("/v1/people/{person}/lost"))?, |Done {}| {
+        format!("The device {} can be added again, with `tidewater group add`.", short(person))
     })
 }
 

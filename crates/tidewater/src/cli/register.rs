@@ -1,24 +1,36 @@
 //! What earlier kits have made: the people in `register.csv`, and the groups in `groups.csv`.
 //!
-//! An organisation's folder has both. Without an organisation each kit has them, for itself and all
+//! An organisation's folder has both, and a list of the devices that its key has revoked.
+//! Without an organisation each kit has them, for itself and all
 //! the kits before it. Neither holds a secret key.
 
-use std::{fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tidewater_core::{GroupId, PersonId};
 
-use crate::folder::write_private;
+use crate::{
+    draft,
+    folder::{read_if_there, write_private},
+    tables::{any_case, read_csv, write_csv},
+};
 
 const PEOPLE: &str = "register.csv";
 const GROUPS: &str = "groups.csv";
+const REVOKED: &str = "revoked";
+const UNDO: &str = "unfinished.json";
 
 /// Someone who has been given a kit, or a certificate.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub name: String,
     pub role: String,
+    #[serde(deserialize_with = "any_case")]
     pub is_officer: bool,
     /// The groups that rosters have put them in, parted by semicolons.
     pub groups: String,
@@ -30,15 +42,35 @@ pub struct Entry {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Founded {
     pub name: String,
-    pub id: GroupId,
+    /// None if its founder had a folder already, and so founds it by `group admit`.
+    pub id: Option<GroupId>,
     pub founder: String,
     pub members: usize,
+    #[serde(default)]
+    pub founder_id: Option<PersonId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Register {
     pub people: Vec<Entry>,
     pub groups: Vec<Founded>,
+    /// The devices that the organisation's key has revoked, with its notices. Release 0.2.0 kept no notice.
+    #[serde(skip)]
+    pub revoked: BTreeMap<PersonId, Vec<String>>,
+}
+
+/// What to go back to for as long as a kit's draft has not been put in place.
+#[derive(Serialize, Deserialize)]
+struct Undo {
+    draft: PathBuf,
+    register: Register,
+}
+
+impl Undo {
+    fn due_in(folder: &Path) -> Result<Option<Undo>> {
+        let undo = serde_json::from_str::<Undo>(&read_if_there(&folder.join(UNDO))?);
+        Ok(undo.ok().filter(|it| it.draft.exists()))
+    }
 }
 
 impl Entry {
@@ -52,12 +84,30 @@ impl Register {
         folder.join(PEOPLE).exists()
     }
 
+    /// Leaves out a kit that was never finished.
     pub fn read(folder: &Path) -> Result<Register> {
-        let groups = folder.join(GROUPS);
+        let (groups, mut revoked) = (folder.join(GROUPS), BTreeMap::<_, Vec<_>>::new());
+        for line in read_if_there(&folder.join(REVOKED))?.lines() {
+            let mut words = line.split_whitespace();
+            let Some(id) = words.next() else { continue };
+            let id = id.parse().ok().with_context(|| {
+                format!("{} is damaged; put back a copy", folder.join(REVOKED).display())
+            })?;
+            revoked.entry(id).or_default().extend(words.map(str::to_owned));
+        }
+        if let Some(Undo { register, .. }) = Undo::due_in(folder)? {
+            return Ok(Register { revoked, ..register });
+        }
         Ok(Register {
             people: read_csv(&folder.join(PEOPLE))?,
             groups: if groups.exists() { read_csv(&groups)? } else { Vec::new() },
+            revoked,
         })
+    }
+
+    /// Those whose devices are not revoked, each with their place. Nobody else gets a seat, or is anyone's colleague.
+    pub fn in_use(&self) -> impl Iterator<Item = (usize, &Entry)> {
+        self.people.iter().enumerate().filter(|it| !self.revoked.contains_key(&it.1.id))
     }
 
     /// The people go last: a group counts as made only once an entry names it.
@@ -65,14 +115,29 @@ impl Register {
         write_csv(&folder.join(GROUPS), &self.groups)?;
         write_csv(&folder.join(PEOPLE), &self.people)
     }
-}
 
-pub fn read_csv<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
-    let bytes = fs::read(path).with_context(|| format!("can't read {}", path.display()))?;
-    let rows = csv::Reader::from_reader(&bytes[..]).into_deserialize().collect::<Result<_, _>>();
-    rows.with_context(|| format!("{} is damaged; put back a copy", path.display()))
-}
+    pub fn save_revocation(folder: &Path, lost: PersonId, notice: &str) -> Result<()> {
+        let path = folder.join(REVOKED);
+        write_private(&path, format!("{}{lost} {notice}\n", read_if_there(&path)?).as_bytes())
+    }
 
-pub fn write_csv<T: Serialize>(path: &Path, rows: impl IntoIterator<Item = T>) -> Result<()> {
-    write_private(path, &crate::roster::to_csv(rows)?)
+    /// Has whatever is saved next count only once this draft has been put in place.
+    pub fn hold_for(&self, folder: &Path, draft: &Path) -> Result<()> {
+        let undo = Undo { draft: draft.to_owned(), register: self.clone() };
+        write_private(&folder.join(UNDO), &serde_json::to_vec(&undo)?)
+    }
+
+    /// Ends such a hold. The keys in a draft that is still there are erased before the register forgets them.
+    pub fn settle(folder: &Path) -> Result<()> {
+        if let Some(Undo { draft, register }) = Undo::due_in(folder)? {
+            draft::empty(&draft)?;
+            register.save(folder)?;
+            fs::remove_dir(draft)?;
+        }
+        let undo = folder.join(UNDO);
+        if undo.exists() {
+            fs::remove_file(undo)?;
+        }
+        Ok(())
+    }
 }

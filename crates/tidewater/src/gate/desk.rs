@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewater_api::{Problem, admission::Admission};
+use tidewater_api::{Problem, admission::Admission, rosters::Origins};
 use tidewater_core::{
     GroupId, Node, Now, PersonId,
     api::{self, Error, Standing},
@@ -18,11 +18,16 @@ use utoipa::ToSchema;
 use super::Gate;
 use crate::{
     driver::unsleeping_now,
+    kit::{self, KitGroup},
     phones::{
         CODE_LIFETIME,
         pairings::{digest, secret},
     },
-    roster::{Join, Roster, key},
+    roster::{
+        Roster,
+        joins::{Join, first_hand},
+        key,
+    },
 };
 
 const FILE: &str = "desk";
@@ -44,6 +49,9 @@ pub struct Recruit {
     /// Those of them that the desk is to found, unless it has done so before.
     #[serde(default)]
     pub founds: Vec<String>,
+    /// Whether those names are a roster's. They then mean the roster's groups, whatever any is called now.
+    #[serde(default)]
+    pub is_from_roster: bool,
     /// The revoked key that their phone replaces. Its groups then confirm the new one.
     #[serde(default)]
     pub replaces: Option<PersonId>,
@@ -57,7 +65,7 @@ pub struct Recruit {
 pub struct Placing {
     /// Its name.
     pub name: String,
-    /// Its ID, if the desk's node is in it.
+    /// Its ID, if the desk knows it.
     pub id: Option<GroupId>,
     /// Whether the desk can't add to it, so that a member has to.
     pub is_left: bool,
@@ -134,6 +142,7 @@ impl Recruit {
             role: it.role.clone(),
             groups: it.groups.iter().cloned().collect(),
             founds: it.groups.iter().filter(|it| !in_kits.contains(it)).cloned().collect(),
+            is_from_roster: true,
             ..Recruit::default()
         }))
     }
@@ -146,19 +155,27 @@ impl Gate {
         Ok(read.map_err(super::Refusal::Failed)?.unwrap_or_default())
     }
 
-    /// The seats that it has left to members of those groups.
-    pub(crate) fn joins(&self) -> Result<Vec<Join>, Problem> {
-        let mut joins = Vec::new();
-        for Enrolled { name, card, groups, .. } in self.enrolled()?.iter().filter(|it| it.is_done) {
+    /// The seats that it has left to members of those groups, for the phones that may still have one.
+    pub(crate) async fn joins(&self) -> Result<Vec<Join>, Problem> {
+        let (mut phones, mut joins) = (self.enrolled()?, Vec::new());
+        let phones = self.camp.node.read(move |node, _| {
+            phones.retain(|it| it.is_done && node.may_seat(it.id).is_ok());
+            Ok(phones)
+        });
+        for Enrolled { name, card, groups, .. } in &phones.await? {
             joins.extend(groups.iter().filter(|it| it.is_left).map(|group| Join {
                 group: group.name.clone(),
                 group_id: group.id,
-                founds: false,
                 name: name.clone(),
                 card: card.clone(),
+                ..Join::default()
             }));
         }
         Ok(joins)
+    }
+
+    fn kit(&self) -> Result<Vec<KitGroup>, Problem> {
+        Ok(kit::load(&self.folder, &self.identity).map_err(super::Refusal::Failed)?)
     }
 
     /// Makes the code for one person's phone.
@@ -168,9 +185,10 @@ impl Gate {
         api::check_name(&recruit.name)?;
         let role = Some(&recruit.role).filter(|it| !it.is_empty());
         recruit.groups.iter().chain(role).try_for_each(|it| api::check_name(it))?;
-        let (enrolled, asked) = (self.enrolled()?, recruit.clone());
+        let (enrolled, kit, asked) = (self.enrolled()?, self.kit()?, recruit.clone());
         let plan = move |node: &Node, now| {
-            Ok(check(node, &asked, &enrolled).and_then(|()| place(node, now, &asked, &enrolled)))
+            Ok(check(node, &asked, &enrolled)
+                .and_then(|()| place(node, now, &asked, &enrolled, kit)))
         };
         let groups = self.camp.node.read(plan).await??;
 
@@ -237,15 +255,16 @@ impl Gate {
 
     /// Certifies a card, and founds the groups that are new. Someone ahead in the queue may have founded them.
     async fn admit(&self, offer: &mut Offer, card: String) -> Result<Admission, Problem> {
-        let (recruit, enrolled) = (offer.recruit.clone(), self.enrolled()?);
+        let (recruit, enrolled, kit) = (offer.recruit.clone(), self.enrolled()?, self.kit()?);
         let act = move |node: &mut Node, now| {
-            let mut groups = place(node, now, &recruit, &enrolled)?;
+            node.may_seat(read_card(&card)?.id)?;
+            let mut groups = place(node, now, &recruit, &enrolled, kit)?;
             let Recruit { name, role, replaces, .. } = recruit;
             let enrolment =
                 node.organisation().map(|_| node.certify(now, &card, (&name, &role), replaces));
             let enrolment = enrolment.transpose()?;
             for new in groups.iter_mut().filter(|it| it.id.is_none() && !it.is_left) {
-                new.id = Some(node.create_group(now, &new.name)?);
+                new.id = Some(node.create_group_for_roster(now, &new.name)?);
             }
             let ids = groups.iter().filter_map(|it| it.id).collect();
             Ok::<_, Problem>((Admission { name, enrolment, groups: ids }, groups))
@@ -303,32 +322,41 @@ fn place(
     now: Now,
     recruit: &Recruit,
     enrolled: &[Enrolled],
+    kit: Vec<KitGroup>,
 ) -> Result<Vec<Placing>, Problem> {
     let own = node.groups().into_iter().filter_map(|id| node.group(now, id).ok());
     let own = Vec::from_iter(own.filter(|it| !it.is_request && it.standing != Standing::Out));
+    let origins = Origins { kit, foundings: node.foundings() };
     let find = |typed: &String| {
-        let is_meant =
-            |it: &&api::Group| typed.parse().ok() == Some(it.id) || key(&it.name) == key(typed);
+        // The desk may have deleted a group that it founded.
+        let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
+        let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
+        let id = first_hand(&origins, node.id(), typed).or(earlier);
+        let is_new = id.is_none() && recruit.founds.contains(typed);
+        let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
+        let is_meant = |it: &&api::Group| match recruit.is_from_roster {
+            true => id == Some(it.id),
+            false => typed.parse().ok() == Some(it.id) || is_namesake(it),
+        };
+        let unclear = |what| {
+            Err(conflict(
+                "ambiguous_group",
+                format!("this node is in {what}; rename one, or give its ID with --group"),
+            ))
+        };
         match Vec::from_iter(own.iter().filter(is_meant))[..] {
             [group] => {
                 let admins = &group.authority.admins;
                 let is_left = !admins.is_empty() && !admins.contains(&node.id());
-                Ok(Placing { name: group.name.clone(), id: Some(group.id), is_left })
+                let name = if recruit.is_from_roster { typed } else { &group.name };
+                Ok(Placing { name: name.clone(), id: Some(group.id), is_left })
             }
             [] if typed.parse::<GroupId>().is_ok() => Err(Error::UnknownGroup.into()),
-            [] => {
-                // The desk may have left a group that it founded.
-                let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
-                let id = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
-                let is_left = id.is_some() || !recruit.founds.contains(typed);
-                Ok(Placing { name: typed.clone(), id, is_left })
+            [] if is_new && own.iter().any(is_namesake) => {
+                unclear(format!("a group called {typed}, which may not be the roster's"))
             }
-            _ => Err(conflict(
-                "ambiguous_group",
-                format!(
-                    "this node is in several groups called {typed}; rename one, or give its ID"
-                ),
-            )),
+            [] => Ok(Placing { name: typed.clone(), id, is_left: !is_new }),
+            _ => unclear(format!("several groups called {typed}")),
         }
     };
     recruit.groups.iter().map(find).collect()

@@ -13,6 +13,13 @@ pub enum Kind {
     PhoneOnly,
 }
 
+impl Kind {
+    /// Whether it says who gets a key, a seat or an office.
+    pub fn gives_rights(self) -> bool {
+        matches!(self, Kind::Name | Kind::Groups | Kind::Officer)
+    }
+}
+
 pub struct Headings {
     /// The place among the rows of the first that is below them.
     pub end: usize,
@@ -20,6 +27,10 @@ pub struct Headings {
     pub texts: Vec<String>,
     /// There may be many columns of groups, and one of each other kind. The rest are the user's own.
     pub kinds: Vec<Option<Kind>>,
+    /// The columns that would give rights, and are not read since they are hidden.
+    pub hidden: Vec<usize>,
+    /// Two columns of names or of officers, either of which may be meant.
+    pub rivals: Option<[usize; 2]>,
 }
 
 impl Headings {
@@ -54,16 +65,30 @@ impl Headings {
             );
             texts.push(if is_blank { upper.cell(at) } else { lower.cell(at) }.to_owned());
         }
+        let gives_rights = |&at: &usize| kinds[at].is_some_and(Kind::gives_rights);
+        let hidden = Vec::from_iter(lower.hidden_cells.iter().copied().filter(gives_rights));
+        hidden.iter().for_each(|&at| kinds[at] = None);
+        let mut rivals = None;
         for kind in
             [Kind::Name, Kind::Address, Kind::Site, Kind::Role, Kind::Officer, Kind::PhoneOnly]
         {
             // "Name" goes before "Name (next of kin)", wherever they are.
             let columns = Vec::from_iter((0..kinds.len()).filter(|&at| kinds[at] == Some(kind)));
-            let best = columns.iter().min_by_key(|&&at| texts[at].contains(['(', '[']));
-            columns.iter().filter(|&at| Some(at) != best).for_each(|&at| kinds[at] = None);
+            let has_hint = |at: usize| texts[at].contains(['(', '[']);
+            let Some(&best) = columns.iter().min_by_key(|&&at| has_hint(at)) else { continue };
+            for at in columns.into_iter().filter(|&at| at != best) {
+                let pair @ [left, right] = [at.min(best), at.max(best)];
+                let has_groups = |part: &[Option<Kind>]| part.contains(&Some(Kind::Groups));
+                let are_two_lists = has_groups(&kinds[left..right])
+                    && (has_groups(&kinds[..left]) || has_groups(&kinds[right..]));
+                if kind.gives_rights() && (has_hint(at) == has_hint(best) || are_two_lists) {
+                    rivals = rivals.or(Some(pair));
+                }
+                kinds[at] = None;
+            }
         }
         let has_both = [Kind::Name, Kind::Groups].iter().all(|&it| kinds.contains(&Some(it)));
-        has_both.then_some(Headings { end, texts, kinds })
+        has_both.then_some(Headings { end, texts, kinds, hidden, rivals })
     }
 
     /// Whether this row, which is next, is a second row of headings and not the first person.
@@ -77,7 +102,7 @@ impl Headings {
             || name.is_empty() && filled().any(|(at, it)| is_unheaded(at) || kind_of(it).is_some())
     }
 
-    fn column(&self, kind: Kind) -> Option<usize> {
+    pub fn column(&self, kind: Kind) -> Option<usize> {
         self.kinds.iter().position(|&it| it == Some(kind))
     }
 
@@ -86,10 +111,43 @@ impl Headings {
         self.column(kind).map_or("", |at| row.cell(at))
     }
 
-    /// Whether they stand here again, as they do at the top of each printed page.
-    pub fn are_repeated_in(&self, row: &Row) -> bool {
-        let says = |kind| kind_of(self.cell(row, kind).trim_end_matches(':')) == Some(kind);
-        says(Kind::Name) && says(Kind::Groups)
+    /// Whether this row is one of headings too, as at the top of each printed page.
+    pub fn begin_again_in(&self, row: &Row) -> bool {
+        let says = |cell: &str, kind| kind_of(cell.trim_end_matches(':')) == Some(kind);
+        says(self.cell(row, Kind::Name), Kind::Name)
+            || [Kind::Name, Kind::Groups]
+                .iter()
+                .all(|&kind| row.cells.iter().any(|it| says(it, kind)))
+    }
+
+    /// The first column that such a row heads otherwise, where one of the two headings is read.
+    pub fn difference_from(&self, row: &Row) -> Option<usize> {
+        (0..row.cells.len()).find(|&at| {
+            let (cell, kind) = (row.cell(at), self.kinds.get(at).copied().flatten());
+            let is_same = match self.texts.get(at) {
+                Some(text) => text == cell || kind_of(cell.trim_end_matches(':')) == kind,
+                None => false,
+            };
+            !cell.is_empty() && !is_same
+        })
+    }
+
+    /// Whether one cell is merged over this row's name and groups, as a section's title is.
+    pub fn is_title(&self, row: &Row) -> bool {
+        row.merged.iter().any(|columns| {
+            [Kind::Name, Kind::Groups]
+                .iter()
+                .all(|&kind| columns.clone().any(|at| self.kinds.get(at) == Some(&Some(kind))))
+        })
+    }
+
+    /// Whether the heading of a column of groups may itself name one, as over ticks.
+    pub fn may_name_a_group(&self, column: usize) -> bool {
+        let text = self
+            .texts
+            .get(column)
+            .map_or("groups", |it| it.trim_end_matches(':').trim_end_matches("(s)"));
+        kind_of(text).is_none() || text.contains(['(', '['])
     }
 
     /// A column as the user would look for it.

@@ -2,8 +2,10 @@
 //!
 //! [`sheet`] reads the cells, and [`headings`] says what each column is for.
 
+mod cells;
 mod headings;
-mod hidden;
+pub mod joins;
+mod looks;
 pub mod sheet;
 
 use std::{
@@ -13,13 +15,11 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use cells::{check_name, check_person, read_address, read_groups, read_yes};
 use headings::{Headings, Kind};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use sheet::{Row, Table};
-use tidewater_core::{
-    GroupId,
-    api::{self, MAX_MEMBERS, MAX_NAME_CHARACTERS},
-};
+use tidewater_core::api::MAX_MEMBERS;
 use unicode_normalization::UnicodeNormalization;
 
 /// How many a sentence names.
@@ -27,12 +27,6 @@ const MOST_NAMED: usize = 12;
 
 const SWALLOWED: &str = "a quotation mark is not closed, and hides the rows after it; if that is \
                          one cell of several lines, put it on one, or give the workbook itself";
-
-const MAY_HIDE_ROWS: &str = "Any hidden rows were read too. To leave them out, save it as .xlsx.";
-
-/// What a spreadsheet shows for a formula that has failed.
-const FAILED_FORMULAS: [&str; 7] =
-    ["#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NUM!", "#NULL!"];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Person {
@@ -56,18 +50,6 @@ pub struct Roster {
     pub notes: Vec<String>,
 }
 
-/// One person whom one group is to gain.
-#[derive(Serialize, Deserialize)]
-pub struct Join {
-    pub group: String,
-    /// If the register has it.
-    pub group_id: Option<GroupId>,
-    /// Whether they are the first in a new group of which nobody is a newcomer, and so found it.
-    pub founds: bool,
-    pub name: String,
-    pub card: String,
-}
-
 /// The same for names that differ only in capitals, in spaces, or in characters that can't be seen.
 pub fn key(name: &str) -> String {
     let is_seen =
@@ -80,11 +62,17 @@ impl Roster {
     /// Reads the one table that has the headings, or the sheet of that name.
     pub fn read(tables: &[Table], sheet: Option<&str>) -> Result<Roster> {
         let (table, headings) = choose(tables, sheet)?;
+        if let Some([left, right]) = headings.rivals.map(|it| it.map(|at| headings.describe(at))) {
+            bail!(
+                "row {}: either of the columns {left} and {right} may be meant; put two lists one \
+                 below the other, or give one column another heading",
+                table.rows[headings.end - 1].number
+            );
+        }
         let mut reader = Reader::new(&headings);
         let (above, rows) = table.rows.split_at(headings.end);
         above.iter().filter(|it| it.has_swallowed).for_each(|it| reader.mistake(it, SWALLOWED));
         rows.iter().for_each(|row| reader.take(row));
-        reader.roster.notes.extend(table.may_hide_rows.then(|| MAY_HIDE_ROWS.to_owned()));
         reader.finish()
     }
 
@@ -132,7 +120,9 @@ fn choose<'a>(tables: &'a [Table], sheet: Option<&str>) -> Result<(&'a Table, He
          the code page, as in --encoding utf-16le",
         row.number
     );
-    let cells = row.cells.iter().filter(|it| !it.is_empty()).map(|it| format!("{it:.40}"));
+    let cells = row.cells.iter().enumerate().filter(|it| !it.1.is_empty()).map(|(at, it)| {
+        format!("{it:.40}{}", if row.hidden_cells.contains(&at) { " (hidden)" } else { "" })
+    });
     bail!("no row has the headings Name and Groups; row {} has {}", row.number, some_of(cells))
 }
 
@@ -169,6 +159,11 @@ impl<'a> Reader<'a> {
         self.mistakes.push(format!("  row {}: {}", row.number, mistake.as_ref()));
     }
 
+    fn mistake_in(&mut self, row: &Row, column: usize, mistake: impl Display) {
+        let column = self.headings.describe(column);
+        self.mistake(row, format!("{mistake}. That is in column {column}"));
+    }
+
     fn remark(&mut self, row: &Row, remark: &'static str) {
         self.remarks.entry(remark).or_default().push(row.number);
     }
@@ -188,8 +183,20 @@ impl<'a> Reader<'a> {
             return self.mistake(row, SWALLOWED);
         }
         let is_rule = row.cells.concat().chars().all(|c| c.is_ascii_punctuation());
-        if row.is_banner || is_rule || self.headings.are_repeated_in(row) {
+        let is_title = row.is_banner || is_rule || self.headings.is_title(row);
+        if is_title || self.headings.begin_again_in(row) {
+            if let Some(at) = self.headings.difference_from(row).filter(|_| !is_title) {
+                let cell = row.cell(at);
+                self.mistake_in(row, at, format!("a second table has the heading {cell:?} here; give it the same columns as the first"));
+            }
             return self.remark(row, "Passed over, as titles or headings");
+        }
+        let gives_rights = |&&at: &&usize| {
+            !row.cell(at).is_empty()
+                && self.headings.kinds.get(at).is_some_and(|it| it.is_some_and(Kind::gives_rights))
+        };
+        if let Some(&at) = row.struck_cells.iter().find(gives_rights) {
+            self.mistake_in(row, at, "it is struck out; delete it, or take the line away");
         }
         if row.has_several_lines {
             self.remark(row, "Each read as one person, with a cell of several lines");
@@ -206,12 +213,10 @@ impl<'a> Reader<'a> {
         {
             self.mistake(row, format!("row {first} has {address} already"));
         }
-        for list in self.lists(row) {
-            let listed = list.split([';', ',', '\n']).map(str::trim).filter(|it| !it.is_empty());
-            for group in listed {
-                let seated = check_name(group).and_then(|()| self.seat(place, group));
-                self.checked(row, seated);
-            }
+        for at in self.lists(row) {
+            let groups = read_groups(row.cell(at), self.headings.may_name_a_group(at));
+            let seated = groups.and_then(|all| all.iter().try_for_each(|it| self.seat(place, it)));
+            seated.unwrap_or_else(|mistake| self.mistake_in(row, at, mistake));
         }
     }
 
@@ -219,7 +224,7 @@ impl<'a> Reader<'a> {
         let headings = self.headings;
         let cell = |kind| Some(headings.cell(row, kind)).filter(|it| !it.is_empty());
         let [name, role] = [Kind::Name, Kind::Role].map(|it| headings.cell(row, it).to_owned());
-        self.checked(row, check_name(&name));
+        self.checked(row, check_person(&name));
         self.checked(row, cell(Kind::Role).map_or(Ok(()), check_name));
         Person {
             name,
@@ -236,14 +241,12 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// The cells that list groups. In a file that was written by hand, they may spill over the last column.
-    fn lists(&mut self, row: &'a Row) -> Vec<&'a str> {
+    /// The places of the cells that list groups. In a file that was written by hand, they may spill over the last column.
+    fn lists(&mut self, row: &'a Row) -> Vec<usize> {
         let mut lists = Vec::new();
-        for (at, cell) in row.cells.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+        for at in (0..row.cells.len()).filter(|&at| !row.cell(at).is_empty()) {
             match (self.headings.kinds.get(at), self.headings.kinds.last()) {
-                (Some(Some(Kind::Groups)), _) | (None, Some(Some(Kind::Groups))) => {
-                    lists.push(&**cell)
-                }
+                (Some(Some(Kind::Groups)), _) | (None, Some(Some(Kind::Groups))) => lists.push(at),
                 (Some(Some(_)), _) => {}
                 (Some(None), _) => _ = self.unread.insert(at),
                 (None, _) => {
@@ -251,6 +254,16 @@ impl<'a> Reader<'a> {
                     break;
                 }
             }
+        }
+        let after_name = self.headings.column(Kind::Name).map_or(0, |at| at + 1);
+        let is_pushed =
+            |at: &usize| *at >= self.headings.kinds.len() && !row.spaced_cells.contains(at);
+        if row.spaced_cells.contains(&after_name) && lists.iter().any(is_pushed) {
+            self.mistake_in(
+                row,
+                after_name,
+                "this may be the rest of the name; put a name with a comma in quotation marks",
+            );
         }
         lists
     }
@@ -307,7 +320,7 @@ impl<'a> Reader<'a> {
     }
 
     fn finish(self) -> Result<Roster> {
-        let Reader { headings, mut roster, mistakes, named, unread, remarks, .. } = self;
+        let Reader { headings, mut roster, mistakes, named, mut unread, remarks, .. } = self;
         ensure!(mistakes.is_empty(), "put these right, and try again:\n{}", mistakes.join("\n"));
         ensure!(
             !roster.people.is_empty(),
@@ -322,6 +335,11 @@ impl<'a> Reader<'a> {
             let noun = if rows.len() == 1 { "row" } else { "rows" };
             notes.push(format!("{remark}: {noun} {}.", some_of(rows)));
         }
+        if !headings.hidden.is_empty() {
+            let columns = some_of(headings.hidden.iter().map(|&it| headings.describe(it)));
+            notes.push(format!("Columns that are passed over, as hidden: {columns}."));
+        }
+        unread.retain(|it| !headings.hidden.contains(it));
         if !unread.is_empty() {
             let columns = some_of(unread.into_iter().map(|it| headings.describe(it)));
             notes.push(format!("Columns that are not read: {columns}."));
@@ -334,36 +352,6 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn read_yes(text: &str, matter: &str) -> Result<bool, String> {
-    match &*text.to_lowercase() {
-        "yes" | "y" | "sí" | "si" | "true" | "x" | "1" => Ok(true),
-        "no" | "n" | "false" | "0" | "" => Ok(false),
-        _ => Err(format!("{text:?} does not say whether {matter}; write yes or no")),
-    }
-}
-
-fn read_address(text: &str) -> Result<SocketAddr, String> {
-    match text.parse::<SocketAddr>() {
-        Ok(address) if !address.ip().is_unspecified() && address.port() != 0 => Ok(address),
-        Ok(address) => Err(format!("nobody can send to {address}; give the device's own address")),
-        Err(_) => Err(format!(
-            "{text:?} is no address; write IP:PORT, such as 10.20.0.1:4747, or nothing. If the \
-             column is for something else, give it another heading"
-        )),
-    }
-}
-
-fn check_name(name: &str) -> Result<(), String> {
-    if FAILED_FORMULAS.contains(&name) {
-        return Err(format!("{name} is a formula that has failed, and no name"));
-    }
-    let fits = api::check_name(name).is_ok();
-    let mistake = || {
-        format!("{name:?} is no name; one needs 1 to {MAX_NAME_CHARACTERS} characters, on one line")
-    };
-    fits.then_some(()).ok_or_else(mistake)
-}
-
 /// The first few, and how many more there are.
 pub fn some_of<T: Display>(all: impl IntoIterator<Item = T>) -> String {
     let mut all = all.into_iter();
@@ -372,12 +360,6 @@ pub fn some_of<T: Display>(all: impl IntoIterator<Item = T>) -> String {
         0 => named,
         more => format!("{named} and {more} more"),
     }
-}
-
-pub fn to_csv<T: Serialize>(rows: impl IntoIterator<Item = T>) -> Result<Vec<u8>> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    rows.into_iter().try_for_each(|row| writer.serialize(row))?;
-    Ok(writer.into_inner()?)
 }
 
 #[cfg(test)]

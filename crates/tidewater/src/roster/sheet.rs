@@ -1,11 +1,13 @@
 //! Reads the cells of a table as a spreadsheet program saves it: as a workbook, or as text.
 
-use std::io::Cursor;
+use std::{io::Cursor, ops::RangeInclusive};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, Dimensions, Range, Reader, SheetType, SheetVisible, Sheets};
 use encoding_rs::{Encoding, UTF_8};
 use unicode_normalization::UnicodeNormalization;
+
+use super::looks::{self, Looks};
 
 /// Where the decimal mark is a comma, cells are parted by semicolons; "Unicode text" has tabs.
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
@@ -18,8 +20,6 @@ pub struct Table {
     /// The sheet's name.
     pub sheet: Option<String>,
     pub is_hidden: bool,
-    /// Whether its format does not let this program see which rows are hidden.
-    pub may_hide_rows: bool,
     pub rows: Vec<Row>,
 }
 
@@ -34,6 +34,14 @@ pub struct Row {
     pub is_banner: bool,
     /// Whether the spreadsheet program does not show it.
     pub is_hidden: bool,
+    /// The places of its cells that are in hidden columns,
+    pub hidden_cells: Vec<usize>,
+    /// and of those that are struck out.
+    pub struck_cells: Vec<usize>,
+    /// The columns of each of its merged cells.
+    pub merged: Vec<RangeInclusive<usize>>,
+    /// The places of its cells that began with a space, as what follows a comma in a name does.
+    pub spaced_cells: Vec<usize>,
     /// Whether it takes several lines of a text, which stray quotation marks would also cause.
     pub has_several_lines: bool,
     /// Whether it shows that: a mark is left open, or a cell of several lines has the delimiter.
@@ -50,20 +58,15 @@ impl Row {
 pub fn read(bytes: &[u8], encoding: Option<&'static Encoding>) -> Result<Vec<Table>> {
     if WORKBOOK_MARKS.iter().any(|mark| bytes.starts_with(mark)) {
         return read_workbook(bytes).context(
-            "it can't be read as a workbook. It may be damaged, or have a password; save it again \
-             as .xlsx, .ods or CSV UTF-8",
+            "it can't be read as a workbook. It may be damaged, have a password, or be an .xlsb; save \
+             it again as .xlsx, .ods or CSV UTF-8",
         );
     }
     let text = decode(bytes, encoding.unwrap_or(UTF_8))?;
     // Excel's own hint, which it does not count as a row.
     let hinted = text.split_once('\n').filter(|(first, _)| first.starts_with("sep="));
     let text = hinted.map_or(text.as_str(), |(_, rest)| rest);
-    let table = |delimiter| Table {
-        sheet: None,
-        is_hidden: false,
-        may_hide_rows: false,
-        rows: part(text, delimiter),
-    };
+    let table = |delimiter| Table { sheet: None, is_hidden: false, rows: part(text, delimiter) };
     Ok(DELIMITERS.map(table).into())
 }
 
@@ -113,7 +116,15 @@ fn part(text: &str, delimiter: u8) -> Vec<Row> {
             let has_several_lines = record.iter().any(|it| it.contains('\n'));
             let has_swallowed = record.iter().any(has_a_row)
                 || has_several_lines && is_unclosed(&text.as_bytes()[start..], delimiter);
-            rows.push(Row { number, cells, has_several_lines, has_swallowed, ..Row::default() });
+            let spaced_cells = (0..cells.len()).filter(|&at| record[at].starts_with(' ')).collect();
+            rows.push(Row {
+                number,
+                cells,
+                spaced_cells,
+                has_several_lines,
+                has_swallowed,
+                ..Row::default()
+            });
         }
     }
     rows
@@ -146,31 +157,36 @@ fn is_unclosed(text: &[u8], delimiter: u8) -> bool {
 
 fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
     let mut book = calamine::open_workbook_auto_from_rs(Cursor::new(bytes))?;
-    let mut sheets = book.sheets_metadata().to_vec();
-    sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet);
-    let hidden = super::hidden::rows(bytes)?;
-    let read = |sheet: calamine::Sheet| {
+    let (sheets, looks) = (book.sheets_metadata().to_vec(), looks::of(bytes)?);
+    ensure!(looks.len() >= sheets.len(), "it is not clear what each of its sheets hides");
+    let read = |(sheet, looks): (calamine::Sheet, Looks)| {
         let merged = match &mut book {
             Sheets::Xlsx(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
             Sheets::Xlsb(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
             Sheets::Xls(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
-            // The library does not tell of these.
-            Sheets::Ods(_) => Vec::new(),
+            Sheets::Ods(_) => looks.merged,
         };
         let mut rows = rows_of(&book.worksheet_range(&sheet.name)?, &merged);
-        for range in hidden.iter().filter_map(|it| it.get(&sheet.name)).flatten() {
-            let [first, end] =
-                [range.start, range.end].map(|at| rows.partition_point(|it| it.number < at));
+        for range in &looks.hidden_rows {
+            let [first, end] = [range.start, range.end]
+                .map(|at| rows.partition_point(|it| it.number <= at as usize));
             rows[first..end].iter_mut().for_each(|row| row.is_hidden = true);
         }
+        for row in &mut rows {
+            let is_hidden =
+                |&at: &usize| looks.hidden_columns.iter().any(|it| it.contains(&(at as u32)));
+            let is_struck =
+                |&at: &usize| looks.struck.contains(&(row.number as u32 - 1, at as u32));
+            row.hidden_cells = (0..row.cells.len()).filter(is_hidden).collect();
+            row.struck_cells = (0..row.cells.len()).filter(is_struck).collect();
+        }
         Ok(Table {
-            may_hide_rows: hidden.is_none(),
             sheet: Some(sheet.name),
             is_hidden: sheet.visible != SheetVisible::Visible,
             rows,
         })
     };
-    sheets.into_iter().map(read).collect()
+    sheets.into_iter().zip(looks).filter(|it| it.0.typ == SheetType::WorkSheet).map(read).collect()
 }
 
 fn rows_of(range: &Range<Data>, merged: &[Dimensions]) -> Vec<Row> {
@@ -187,6 +203,7 @@ fn rows_of(range: &Range<Data>, merged: &[Dimensions]) -> Vec<Row> {
         for row in rows.iter_mut().skip(start.0 as usize - top).take(height) {
             let is_alone =
                 row.cells.iter().enumerate().all(|(at, it)| at == first || it.is_empty());
+            row.merged.push(first..=last);
             row.is_banner = is_alone && last > first;
             row.cells.iter_mut().take(last + 1).skip(first).for_each(|it| it.clone_from(&text));
         }

@@ -180,3 +180,55 @@ fn marks_at_the_end_of_one_row_and_the_start_of_the_next_are_noticed() {
     assert!(refusal("notes,name,groups\n,Ana,\"G\n\",Ben,G\n").contains("row 2: a quotation mark"));
     assert!(refusal("name,groups\nAna,\"\nBen\",x\n").contains("row 2: a quotation mark"));
 }
+
+#[test]
+fn what_could_be_meant_in_two_ways_is_refused_by_its_cell() {
+    for (file, row, column) in [
+        ("Name,Groups,Officer\nAna,a,no\nName,Groups,Driver\nBen,a,yes", 3, "C (Officer)"),
+        ("Name,Groups\nAna,a\nGroups,Name\na,Ben", 3, "A (Name)"),
+        ("Name,Groups\nAna,a\nName,Groups,Town\nBen,a,Ada", 3, "column C"),
+        ("Name,Groups,,Name,Groups\nTeo,a,,Mara,b", 1, "A (Name) and D (Name)"),
+        ("Name,Groups,Name (night),Groups\nTeo,a,Mara,b", 1, "C (Name (night))"),
+        ("Name,Group 1,Group 2\nAna,a,-", 2, "C (Group 2)"),
+        ("Name,Group 1,Group 2\nAna,a,N/A", 2, "C (Group 2)"),
+        ("Name,Group 1,Group 2\nAna,a,0", 2, "C (Group 2)"),
+        ("Name,Group (Medics),Group (Command)\nAna,yes,no", 2, "B (Group (Medics))"),
+        ("Name,Groups,\n,Boats,Command\nAna,,1", 3, "C (Command)"),
+        ("Name,Groups,\n,Boats,Command\nAna,✓,", 3, "B (Boats)"),
+        ("Name,Groups\nAna,\"Shelter 1, night; All\"", 2, "B (Groups)"),
+        ("Name,Groups\nAna,\"Boats (day, night)\"", 2, "B (Groups)"),
+        ("Name,Groups\nTeo, \"Boats\"", 2, "B (Groups)"),
+        ("Name,Groups\nQuill, Mara,Boats", 2, "B (Groups)"),
+        ("Name,Groups\nAna,#SPILL!", 2, "B (Groups)"),
+        ("Name,Groups\nAna,Err:502", 2, "B (Groups)"),
+        ("Name,Groups\nAna,Direct message", 2, "B (Groups)"),
+        ("Name,Groups\nAna,a\nTotal:,12", 3, "a sum"),
+    ] {
+        let error = refusal(file);
+        assert!(error.contains(&format!("row {row}:")) && error.contains(column), "{error}");
+    }
+    assert_eq!(listed(&read("Name,Group\nAna,1\nBen,#2")), ["Ana: 1", "Ben: #2"]);
+}
+
+#[test]
+fn each_format_is_read_as_its_author_sees_it() {
+    let files: [&[u8]; 3] = [
+        include_bytes!("../../tests/rosters/looks.xlsx"),
+        include_bytes!("../../tests/rosters/looks.ods"),
+        include_bytes!("../../tests/rosters/looks.xls"),
+    ];
+    for file in files {
+        let roster = read_as(file, None, Some("People")).unwrap();
+        assert_eq!(listed(&roster), ["Mara: Boats", "Teo: Boats"]);
+        assert_eq!(
+            roster.notes,
+            [
+                "Passed over, as hidden or filtered out: row 5.",
+                "Passed over, as titles or headings: row 2.",
+                "Columns that are passed over, as hidden: D (Groups (last week))."
+            ]
+        );
+        let error = read_as(file, None, Some("Struck")).err().unwrap().to_string();
+        assert!(error.lines().count() == 2 && error.contains("row 3: it is struck out"), "{error}");
+    }
+}

@@ -23,7 +23,7 @@ use crate::{
         Gate, GateStatus,
         desk::{Enrolled, Offered, Recruit},
     },
-    roster::{self, Roster, sheet},
+    roster::{Roster, sheet},
 };
 
 /// A workbook of 12,000 people, with many columns and a logo.
@@ -164,7 +164,8 @@ async fn offer_enrolment(own: Own, Json(recruit): Json<Recruit>) -> Reply<Offere
 #[utoipa::path(get, path = "/v1/desk/joins", tag = "gate",
     responses((status = OK, body = String, content_type = "text/csv")))]
 async fn left_joins(own: Own) -> Result<impl IntoResponse, Problem> {
-    let rows = roster::to_csv(own.joins()?).expect("each row has the same plain fields");
+    let rows =
+        crate::tables::to_csv(own.joins().await?).expect("each row has the same plain fields");
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], rows))
 }
 

@@ -12,7 +12,7 @@ use tidewater_core::api::Group;
 
 use crate::{
     gate::{ANY_PORT, address, start_with_program},
-    harness::{Node, Process, eventually, fails_saying, tidewater},
+    harness::{Node, Process, eventually, fails_saying, succeeds, tidewater},
     organisation::Office,
 };
 
@@ -127,4 +127,25 @@ fn without_an_organisation_a_phone_gets_its_name_and_groups_and_only_its_latest_
     for code in [seen["link"].as_str().unwrap().split_once('=').unwrap().1, ""] {
         assert_eq!(apply(&desk, json!({ "code": code }))["error"], "bad_desk_code");
     }
+}
+
+#[test]
+fn a_desk_takes_no_namesake_for_a_rosters_group_and_leaves_no_seat_for_a_lost_phone() {
+    let home = TempDir::new().unwrap();
+    let [roster, kit] = ["people.csv", "kit"].map(|it| home.path().join(it).display().to_string());
+    fs::write(&roster, "Name,Phone only,Groups\nChief,,Boats\nDoc,,Medical\nAna,yes,Boats;Medical")
+        .unwrap();
+    succeeds(tidewater(home.path()).args(["provision", &roster, "--out", &kit]));
+    let desk = start_with_program(&home.path().join("kit/0001-chief"), &home);
+    open(&desk);
+    desk.cli(&["group", "create", "medical"]);
+    desk.cli(&["group", "rename", "Boats", "River"]);
+    let lost = enrol(&desk, &["Ana", "--roster", &roster]);
+    assert!(desk.cli(&["desk", "list"]).contains("Ana: Boats; Medical (a member has to add them)"));
+    has_just(&lost, &["River"]);
+    desk.cli(&["lost", &lost.me().id.to_string()]);
+    let new = enrol(&desk, &["Ana", "--roster", &roster, "--again"]);
+    let joins = desk.api.text("/v1/desk/joins").unwrap();
+    let listed = joins.split(',').filter_map(|it| Some(tidewater_core::read_card(it).ok()?.id));
+    assert_eq!(Vec::from_iter(listed), [new.me().id]);
 }

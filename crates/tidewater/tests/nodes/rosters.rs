@@ -17,50 +17,50 @@ use crate::{
 };
 
 /// A roster in which each person has a port, which is kept for them until their node starts.
-struct Roster {
+pub struct Roster {
     folder: PathBuf,
     ports: Vec<Option<UdpSocket>>,
     addresses: Vec<String>,
 }
 
 impl Roster {
-    fn in_folder(folder: &Path) -> Roster {
+    pub fn in_folder(folder: &Path) -> Roster {
         let ports = [(); 5].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let addresses = ports.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
         Roster { folder: folder.to_owned(), ports: ports.map(Some).into(), addresses }
     }
 
     /// Rows of name, officer and groups.
-    fn write(&self, rows: &[&str]) {
+    pub fn write(&self, rows: &[&str]) {
         let rows = self.addresses.iter().zip(rows).map(|(at, row)| format!("{at},{row}\n"));
         let text = format!("Address,Name,Officer,Groups\n{}", String::from_iter(rows));
         fs::write(self.folder.join("people.csv"), text).unwrap();
     }
 
-    fn provision(&self, flags: &[&str]) -> Command {
+    pub fn provision(&self, flags: &[&str]) -> Command {
         let mut command = tidewater(&self.folder);
         command.current_dir(&self.folder).args(["provision", "people.csv"]).args(flags);
         command
     }
 
-    fn made(&self, flags: &[&str]) -> Value {
+    pub fn made(&self, flags: &[&str]) -> Value {
         serde_json::from_str(&succeeds(self.provision(flags).arg("--json"))).unwrap()
     }
 
     /// Starts the node of the person on this row, counted from 0.
-    fn start(&mut self, row: usize, person: &Value) -> Node {
+    pub fn start(&mut self, row: usize, person: &Value) -> Node {
         let mut flags = PRIVATE;
         flags[1] = &self.addresses[row];
         self.ports[row] = None;
         Node::start_in(&self.folder.join(person["folder"].as_str().unwrap()), &flags)
     }
 
-    fn joins(&self, kit: &str) -> String {
+    pub fn joins(&self, kit: &str) -> String {
         self.folder.join(kit).join("joins.csv").display().to_string()
     }
 }
 
-fn chartered(kit: &str) -> [&str; 6] {
+pub fn chartered(kit: &str) -> [&str; 6] {
     ["--charter", "relief", "--passphrase-file", "words", "--out", kit]
 }
 
@@ -68,7 +68,7 @@ fn names(people: &Value) -> Vec<&str> {
     people.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap()).collect()
 }
 
-fn group(made: &Value, place: usize) -> GroupId {
+pub fn group(made: &Value, place: usize) -> GroupId {
     made["groups"][place]["id"].as_str().unwrap().parse().unwrap()
 }
 
@@ -80,7 +80,7 @@ fn waits(node: &Node) -> Vec<String> {
     of_kit.map(|it| it["message"].as_str().unwrap().to_owned()).collect()
 }
 
-fn has_group(node: &Node, name: &str) -> bool {
+pub fn has_group(node: &Node, name: &str) -> bool {
     let groups: Vec<Value> = node.api.get("/v1/groups").unwrap();
     groups.iter().any(|it| it["name"] == name && it["standing"] == "member")
 }

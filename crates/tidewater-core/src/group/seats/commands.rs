@@ -5,8 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use rand::RngExt;
-
+use super::bar;
 use crate::{
     api::{Authority, Error, MAX_MEMBERS, Refusal, SeatState, UpdateKind, UpdateState},
     context::Context,
@@ -30,9 +29,9 @@ use crate::{
 };
 
 /// Founds a group of one.
-pub fn found(cx: &mut Context, name: &str) -> Common {
+pub fn found(cx: &mut Context, name: &str, nonce: [u8; 16]) -> Common {
     let founder = Invite { profile: cx.own.profile().clone(), generation: 0 };
-    let action = Action::Found { name: name.to_owned(), nonce: cx.rng.random(), founder };
+    let action = Action::Found { name: name.to_owned(), nonce, founder };
     let founding =
         Update { author: cx.me, under: None, after: Vec::new(), action, is_in_doubt: false };
     let mut common = Common::load(cx, GroupId(founding.id().0));
@@ -79,9 +78,7 @@ fn invite_by(
 ) -> Result<Carriers, Error> {
     let seats = common.keys.book.seats();
     common.keys.book.may_tap(cx.me).then_some(()).ok_or(Error::NotAMember)?;
-    if cards.iter().any(|card| cx.organisation.is_revoked(card.profile.person)) {
-        return Err(Error::Revoked);
-    }
+    cards.iter().try_for_each(|card| bar::check(cx, card.profile.person))?;
     let new = cards.iter().map(|card| (card.profile.person, card));
     let new: BTreeMap<_, _> = new.filter(|&(person, _)| !is_in(seats, person)).collect();
     if seats.standing().len() + new.keys().filter(|&&it| !seats.stands(it)).count() > MAX_MEMBERS {
@@ -265,6 +262,7 @@ pub fn replace(
     common: &mut Common,
     (notice, profile): (Notice, Signed<Profile>),
 ) -> Result<Carrier, Error> {
+    bar::check(cx, profile.person)?;
     let seats = common.keys.book.seats();
     if seats.standing().len() >= MAX_MEMBERS && !seats.stands(profile.person) {
         return Err(Error::GroupFull);

@@ -14,6 +14,7 @@
 //! | [`names`] | A message keeps the name that it was written under. |
 //! | [`vintage`] | Since when the group has had its settings. |
 
+pub(crate) mod bar;
 pub(crate) mod choices;
 pub(super) mod commands;
 pub(crate) mod diary;

@@ -32,11 +32,11 @@ pub(in crate::group) fn leave_to_admins(records: &mut Records, common: &Common, 
     }
 }
 
-/// Drops those of some people, whom the user has invited since.
-pub fn forget(records: &mut Records, is_meant: impl Fn(&PersonId) -> bool) {
-    let (meant, rest): (Vec<_>, Vec<_>) = all(records).into_iter().partition(is_meant);
-    if !meant.is_empty() {
-        records.put(&key(), &rest);
+/// Drops the one about a device that has been found.
+pub fn forget(records: &mut Records, person: PersonId) {
+    let mut all = all(records);
+    if all.remove(&person) {
+        records.put(&key(), &all);
     }
 }
 

@@ -9,9 +9,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use tidewater_core::{
-    PersonId,
-    api::{Group, Standing},
+    GroupId, PersonId,
+    api::{Colleague, Group},
 };
 
 use super::plan::Plan;
@@ -19,14 +20,23 @@ use crate::{
     api::{
         groups::{Cards, Created, Newcomers},
         node::{Me, Name},
+        organisation::Membership,
+        rosters::Origins,
     },
     cli::{
         output::{Output, lines},
-        register::{Register, read_csv, write_csv},
+        register::{Founded, Register},
     },
     client::Client,
-    roster::{Join, key, some_of},
+    names::one_line,
+    roster::{
+        joins::{Join, first_hand, founded_by},
+        key, some_of,
+    },
+    tables::{read_csv, write_csv},
 };
+
+const NOT_IN_IT: &str = "this node is not in it; run this on a member's too";
 
 pub const FILE: &str = "joins.csv";
 
@@ -43,21 +53,34 @@ struct Admitted {
     left: Option<String>,
 }
 
-/// Writes the file into a kit, if there is anyone to add.
-pub(super) fn leave_file(plan: &Plan, register: &Register, kit: &Path) -> Result<()> {
-    let ids = HashMap::<_, _>::from_iter(register.groups.iter().map(|it| (key(&it.name), it.id)));
+/// Writes the file into a kit, if there is anyone to add. The register gains the groups that it has members found.
+pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Result<()> {
+    let Register { people, groups, .. } = register;
+    let mut known =
+        HashMap::<_, _>::from_iter(groups.iter().map(|it| (key(&it.name), (it.id, it.founder_id))));
     let mut joins = Vec::new();
-    for (group, seats) in &plan.groups {
-        for (at, &place) in seats.to_add.iter().enumerate() {
-            let (name, card) = (&register.people[place].name, &register.people[place].card);
-            joins.push(Join {
-                group: group.clone(),
-                group_id: ids.get(&key(group)).copied(),
-                founds: at == 0 && !seats.is_earlier && seats.founding.is_empty(),
-                name: name.clone(),
-                card: card.clone(),
-            });
+    for (group, seats) in plan.groups.iter().filter(|it| !it.1.to_add.is_empty()) {
+        let is_new = !seats.is_earlier && seats.founding.is_empty();
+        if is_new {
+            let (first, members) = (&people[seats.to_add[0]], seats.to_add.len());
+            let (founder, founder_id) = (first.name.clone(), Some(first.id));
+            groups.push(Founded { name: group.clone(), id: None, founder, members, founder_id });
+            known.insert(key(group), (None, founder_id));
         }
+        let recorded = known.get(&key(group)).copied();
+        let (group_id, founder_id) = recorded.unwrap_or_else(|| {
+            let first = people.iter().find(|it| it.groups().any(|it| key(it) == key(group)));
+            (None, first.map(|it| it.id))
+        });
+        joins.extend(seats.to_add.iter().enumerate().map(|(at, &place)| Join {
+            group: group.clone(),
+            group_id,
+            founds: at == 0 && is_new,
+            name: people[place].name.clone(),
+            card: people[place].card.clone(),
+            founder_id,
+            is_unmarked: recorded.is_none(),
+        }));
     }
     if joins.is_empty() { Ok(()) } else { write_csv(&kit.join(FILE), joins) }
 }
@@ -93,7 +116,7 @@ struct Here<'a> {
 
 impl Here<'_> {
     fn admit(&self, joins: &[(PersonId, Join)]) -> Result<Admitted> {
-        let (group, mut done) = (self.group(&joins[0])?, Admitted::default());
+        let (group, mut done) = (self.group(joins)?, Admitted::default());
         let cards = joins.iter().map(|(_, join)| join.card.clone()).collect();
         let Newcomers { invited } =
             self.client.post(&format!("/v1/groups/{}/newcomers", group.id), Cards { cards })?;
@@ -109,27 +132,86 @@ impl Here<'_> {
         Ok(done)
     }
 
-    /// A name will not do for a request, since anyone can give one any name.
-    fn group(&self, (person, first): &(PersonId, Join)) -> Result<Group> {
-        let is_meant = |it: &&Group| match first.group_id {
-            Some(id) => it.id == id,
-            None => {
-                !it.is_request && it.standing != Standing::Out && key(&it.name) == key(&first.group)
-            }
+    fn group(&self, joins: &[(PersonId, Join)]) -> Result<Group> {
+        let mut ids = joins.iter().filter_map(|it| it.1.group_id);
+        let id = ids.next().map_or_else(|| self.without_id(joins), Ok)?;
+        ensure!(
+            ids.all(|it| it == id),
+            "its rows have different IDs; give each group a name of its own there"
+        );
+        let groups: Vec<Group> = match self.groups.iter().find(|it| it.id == id) {
+            Some(group) => return Ok(group.clone()),
+            None if joins.iter().any(|it| it.1.founds) => self.client.get("/v1/groups")?,
+            None => Vec::new(),
         };
-        match Vec::from_iter(self.groups.iter().filter(is_meant))[..] {
-            [group] => Ok(group.clone()),
-            [] if first.founds && *person == self.me => {
-                let name = Name { name: first.group.clone() };
-                let Created { id } = self.client.post("/v1/groups", name)?;
-                self.client.get(&format!("/v1/groups/{id}"))
-            }
-            [] if first.founds => {
-                bail!("it is new; run this on the node of {}, who founds it", first.name)
-            }
-            [] => bail!("this node is not in it; run this on a member's too"),
-            _ => bail!("this node is in several groups of that name; use `tidewater group add`"),
+        groups.into_iter().find(|it| it.id == id).context(NOT_IN_IT)
+    }
+
+    /// Finds the group by this node's kit or by how it began, or founds it.
+    fn without_id(&self, joins: &[(PersonId, Join)]) -> Result<GroupId> {
+        let origins: Origins = self.client.get("/v1/roster-groups")?;
+        let Join { group: name, founder_id, is_unmarked, .. } = &joins[0].1;
+        let first = joins.iter().find(|it| it.1.founds);
+        let Some(founder) = founder_id.or(first.map(|it| it.0)) else {
+            return first_hand(&origins, self.me, name).with_context(|| self.doubt(name));
+        };
+        let founders = self.with_replacements(founder)?;
+        let mut found = founded_by(&origins, &founders, name);
+        // An earlier release's file names no founder, and that release may have founded its group unmarked.
+        let may_be_founded = founder_id.is_none() && !found.is_empty();
+        found.retain(|it| it.is_for_roster || *is_unmarked);
+        match (&found[..], first.filter(|_| !may_be_founded)) {
+            ([only], _) => Ok(only.group),
+            ([], Some(_)) if founders.contains(&self.me) => self.found(name),
+            ([], Some((_, first))) => bail!(
+                "it is new; run this on the node of {}, who founds it. If that is gone, create the \
+                 group, and write its ID in the file's column group_id",
+                first.name
+            ),
+            _ => bail!(self.doubt(name)),
         }
+    }
+
+    fn found(&self, name: &str) -> Result<GroupId> {
+        ensure!(
+            !self.groups.iter().any(|it| it.is_in_doubt),
+            "this node has lost data, and may have founded it before; run this again once its groups \
+             wait for nobody"
+        );
+        // The key outlasts the group, which its founder may leave and delete.
+        let once = data_encoding::HEXLOWER.encode(&Sha256::digest(key(name))[..16]);
+        let path = format!("/v1/roster-groups?retry_key=roster-{once}");
+        Ok(self.client.post::<Created>(&path, Name { name: name.to_owned() })?.id)
+    }
+
+    /// A device, and those that have replaced it in turn.
+    fn with_replacements(&self, device: PersonId) -> Result<Vec<PersonId>> {
+        let Membership { organisation } = self.client.get("/v1/organisation")?;
+        let colleagues: Vec<Colleague> = self.client.get("/v1/organisation/colleagues")?;
+        let lost = organisation.iter().flat_map(|it| &it.lost);
+        let mut steps =
+            Vec::from_iter(lost.flat_map(|it| it.replacements.iter().map(|&new| (it.person, new))));
+        steps.extend(colleagues.iter().filter_map(|it| Some((it.replaces?, it.id))));
+        let mut devices = vec![device];
+        while let Some(at) = steps.iter().position(|it| devices.contains(&it.0)) {
+            devices.push(steps.swap_remove(at).1);
+        }
+        Ok(devices)
+    }
+
+    /// Why nothing is done, with the groups that the user may take for the one.
+    fn doubt(&self, name: &str) -> String {
+        let namesakes = Vec::from_iter(self.groups.iter().filter(|it| key(&it.name) == key(name)));
+        if namesakes.is_empty() {
+            return NOT_IN_IT.to_owned();
+        }
+        let listed = lines(&namesakes, |it| {
+            format!("  {}  {}", it.id, some_of(it.members.iter().map(|it| one_line(&it.name))))
+        });
+        format!(
+            "nothing shows that a group of this node's is the roster's. Run this on its founder's \
+             node, or if it is one of these, write that ID in the file's column group_id:\n{listed}"
+        )
     }
 }
 

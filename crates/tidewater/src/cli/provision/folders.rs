@@ -9,7 +9,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -27,7 +27,7 @@ use crate::{
         register::{Entry, Founded, Register},
     },
     driver::{Clock, Recipe},
-    folder::{Folder, write_private},
+    folder::{Folder, create_private_dir, write_private},
     identity::Secret,
     kit::{self, KitGroup},
     roster::{Person, key},
@@ -36,18 +36,33 @@ use crate::{
 /// As many contacts as a node keeps.
 const ANCHORS: usize = 3;
 
+/// Enough to tell whose a folder is, and within any file system's limit at four bytes each.
+const MOST_LETTERS: usize = 60;
+
+/// A data folder that lacks only its identity, without which nothing in it can be opened.
+pub struct Keyless {
+    pub name: String,
+    secret: Secret,
+    papers: Vec<u8>,
+}
+
 /// Makes them in `into`, enters all that is new in the register, and returns each newcomer's folder.
 pub fn make(
     plan: &Plan,
     into: &Path,
     register: &mut Register,
     signatory: Option<&Signatory>,
-) -> Result<Vec<PathBuf>> {
+) -> Result<Vec<Keyless>> {
     let first = register.people.len();
-    let begin = |(at, person): (_, &Person)| {
-        begin(&into.join(folder_name(at, &person.name)), person, signatory)
-    };
-    let begun = plan.newcomers.par_iter().enumerate().map(begin);
+    let mut folders =
+        Vec::from_iter(plan.newcomers.iter().enumerate().map(|(at, person)| Keyless {
+            name: folder_name(at, &person.name),
+            secret: Secret::generate(),
+            papers: Vec::new(),
+        }));
+    let begin =
+        |(it, person): (&Keyless, _)| begin(&into.join(&it.name), &it.secret, person, signatory);
+    let begun = folders.par_iter().zip(&plan.newcomers).map(begin);
     let (recipes, entries): (Vec<_>, Vec<_>) = begun.collect::<Result<_>>()?;
     register.people.extend(entries);
     for (group, seats) in &plan.groups {
@@ -59,8 +74,8 @@ pub fn make(
     let founded = found_groups(plan, &register.people, |place| &recipes[place - first])?;
     register.groups.extend(founded);
 
-    let cards = charter::cards(&register.people)?;
-    let (earlier, new) = cards.split_at(first);
+    let cards = charter::cards(register)?;
+    let (earlier, new) = cards.split_at(cards.len() - recipes.len());
     let anchors =
         new.iter().chain(earlier).filter(|it| !it.profile.whereabouts.addresses.is_empty());
     let anchors = Vec::from_iter(anchors.take(ANCHORS).map(Card::to_text));
@@ -68,40 +83,62 @@ pub fn make(
     let expected = |name: &String| {
         let (group, is_earlier) = (founded.get(&key(name)), plan.groups[name].is_earlier);
         let founder = group.filter(|_| !is_earlier).map(|it| it.founder.clone());
-        KitGroup { name: name.clone(), id: group.map(|it| it.id), founder }
+        KitGroup { name: name.clone(), id: group.and_then(|it| it.id), founder }
     };
-    recipes.par_iter().zip(&plan.newcomers).enumerate().try_for_each(
-        |(at, (recipe, person))| {
-            let groups = Vec::from_iter(person.groups.iter().map(expected));
+    recipes.par_iter().zip(&plan.newcomers).zip(&mut folders).enumerate().try_for_each(
+        |(at, ((recipe, person), folder))| {
+            let mut groups = Vec::from_iter(person.groups.iter().map(expected));
+            let own = Vec::from_iter(groups.iter().filter_map(|it| it.id));
+            // An officer's desk enrols phones for any of the roster's groups.
+            if person.is_officer {
+                let others =
+                    register.groups.iter().filter(|it| it.id.is_some_and(|id| !own.contains(&id)));
+                groups.extend(others.map(|it| KitGroup {
+                    name: it.name.clone(),
+                    id: it.id,
+                    founder: None,
+                }));
+            }
             kit::save(&Folder::at(&recipe.folder), &recipe.identity, &groups)?;
             with_node(recipe, |node, now| {
                 if let Some(signatory) = signatory {
-                    let place = first + at;
-                    node.enrol(
-                        now,
-                        &charter::enrolment(signatory, &register.people, place, &cards, true)?,
-                    )?;
+                    let (entry, place) = (&register.people[first + at], earlier.len() + at);
+                    node.enrol(now, &charter::enrolment(signatory, entry, place, &cards, true)?)?;
+                    for notice in register.revoked.values().flatten() {
+                        node.take_notice(now, notice)?;
+                    }
                 }
                 for card in anchors.iter().filter(|_| person.address.is_none()) {
                     node.meet(now, card)?;
                 }
-                groups.iter().filter_map(|it| it.id).for_each(|id| node.accept_in_advance(id));
-                let file = Folder::at(&recipe.folder).identity();
-                node.papers().map_or(Ok(()), |it| crate::identity::keep_papers(&file, &it))
+                own.iter().for_each(|&id| node.accept_in_advance(id));
+                folder.papers = node.papers().unwrap_or_default();
+                Ok(())
             })
         },
     )?;
-    Ok(recipes.into_iter().map(|it| it.folder).collect())
+    Ok(folders)
 }
 
-/// Makes someone's folder, identity and card.
-fn begin(path: &Path, person: &Person, signatory: Option<&Signatory>) -> Result<(Recipe, Entry)> {
+/// Writes each one's identity.
+pub fn give_keys(folders: &[Keyless], kit: &Path) -> Result<()> {
+    folders.par_iter().try_for_each(|Keyless { name, secret, papers }| {
+        secret.save_with(&Folder::at(kit.join(name)).identity(), None, papers)
+    })
+}
+
+/// Makes someone's folder and card.
+fn begin(
+    path: &Path,
+    secret: &Secret,
+    person: &Person,
+    signatory: Option<&Signatory>,
+) -> Result<(Recipe, Entry)> {
     let Person { name, role, is_officer, address, site, groups, .. } = person.clone();
-    let (folder, secret) = (Folder::at(path), Secret::generate());
-    secret.save(&folder.identity(), None)?;
+    create_private_dir(path)?;
     let keys = [("advertise", address.map(|it| it.to_string())), ("site", site)];
     let keys = BTreeMap::from_iter(keys.into_iter().filter_map(|(key, value)| Some((key, value?))));
-    write_private(&folder.config(), toml::to_string(&keys)?.as_bytes())?;
+    write_private(&Folder::at(path).config(), toml::to_string(&keys)?.as_bytes())?;
     let config = Config { addresses: Vec::from_iter(address), ..Config::default() };
     let recipe = Recipe { folder: path.to_owned(), identity: secret.identity(), config };
     let id = recipe.identity.id();
@@ -138,8 +175,9 @@ fn found_groups<'a>(
                     id,
                     &Vec::from_iter(others.iter().map(|&it| people[it].card.clone())),
                 )?;
+                let founder_id = Some(people[founder].id);
                 let (name, founder) = (name.clone(), people[founder].name.clone());
-                Ok(Founded { name, id, founder, members: 1 + others.len() })
+                Ok(Founded { name, id: Some(id), founder, members: 1 + others.len(), founder_id })
             };
             groups.into_iter().map(found).collect()
         })
@@ -166,7 +204,7 @@ fn with_node<T>(recipe: &Recipe, act: impl FnOnce(&mut Node, Now) -> Result<T>) 
 /// Numbered, because two names may differ only in what a folder's name can't have.
 fn folder_name(place: usize, name: &str) -> String {
     let plain = name.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "-");
-    format!("{:04}-{plain}", place + 1)
+    format!("{:04}-{plain:.MOST_LETTERS$}", place + 1)
 }
 
 #[cfg(test)]

@@ -24,12 +24,13 @@ use super::{
     args::ProvisionArgs,
     charter::Charter,
     output::Output,
-    register::{Founded, Register, write_csv},
+    register::{Founded, Register},
 };
 use crate::{
-    folder::create_private_dir,
+    draft::Draft,
     identity::Passphrase,
     roster::{Person, Roster, sheet, some_of},
+    tables::write_csv,
 };
 
 /// What was made, or in a preview would be.
@@ -80,29 +81,20 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     } else {
         String::new()
     };
-    let is_new = into.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    let is_new = Draft::has_room(into);
     ensure!(is_new, "{} is not empty; name a new folder with --out{advice}", into.display());
 
-    let (signatory, mut register) = match &args.charter {
-        Some(folder) => {
-            let charter = Charter::open(folder, Passphrase(args.passphrase_file.as_deref()))?;
-            (Some(charter.signatory), charter.register)
-        }
-        None => (None, earlier_register(&args)?),
-    };
+    let open = |folder| Charter::open(folder, Passphrase(args.passphrase_file.as_deref()));
+    let charter = args.charter.as_deref().map(open).transpose()?;
+    let register = earlier_register(&args)?;
     let plan = Plan::of(roster, &register)?;
     let mut made = Outcome::of(&plan, &register, Vec::new(), Vec::new());
     if !plan.newcomers.is_empty() || !plan.groups.is_empty() {
-        create_private_dir(into).with_context(|| format!("can't create {}", into.display()))?;
-        let make = make(&plan, into, &mut register, signatory.as_ref())
-            .and_then(|made| {
-                let folders = Vec::from_iter(made.0.iter().map(|it| it.folder.as_path()));
-                args.map.iter().try_for_each(|it| crate::tiles::install_in_all(it, &folders))?;
-                Ok(made)
-            })
-            .and_then(|made| register.save(args.charter.as_deref().unwrap_or(into)).map(|()| made));
-        // Half a kit would hold keys, an officer's too, that the register does not know.
-        (made.people, made.groups) = make.inspect_err(|_| empty(into))?;
+        let (draft, signatory) = (Draft::begin(into)?, charter.as_ref().map(|it| &it.signatory));
+        let outcome = make(&args, &plan, (&draft, into), register, signatory);
+        args.charter.as_deref().map_or(Ok(()), Register::settle)?;
+        (made.people, made.groups) =
+            outcome.inspect_err(|_| _ = fs::remove_dir_all(draft.path()))?;
     }
     made.show(out, |made| describe_made(made, into))
 }
@@ -125,38 +117,33 @@ fn earlier_register(args: &ProvisionArgs) -> Result<Register> {
     Register::read(folder)
 }
 
+/// No key is on the disk before the register has it, and the register has none for good until the kit is whole.
 fn make(
+    args: &ProvisionArgs,
     plan: &Plan,
-    into: &Path,
-    register: &mut Register,
+    (draft, into): (&Draft, &Path),
+    earlier: Register,
     signatory: Option<&Signatory>,
 ) -> Result<(Vec<MadePerson>, Vec<Founded>)> {
-    let (first_person, first_group) = (register.people.len(), register.groups.len());
-    let folders = folders::make(plan, into, register, signatory)?;
-    let people = register.people[first_person..].iter().zip(folders).map(|(entry, folder)| {
+    let (mut register, kit) = (earlier.clone(), draft.path());
+    let folders = folders::make(plan, kit, &mut register, signatory)?;
+    let people = register.people[earlier.people.len()..].iter().zip(&folders).map(|(entry, it)| {
+        let folder = into.join(&it.name);
         MadePerson { name: entry.name.clone(), id: entry.id, folder, card: entry.card.clone() }
     });
     let people = Vec::from_iter(people);
-    let listed = people.iter().map(|MadePerson { name, id, folder, card }| MadePerson {
-        name: no_formula(name),
-        id: *id,
-        folder: folder.clone(),
-        card: card.clone(),
-    });
-    write_csv(&into.join("people.csv"), listed)?;
-    admit::leave_file(plan, register, into)?;
-    Ok((people, register.groups[first_group..].to_vec()))
-}
-
-/// A spreadsheet would run a cell that begins so.
-fn no_formula(name: &str) -> String {
-    if name.starts_with(['=', '+', '-', '@']) { format!("'{name}") } else { name.to_owned() }
-}
-
-fn empty(folder: &Path) {
-    for path in folder.read_dir().into_iter().flatten().flatten().map(|it| it.path()) {
-        fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).ok();
+    write_csv(&kit.join("people.csv"), &people)?;
+    let founded = register.groups[earlier.groups.len()..].to_vec();
+    admit::leave_file(plan, &mut register, kit)?;
+    if let Some(map) = &args.map {
+        let paths = Vec::from_iter(folders.iter().map(|it| kit.join(&it.name)));
+        crate::tiles::install_in_all(map, &Vec::from_iter(paths.iter().map(PathBuf::as_path)))?;
     }
+    args.charter.iter().try_for_each(|it| earlier.hold_for(it, kit))?;
+    register.save(args.charter.as_deref().unwrap_or(kit))?;
+    folders::give_keys(&folders, kit)?;
+    draft.finish()?;
+    Ok((people, founded))
 }
 
 fn preview(plan: &Plan, register: &Register, out: Output) -> Result<()> {

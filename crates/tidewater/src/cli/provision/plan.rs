@@ -1,8 +1,12 @@
 //! What a roster asks for that no earlier kit has done. A person is known by their name, and so is a group.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    net::SocketAddr,
+};
 
 use anyhow::{Result, ensure};
+use tidewater_core::identity::Card;
 
 use crate::{
     cli::register::{Entry, Register},
@@ -35,7 +39,8 @@ pub struct Seats {
 impl Plan {
     pub fn of(Roster { people, notes }: Roster, register: &Register) -> Result<Plan> {
         let mut places = HashMap::<_, Vec<_>>::new();
-        for (place, entry) in register.people.iter().enumerate() {
+        places.extend(register.people.iter().map(|it| (key(&it.name), Vec::new())));
+        for (place, entry) in register.in_use() {
             places.entry(key(&entry.name)).or_default().push(place);
         }
         let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
@@ -61,6 +66,12 @@ impl Plan {
                     plan.seats(group, earlier.contains(&key(group))).to_add.push(place);
                 }
                 plan.notes.extend(changes(&person, entries[0]));
+            } else if places.is_empty() {
+                plan.notes.push(format!(
+                    "The device of {} is revoked, and gets no seat. Have a member add their new one, or \
+                     enter that with `tidewater charter DIR certify` and give the roster again.",
+                    person.name
+                ));
             } else if !gained.is_empty() {
                 let (name, ids) = (&person.name, some_of(entries.iter().map(|it| it.id)));
                 let groups = some_of(gained);
@@ -79,6 +90,10 @@ impl Plan {
         let listed = BTreeSet::from_iter(self.known.iter().map(|it| key(it)));
         let absent = register.people.iter().filter(|it| !listed.contains(&key(&it.name)));
         let gone = some_of(absent.clone().filter(|it| it.is_officer).map(|it| &it.name));
+        let left_out = some_of(absent.clone().map(|it| &it.name));
+        // A roster with none of the earlier people is a list of newcomers, and leaves nobody out.
+        let traces =
+            Vec::from_iter(absent.clone().filter(|_| !self.known.is_empty()).map(Trace::of));
         let absent = HashMap::<_, _>::from_iter(absent.map(|it| (likeness(&it.name), &it.name)));
         let alike = self.newcomers.iter().filter_map(|Person { name, .. }| {
             let likeness = Some(likeness(name)).filter(|it| !it.is_empty())?;
@@ -92,7 +107,6 @@ impl Plan {
         );
         let officers = self.newcomers.iter().filter(|it| it.is_officer);
         let officers = some_of(officers.map(|it| &it.name));
-        // A roster with none of the earlier people is a list of newcomers, and leaves nobody out.
         ensure!(
             officers.is_empty() || gone.is_empty() || self.known.is_empty(),
             "nothing was made, since this roster has a new officer ({officers}) and lacks an earlier \
@@ -100,6 +114,23 @@ impl Plan {
         );
         if !officers.is_empty() && !register.people.is_empty() {
             self.notes.push(format!("New officers, beside any of the earlier kits: {officers}."));
+        }
+        let renamed = some_of(self.newcomers.iter().filter_map(|person| {
+            let words = words(&person.name);
+            let trace = traces.iter().find(|it| it.fits(&words, person.address))?;
+            Some(format!("{:?} may be {:?}", person.name, trace.name))
+        }));
+        ensure!(
+            renamed.is_empty(),
+            "nothing was made, since someone new has the address, or part of the name, of someone \
+             whom the roster no longer lists: {renamed}. For the same person, spell it as before. \
+             For another, list both, or only the new rows"
+        );
+        if !traces.is_empty() && !self.newcomers.is_empty() {
+            self.notes.push(format!(
+                "In an earlier kit, and no longer listed: {left_out}. Whoever of them is listed \
+                 under another name gets a second identity."
+            ));
         }
         Ok(())
     }
@@ -114,6 +145,30 @@ impl Plan {
             .get(place)
             .map_or_else(|| &self.newcomers[place - earlier.len()].name, |it| &it.name)
     }
+}
+
+/// What would show that a newcomer is an earlier person under another name.
+struct Trace<'a> {
+    name: &'a str,
+    words: BTreeSet<String>,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Trace<'_> {
+    fn of(Entry { name, card, .. }: &Entry) -> Trace<'_> {
+        let addresses = Card::from_text(card).map(|it| it.profile.whereabouts.addresses.clone());
+        Trace { name, words: words(name), addresses: addresses.unwrap_or_default() }
+    }
+
+    fn fits(&self, words: &BTreeSet<String>, address: Option<SocketAddr>) -> bool {
+        let is_part = words.is_subset(&self.words) || words.is_superset(&self.words);
+        is_part && !words.is_disjoint(&self.words)
+            || address.is_some_and(|it| self.addresses.contains(&it))
+    }
+}
+
+fn words(name: &str) -> BTreeSet<String> {
+    key(name).split([' ', ',']).filter(|it| !it.is_empty()).map(str::to_owned).collect()
 }
 
 /// What has changed for someone that no kit can carry out.

@@ -1,0 +1,109 @@
+//! What one cell of a roster says. Whatever could be meant in two ways is a mistake.
+
+use std::net::SocketAddr;
+
+use tidewater_core::api::{self, MAX_NAME_CHARACTERS};
+
+use super::key;
+use crate::names::DIRECT;
+
+/// What people write for no group, beside the words for yes and no.
+const FILLERS: [&str; 14] = [
+    "n/a",
+    "na",
+    "n.a.",
+    "n/d",
+    "none",
+    "nil",
+    "null",
+    "tbd",
+    "tbc",
+    "ninguno",
+    "ninguna",
+    "verdadero",
+    "falso",
+    "0.0",
+];
+/// What they draw for it, or for a tick, beside plain punctuation.
+const MARKS: &str = "‐‑‒–—―−…·•●○×✓✔✗✘☐☑☒✅❌√\u{fe0f} ";
+/// What they call a row of sums.
+const SUMS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "totales"];
+
+/// The groups in a cell. Under a heading that `may_name_a_group`, a 1 is a tick.
+pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, String> {
+    let groups =
+        Vec::from_iter(cell.split([';', ',', '\n']).map(str::trim).filter(|it| !it.is_empty()));
+    let parts = cell.split([';', '\n']).filter(|it| !it.trim().is_empty()).count();
+    let is_cut = |it: &&str| it.matches(['(', '[']).count() != it.matches([')', ']']).count();
+    if (2..groups.len()).contains(&parts) || groups.iter().any(is_cut) {
+        return Err(format!(
+            "it is not clear where each group in {cell:?} ends; part them with semicolons, and have no comma or open bracket in a name"
+        ));
+    }
+    for group in &groups {
+        check_name(group)?;
+        let is_tick = read_yes(group, "").is_ok() && (*group != "1" || may_name_a_group);
+        let is_mark = group.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c));
+        if is_tick || is_mark || FILLERS.contains(&&*key(group)) {
+            return Err(format!(
+                "{group:?} looks like a tick or a filler, and all who have it would share a group; write a group's name, or nothing"
+            ));
+        }
+        if group.starts_with(['"', '“']) {
+            return Err(format!(
+                "{group} would have the quotation marks in its name; take them out"
+            ));
+        }
+        if *group == DIRECT {
+            return Err(format!(
+                "the name {DIRECT:?} is kept for private conversations; choose another"
+            ));
+        }
+    }
+    Ok(groups)
+}
+
+pub fn check_person(name: &str) -> Result<(), String> {
+    if SUMS.contains(&key(name).trim_end_matches(|c: char| !c.is_alphabetic())) {
+        return Err(format!("{name:?} looks like a sum, and not a person; take the row out"));
+    }
+    check_name(name)
+}
+
+/// Such as #REF!, #N/D or Err:502. The words differ from language to language.
+fn is_failed_formula(text: &str) -> bool {
+    let is_code =
+        |it: &str| it == it.to_uppercase() && (it.contains(['!', '?', '/']) || it == "NV");
+    text.strip_prefix('#').is_some_and(is_code)
+        || text.strip_prefix("Err:").is_some_and(|it| it.parse::<u16>().is_ok())
+}
+
+pub fn read_yes(text: &str, matter: &str) -> Result<bool, String> {
+    match &*text.to_lowercase() {
+        "yes" | "y" | "sí" | "si" | "true" | "x" | "1" => Ok(true),
+        "no" | "n" | "false" | "0" | "" => Ok(false),
+        _ => Err(format!("{text:?} does not say whether {matter}; write yes or no")),
+    }
+}
+
+pub fn read_address(text: &str) -> Result<SocketAddr, String> {
+    match text.parse::<SocketAddr>() {
+        Ok(address) if !address.ip().is_unspecified() && address.port() != 0 => Ok(address),
+        Ok(address) => Err(format!("nobody can send to {address}; give the device's own address")),
+        Err(_) => Err(format!(
+            "{text:?} is no address; write IP:PORT, such as 10.20.0.1:4747, or nothing. If the \
+             column is for something else, give it another heading"
+        )),
+    }
+}
+
+pub fn check_name(name: &str) -> Result<(), String> {
+    if is_failed_formula(name) {
+        return Err(format!("{name} is a formula that has failed, and no name"));
+    }
+    let fits = api::check_name(name).is_ok();
+    let mistake = || {
+        format!("{name:?} is no name; one needs 1 to {MAX_NAME_CHARACTERS} characters, on one line")
+    };
+    fits.then_some(()).ok_or_else(mistake)
+}

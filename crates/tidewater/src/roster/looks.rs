@@ -1,0 +1,201 @@
+//! What a workbook hides, merges or strikes out. The library for its cells does not tell.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{BufReader, Cursor, Read},
+    ops::Range,
+};
+
+use anyhow::{Context, Result};
+use calamine::Dimensions;
+use quick_xml::{Reader, events::Event};
+use zip::ZipArchive;
+
+/// That of one sheet. Rows and columns count from 0.
+#[derive(Default)]
+pub struct Looks {
+    /// By hand, or by a filter.
+    pub hidden_rows: Vec<Range<u32>>,
+    pub hidden_columns: Vec<Range<u32>>,
+    /// By row and column.
+    pub struck: BTreeSet<(u32, u32)>,
+    /// Only for .ods, since the library has the others'.
+    pub merged: Vec<Dimensions>,
+}
+
+type Zip<'a> = ZipArchive<Cursor<&'a [u8]>>;
+type Attribute<'a> = &'a dyn Fn(&str) -> String;
+
+/// That of each sheet, in the workbook's order. It fails for .xlsb.
+pub fn of(bytes: &[u8]) -> Result<Vec<Looks>> {
+    match ZipArchive::new(Cursor::new(bytes)) {
+        _ if !bytes.starts_with(b"PK") => of_xls(bytes),
+        Ok(mut zip) if zip.index_for_name("xl/workbook.xml").is_some() => of_xlsx(&mut zip),
+        zip => of_ods(&mut zip?),
+    }
+}
+
+fn span(first: u32, count: u32) -> Range<u32> {
+    first..first.saturating_add(count)
+}
+
+fn of_xlsx(zip: &mut Zip) -> Result<Vec<Looks>> {
+    let (mut ids, mut parts, styles) = (Vec::new(), BTreeMap::new(), struck_styles(zip)?);
+    visit(zip, "xl/workbook.xml", |tag, get| ids.extend((tag == "sheet").then(|| get("id"))))?;
+    visit(zip, "xl/_rels/workbook.xml.rels", |_, get| _ = parts.insert(get("Id"), get("Target")))?;
+    let read = |id: &String| {
+        let target = parts.get(id).context("a sheet is missing")?;
+        let part = format!("xl/{}", target.trim_start_matches('/').trim_start_matches("xl/"));
+        let (mut looks, mut rows, mut columns) = (Looks::default(), 0..0, 0..0);
+        visit(zip, &part, |tag, get| {
+            let place = |name| get(name).parse::<u32>().ok()?.checked_sub(1);
+            let is_hidden =
+                |size| matches!(&*get("hidden"), "1" | "true") || get(size).parse() == Ok(0.0);
+            match tag {
+                "col" if is_hidden("width") => {
+                    looks
+                        .hidden_columns
+                        .extend(place("min").zip(place("max")).map(|it| it.0..it.1 + 1));
+                }
+                "row" => {
+                    (rows, columns) = (span(place("r").unwrap_or(rows.end), 1), 0..0);
+                    looks.hidden_rows.extend(is_hidden("ht").then(|| rows.clone()));
+                }
+                "c" => {
+                    columns = span(column_of(&get("r")).unwrap_or(columns.end), 1);
+                    if get("s").parse().is_ok_and(|it: usize| styles.get(it) == Some(&true)) {
+                        looks.struck.insert((rows.start, columns.start));
+                    }
+                }
+                _ => {}
+            }
+        })?;
+        Ok(looks)
+    };
+    ids.iter().map(read).collect()
+}
+
+/// That of a cell such as AB12.
+fn column_of(cell: &str) -> Option<u32> {
+    let mut letters = cell.bytes().take_while(u8::is_ascii_uppercase);
+    letters
+        .try_fold(0_u32, |sum, it| sum.checked_mul(26)?.checked_add(u32::from(it - b'A') + 1))?
+        .checked_sub(1)
+}
+
+/// For each style of an .xlsx, whether it strikes its cell out.
+fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
+    let (mut list, mut fonts, mut styles) = (String::new(), Vec::new(), Vec::new());
+    if zip.index_for_name("xl/styles.xml").is_some() {
+        visit(zip, "xl/styles.xml", |tag, get| match (&*list, tag) {
+            (_, "fonts" | "cellXfs" | "cellStyleXfs" | "dxfs") => list = tag.to_owned(),
+            ("fonts", "font") => fonts.push(false),
+            ("fonts", "strike") => {
+                fonts.pop();
+                fonts.push(!matches!(&*get("val"), "0" | "false"));
+            }
+            ("cellXfs", "xf") => styles
+                .push(get("fontId").parse().is_ok_and(|it: usize| fonts.get(it) == Some(&true))),
+            _ => {}
+        })?;
+    }
+    Ok(styles)
+}
+
+fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
+    let (mut sheets, mut rows, mut columns) = (Vec::<Looks>::new(), 0..0, 0..0);
+    let (mut style, mut struck) = (String::new(), BTreeSet::new());
+    visit(zip, "content.xml", |tag, get| {
+        let count = |name| get(name).parse::<u32>().unwrap_or(1).max(1);
+        let is_hidden = || matches!(&*get("visibility"), "collapse" | "filter");
+        match (tag, sheets.last_mut()) {
+            ("style", _) => style = get("name"),
+            ("text-properties", _) if !matches!(&*get("text-line-through-style"), "" | "none") => {
+                struck.insert(style.clone());
+            }
+            ("table", _) => {
+                sheets.push(Looks::default());
+                (rows, columns) = (0..0, 0..0);
+            }
+            ("table-column", Some(looks)) => {
+                columns = span(columns.end, count("number-columns-repeated"));
+                looks.hidden_columns.extend(is_hidden().then(|| columns.clone()));
+            }
+            ("table-row", Some(looks)) => {
+                (rows, columns) = (span(rows.end, count("number-rows-repeated")), 0..0);
+                looks.hidden_rows.extend(is_hidden().then(|| rows.clone()));
+            }
+            ("table-cell" | "covered-table-cell", Some(looks)) => {
+                columns = span(columns.end, count("number-columns-repeated"));
+                let start = (rows.start, columns.start);
+                let last = |first: u32, name| first.saturating_add(count(name) - 1);
+                let end =
+                    (last(start.0, "number-rows-spanned"), last(start.1, "number-columns-spanned"));
+                looks.merged.extend((end != start).then_some(Dimensions { start, end }));
+                looks.struck.extend(struck.contains(&get("style-name")).then_some(start));
+            }
+            _ => {}
+        }
+    })?;
+    Ok(sheets)
+}
+
+/// An .xls is a stream of records, in which each sheet has a stretch of its own. See MS-XLS, 2.4.
+fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
+    const FONT: u32 = 0x31;
+    const COLUMNS: u32 = 0x7d;
+    const SHEET: u32 = 0x85;
+    const STYLE: u32 = 0xe0;
+    const TEXT: u32 = 0xfd;
+    const ROW: u32 = 0x208;
+    let mut stream = Vec::new();
+    cfb::CompoundFile::open(Cursor::new(bytes))?
+        .open_stream("Workbook")?
+        .read_to_end(&mut stream)?;
+    let word =
+        |at: usize| stream.get(at..at + 2).map_or(0, |it| u32::from(it[0]) | u32::from(it[1]) << 8);
+    let (mut sheets, mut fonts, mut styles) =
+        (Vec::<(usize, Looks)>::new(), Vec::new(), Vec::new());
+    let next = |&at: &usize| Some(at + 4 + word(at + 2) as usize).filter(|&it| it < stream.len());
+    for at in std::iter::successors(Some(0), next) {
+        let field = |place: usize| word(at + 4 + 2 * place);
+        let looks =
+            sheets.iter_mut().filter(|it| it.0 <= at).max_by_key(|it| it.0).map(|it| &mut it.1);
+        match (word(at), looks) {
+            (SHEET, _) => sheets.push(((field(0) | field(1) << 16) as usize, Looks::default())),
+            // No font has the number 4.
+            (FONT, _) => {
+                fonts.resize(fonts.len() + 1 + usize::from(fonts.len() == 4), field(1) & 8 != 0)
+            }
+            (STYLE, _) => styles.push(fonts.get(field(0) as usize) == Some(&true)),
+            (ROW, Some(looks)) if field(6) & 0x20 != 0 => looks.hidden_rows.push(span(field(0), 1)),
+            (COLUMNS, Some(looks)) if field(4) & 1 != 0 => {
+                looks.hidden_columns.push(field(0)..field(1) + 1)
+            }
+            (TEXT, Some(looks)) if styles.get(field(2) as usize) == Some(&true) => {
+                looks.struck.insert((field(0), field(1)));
+            }
+            _ => {}
+        }
+    }
+    Ok(sheets.into_iter().map(|it| it.1).collect())
+}
+
+/// Gives each element of a part, and its attributes, by their names without a prefix.
+fn visit(zip: &mut Zip, part: &str, mut take: impl FnMut(&str, Attribute)) -> Result<()> {
+    let (mut xml, mut buffer) = (Reader::from_reader(BufReader::new(zip.by_name(part)?)), vec![]);
+    loop {
+        match xml.read_event_into(&mut buffer)? {
+            Event::Start(tag) | Event::Empty(tag) => take(tag.local_name().as_ref(), &|name| {
+                let found =
+                    tag.attributes().flatten().find(|it| it.key.local_name().as_ref() == name);
+                let value = found
+                    .and_then(|it| Some(quick_xml::escape::unescape(&it.value).ok()?.into_owned()));
+                value.unwrap_or_default()
+            }),
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+        buffer.clear();
+    }
+}

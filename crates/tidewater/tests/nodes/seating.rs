@@ -1,0 +1,184 @@
+//! No tool gives a seat in the wrong group or to the wrong device, or shuts out another than was meant.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_core::{GroupId, api::Group};
+
+use crate::{
+    harness::{Node, eventually, fails_saying, refusal, succeeds, tidewater},
+    organisation::Office,
+    rosters::{Roster, chartered, group, has_group},
+};
+
+fn refuses(node: &Node, args: &[&str], words: &str) {
+    fails_saying(tidewater(&node.data).args(args), words);
+}
+
+fn create(node: &Node, name: &str) -> GroupId {
+    node.cli(&["group", "create", name]).trim().parse().unwrap()
+}
+
+fn sizes(node: &Node) -> Vec<usize> {
+    let groups: Vec<Group> = node.api.get("/v1/groups").unwrap();
+    let mut sizes = Vec::from_iter(groups.iter().map(|it| it.members.len()));
+    sizes.sort_unstable();
+    sizes
+}
+
+/// Ana, Ben and the officer Base, who are in one group.
+fn team(office: &Office) -> (Roster, [Node; 3]) {
+    let mut roster = Roster::in_folder(office.0.path());
+    roster.write(&["Ana,,All", "Ben,,All", "Base,yes,All"]);
+    let made = roster.made(&chartered("kit"));
+    let nodes = [0, 1, 2].map(|row| roster.start(row, &made["people"][row]));
+    nodes.iter().for_each(|it| it.await_membership(group(&made, 0)));
+    (roster, nodes)
+}
+
+#[test]
+fn a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name() {
+    let office = Office::open();
+    let (roster, [ana, ben, base]) = team(&office);
+    [&ana, &base].iter().for_each(|it| _ = create(it, "Medics"));
+    roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"]);
+    roster.made(&chartered("kit2"));
+    let admit = ["group", "admit", &roster.joins("kit2")];
+    refuses(&base, &admit, "none of those groups");
+    ana.cli(&admit);
+    assert_eq!((sizes(&ana), sizes(&base)), (vec![1, 2, 3], vec![1, 3]));
+
+    eventually("he is in it", || has_group(&ben, "Medics"));
+    ben.cli(&["group", "rename", "Medics", "North"]);
+    roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All;Medics"]);
+    roster.made(&chartered("kit3"));
+    ben.cli(&["group", "admit", &roster.joins("kit3")]);
+    eventually("all are in it", || {
+        has_group(&base, "North") && has_group(&ana, "North") && sizes(&ana) == [1, 3, 3]
+    });
+    ana.cli(&["group", "remove", "North", "Ben", "--for-cause"]);
+    assert!(ana.cli(&admit).contains("removed or lost"));
+    assert_eq!(sizes(&ana), [1, 2, 3]);
+
+    ana.cli(&["group", "leave", "North"]);
+    let delete = || tidewater(&ana.data).args(["group", "delete", "North"]).output().unwrap();
+    eventually("it can be deleted", || delete().status.success());
+    refuses(&ana, &admit, "none of those groups");
+}
+
+#[test]
+fn a_group_whose_id_no_register_has_is_known_by_its_founder() {
+    let office = Office::open();
+    let (roster, [_ana, ben, _base]) = team(&office);
+    fs::remove_file(office.0.path().join("relief/groups.csv")).unwrap();
+    ben.cli(&["group", "rename", "All", "Camp"]);
+    create(&ben, "all");
+    roster.write(&["Ana,,All", "Ben,,All", "Base,yes,All", "Luis,,All"]);
+    roster.made(&chartered("kit2"));
+    ben.cli(&["group", "admit", &roster.joins("kit2")]);
+    assert_eq!(sizes(&ben), [1, 4]);
+}
+
+#[test]
+fn a_replacement_founds_the_group_that_a_roster_gives_to_the_lost_device() {
+    let (office, spare) = (Office::open(), Node::start());
+    let (roster, [_ana, ben, base]) = team(&office);
+    base.cli(&["lost", "Ana", "--since", "0s"]);
+    let certify = ["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"];
+    spare.cli(&["org", "enrol", &base.cli(&certify)]);
+    eventually("it knows whom it replaces", || spare.cli(&["org", "show"]).contains("in use"));
+    roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"]);
+    roster.made(&chartered("kit2"));
+    spare.cli(&["group", "admit", &roster.joins("kit2")]);
+    eventually("he is in it", || has_group(&ben, "Medics"));
+    assert_eq!(sizes(&spare), [2]);
+}
+
+#[test]
+fn a_later_kit_knows_what_its_key_has_revoked() {
+    let office = Office::open();
+    let mut roster = Roster::in_folder(office.0.path());
+    roster.write(&["Ana,,South"]);
+    let first = roster.made(&chartered("kit"));
+    let card = first["people"][0]["card"].as_str().unwrap();
+    succeeds(&mut office.run(&["charter", "relief", "revoke", "Ana"]));
+    roster.write(&["Ana,,South;North", "Cruz,yes,North"]);
+    let second = roster.made(&chartered("kit2"));
+    assert_eq!(second["to_add"], json!({}));
+    assert!(second["notes"][0].as_str().unwrap().contains("Ana is revoked"));
+    refuses(
+        &roster.start(1, &second["people"][0]),
+        &["group", "add", "North", card],
+        "reported lost",
+    );
+    let certify = ["charter", "relief", "certify", card, "--name", "Ana", "--officer"];
+    fails_saying(&mut office.run(&certify), "reported lost");
+}
+
+#[test]
+fn an_id_that_nobody_knows_revokes_nothing_unless_it_is_meant_and_is_no_slip() {
+    let office = Office::open();
+    let (_, [ana, base]) = office.kit("kit", ["Ana,,,", "Base,,yes,"]);
+    let mut slip = ana.me().id;
+    slip.0[20] ^= 1;
+    let (slip, other) = (slip.to_string(), Node::start().me().id.to_string());
+    refuses(&base, &["lost", &slip], "nearly");
+    refuses(&base, &["lost", &slip, "--unknown"], "nearly");
+    refuses(&base, &["lost", &other], "give --unknown");
+    let body = json!({ "person": slip, "age_s": 0 });
+    assert_eq!(
+        refusal(base.api.post::<Value>("/v1/organisation/revocations", body)),
+        "404 unknown_person"
+    );
+    for verb in ["revoke", "renew"] {
+        fails_saying(&mut office.run(&["charter", "relief", verb, &slip]), "nearly");
+        fails_saying(&mut office.run(&["charter", "relief", verb, &other]), "give --unknown");
+    }
+    assert!(base.cli(&["lost", &other, "--unknown"]).contains("does not know"));
+    succeeds(&mut office.run(&["charter", "relief", "revoke", &other, "--unknown"]));
+}
+
+#[test]
+fn a_lost_device_gets_no_seat_by_any_route_until_it_is_found() {
+    let ([base, boat, ana], dir) = ([(); 3].map(|()| Node::start()), TempDir::new().unwrap());
+    let (river, id, card) = (base.found(&[&boat, &ana]), ana.me().id.to_string(), ana.me().card);
+    boat.accept(river);
+    base.cli(&["direct", &id]);
+    base.cli(&["lost", &id]);
+    eventually("she is out", || sizes(&base) == [1, 2] && sizes(&boat) == [2]);
+    refuses(&base, &["direct", &id], "reported that device lost");
+    refuses(&base, &["group", "add", "ops", &card], "reported that device lost");
+
+    refuses(&boat, &["direct", &id], "removed for cause");
+    let (file, medical) = (dir.path().join("joins.csv"), create(&boat, "Medical"));
+    fs::write(
+        &file,
+        format!("group,group_id,founds,name,card\nMedical,{medical},FALSE,Ana,{card}"),
+    )
+    .unwrap();
+    boat.cli(&["group", "admit", file.to_str().unwrap()]);
+    assert_eq!([sizes(&base), sizes(&boat)], [[1, 2]; 2]);
+
+    base.cli(&["found", &id]);
+    base.cli(&["group", "add", "ops", &card]);
+    assert_eq!(sizes(&base), [1, 3]);
+}
+
+#[test]
+fn someone_who_is_renamed_gets_no_second_identity_unnoticed() {
+    let dir = TempDir::new().unwrap();
+    let roster = Roster::in_folder(dir.path());
+    roster.write(&["Base,,All", "Ana,,All"]);
+    roster.made(&["--out", "kit"]);
+    let again = ["--preview", "--earlier", "kit"];
+    roster.write(&["Base,,All", "Medic,,All"]);
+    fails_saying(&mut roster.provision(&again), "\"Medic\" may be \"Ana\"");
+    let write = |name| {
+        fs::write(dir.path().join("people.csv"), format!("Name,Groups\nBase,All\n{name},All"))
+    };
+    write("Ana Ruiz").unwrap();
+    fails_saying(&mut roster.provision(&again), "\"Ana Ruiz\" may be \"Ana\"");
+    write("Luis").unwrap();
+    assert!(roster.made(&again)["notes"][0].as_str().unwrap().contains("no longer listed: Ana"));
+}

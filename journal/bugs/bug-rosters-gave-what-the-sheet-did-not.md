@@ -1,0 +1,13 @@
+# Rosters gave seats and offices that the sheet did not
+
+**Fixed.** O6, F5, F11, K66. Leak. Found by outside tests with spreadsheets as people keep them.
+
+Hidden columns, the hidden rows of an .xls and struck-out rows were read. Ticks and fillers became groups. Two lists side by side were taken for one, and a second table's "Driver" for "Officer". Merged cells of an .ods were misread, and a renamed person got a second identity.
+
+**Fix.** `roster/looks.rs` reads what each format hides, merges and strikes out. What is hidden is passed over with a note. All else that can be meant in two ways is refused by its row and column. Reading ticks as seats would have been one more guess.
+
+**Cost.** No group on a roster can be called "X", "N" or "0".
+
+**What is left.** Nothing tells a wholly new name, with no address, from a new person. A note names those who are no longer listed. Words that are struck out within a cell, or by a conditional format, are not seen.
+
+**Tests.** `what_could_be_meant_in_two_ways_is_refused_by_its_cell`, `each_format_is_read_as_its_author_sees_it`, `seating::someone_who_is_renamed_gets_no_second_identity_unnoticed`.
