@@ -52,7 +52,8 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
     }
     let version = named.version(group);
-    let fate = api.node.read(move |node, _| Ok(node.fate(version))).await?;
+    let (fate, mut waiting) =
+        api.node.read(move |node, _| Ok((node.fate(version), node.waiting(group)))).await?;
     let mut current =
         Vec::from_iter(fate.as_ref().is_none_or(|it| !it.is_void()).then(|| named.clone()));
     for other in fate.into_iter().flat_map(|it| it.current).take(MAX_REPLACED - current.len()) {
@@ -61,7 +62,20 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
     current.sort_by_key(|it| (it.steady_unix_s, it.clock));
 
     let of = version.original;
-    let replaces = Vec::from_iter(current.iter().map(|it| it.id).filter(|&it| it != of));
+    let sealed = Vec::from_iter(current.iter().map(|it| it.id));
+    waiting.retain(|it| it.revision().is_some_and(|it| it.of == of));
+    for later in waiting {
+        let ends = |id| later.revision().is_some_and(|it| it.replaced().any(|it| it == id));
+        current.retain(|it| it.id != later.id && !ends(it.id));
+        current.push(later);
+    }
+    // One that waits may yet be discarded, so what it replaces is named too.
+    let mut replaces = Vec::new();
+    for id in current.iter().map(|it| it.id).chain(sealed) {
+        if id != of && replaces.len() < MAX_REPLACED && !replaces.contains(&id) {
+            replaces.push(id);
+        }
+    }
     let revise =
         |is_withdrawn| Extension::Revise(Revision { of, replaces: replaces.clone(), is_withdrawn });
     let says_something = |it: &&Message| it.revision().is_none_or(|it| !it.is_withdrawn);

@@ -159,11 +159,6 @@ impl Follower {
                 continue;
             } else {
                 match self.feed.recv().await {
-                    Ok(Feed::Event(it))
-                        if it.what.message().is_some_and(|it| it.is_bare_acknowledgement()) =>
-                    {
-                        continue;
-                    }
                     Ok(Feed::Event(event)) => event,
                     Ok(Feed::Interrupted) | Err(RecvError::Closed) => return None,
                     Err(RecvError::Lagged(_)) => {

@@ -86,8 +86,8 @@ async fn send_file(api: Api, Path(group): Path<GroupId>, body: Body) -> Reply<Ac
     let seal =
         move || Ok::<_, Problem>(sealer.seal(&name, &decode(&preview)?, &decode(&bytes)?)?);
     let file = api.aside(seal).await??;
-    messages::accept(api, group, move |node, now| {
-        node.send_file(now, file, content, &extensions, retry_key.as_deref())
+    messages::accept(api, (group, retry_key), move |node, now, key| {
+        node.send_file(now, file, content, &extensions, key)
     })
     .await
 }
@@ -107,6 +107,7 @@ async fn file_progress(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
 ) -> Reply<FileProgress> {
+    ensure_shown(&api, group, id).await?;
     Ok(Json(api.node.read(move |node, _| node.file(group, id)).await?))
 }
 
@@ -118,6 +119,7 @@ async fn fetch_file(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
 ) -> Reply<FileProgress> {
+    ensure_shown(&api, group, id).await?;
     Ok(Json(api.node.command(move |node, now| node.fetch_file(now, group, id)).await?))
 }
 
@@ -132,8 +134,17 @@ async fn file_bytes(
     Ok((INERT, read(&api, group, id).await?))
 }
 
+/// A file is hidden with its message, though the disk may have both for others.
+async fn ensure_shown(api: &Api, group: GroupId, id: MessageId) -> Result<(), Problem> {
+    if api.node.read(move |node, _| Ok(node.may_hide_file(group, id))).await? {
+        crate::logbook::entry(api, id).await?.ok_or(Error::UnknownFile)?;
+    }
+    Ok(())
+}
+
 /// All of a message's file, if it is whole.
 pub(crate) async fn read(api: &Api, group: GroupId, id: MessageId) -> Result<Vec<u8>, Problem> {
+    ensure_shown(api, group, id).await?;
     let mut bytes = Vec::new();
     loop {
         let offset = bytes.len() as u32;

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use crate::{
     Api, Json, Path, Problem, Reply, Routes, files, logbook,
     messages::{self, Accepted},
+    retry::{Derived, Earlier},
 };
 
 pub(super) fn routes() -> Routes {
@@ -38,6 +39,11 @@ async fn forward(
     Path((group, id)): Path<(GroupId, MessageId)>,
     Json(Forward { to, retry_key }): Json<Forward>,
 ) -> Reply<Accepted> {
+    let asked = Derived { to, key: retry_key.clone(), request: ("forward", group, id) };
+    let earlier = asked.clone().look_up(&api).await?;
+    if let Earlier::TheSame(id) = earlier {
+        return Ok(Json(Accepted { id }));
+    }
     let message = logbook::message(&api, group, id).await?;
     let mut file = message.attachment().map(|it| (id, it.clone()));
     // A correction leaves the file with its original.
@@ -52,7 +58,7 @@ async fn forward(
     let is_void = api.node.read(move |node, _| Ok(node.is_void(group, &copy))).await?;
     let Content { text, position, .. } = message.content;
     let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
-    if is_void {
+    if is_void && earlier == Earlier::Nothing {
         return refuse("that message has been corrected or withdrawn; forward its latest version");
     } else if message.after_removal {
         return refuse(
@@ -68,12 +74,13 @@ async fn forward(
         let sealer = api.node.inquire(move |node, _| node.sealer(to, key.as_deref())).await?;
         sealed = Some(api.aside(move || sealer.seal(&file.name, &file.preview, &bytes)).await??);
     }
-    messages::accept(api, to, move |node, now| {
-        let (mark, key) = (&[Extension::Forwarded(Forwarded {})], retry_key.as_deref());
+    messages::accept(api, (to, retry_key), move |node, now, key| {
+        let mark = &[Extension::Forwarded(Forwarded {})];
         match sealed {
             Some(file) => node.send_file(now, file, content, mark, key),
             None => node.send_with(now, to, content, mark, key),
         }
+        .inspect(|&id| asked.on_sent(node, id))
     })
     .await
 }

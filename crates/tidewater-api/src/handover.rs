@@ -12,7 +12,9 @@ use tidewater_core::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Api, Json, Path, Problem, Query, Reply, Routes, files, logbook, messages::Accepted,
+    Api, Json, Path, Problem, Query, Reply, Routes, files, logbook,
+    messages::Accepted,
+    retry::{Derived, Earlier},
     search::Search,
 };
 
@@ -102,6 +104,11 @@ async fn hand_over(
     Json(Sharing { to, since_unix_s, messages, retry_key }): Json<Sharing>,
 ) -> Reply<Accepted> {
     let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), BTreeSet::from_iter(messages));
+    let request = ("handover", to.clone(), since_unix_s, named.clone());
+    let asked = Derived { to: group, key: retry_key.clone(), request };
+    if let Earlier::TheSame(id) = asked.clone().look_up(&api).await? {
+        return Ok(Json(Accepted { id }));
+    }
     let key = retry_key.clone();
     let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
     let (found, _) = gather(&api, group, &to, since_unix_s, |id| named.contains(&id)).await?;
@@ -112,8 +119,9 @@ async fn hand_over(
     }
     let seal = move || sealer.seal_handover(&Quotes::from_iter(found), to, since_unix_s);
     let sealed = api.aside(seal).await??;
-    let id =
-        api.node.command(move |node, now| node.send_handover(now, sealed, retry_key.as_deref()));
+    let id = api.node.command(move |node, now| {
+        node.send_handover(now, sealed, retry_key.as_deref()).inspect(|&id| asked.on_sent(node, id))
+    });
     Ok(Json(Accepted { id: id.await? }))
 }
 

@@ -100,22 +100,23 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
             advice,
         ));
     }
-    accept(api, group, move |node, now| {
-        node.send_with(now, group, content, &extensions, retry_key.as_deref())
+    accept(api, (group, retry_key), move |node, now, key| {
+        node.send_with(now, group, content, &extensions, key)
     })
     .await
 }
 
+/// Sends to a group, under a retry key.
 pub(crate) async fn accept(
     api: Api,
-    group: GroupId,
-    send: impl FnOnce(&mut Node, Now) -> Result<MessageId, Error> + Send + 'static,
+    (group, key): (GroupId, Option<String>),
+    send: impl FnOnce(&mut Node, Now, Option<&str>) -> Result<MessageId, Error> + Send + 'static,
 ) -> Reply<Accepted> {
     let id = api.node.command(move |node, now| {
-        if people::is_deserted(node, now, group)? {
+        if !node.has_sent(group, key.as_deref()) && people::is_deserted(node, now, group)? {
             return Ok(None);
         }
-        send(node, now).map(Some)
+        send(node, now, key.as_deref()).map(Some)
     });
     Ok(Json(Accepted { id: id.await?.ok_or_else(people::deserted)? }))
 }
@@ -145,7 +146,10 @@ async fn unsent(api: Api, Path(group): Path<GroupId>) -> Reply<Vec<Message>> {
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = Accepted)))]
 async fn send_anew(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Accepted> {
-    accept(api, group, move |node, now| node.send_anew(now, group, id)).await
+    if let Some(id) = api.node.command(move |node, _| Ok(node.successor(group, id))).await? {
+        return Ok(Json(Accepted { id }));
+    }
+    accept(api, (group, None), move |node, now, _| node.send_anew(now, group, id)).await
 }
 
 /// Discards one of those.

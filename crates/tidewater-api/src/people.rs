@@ -208,8 +208,8 @@ async fn report_lost(
     Query(retry): Query<Retry>,
     Path(person): Path<PersonId>,
 ) -> Reply<Removals> {
-    api.node.read(move |node, _| Ok(node.card_of(person))).await?.ok_or_else(stranger)?;
     let removals = retry.once(&api, ("lost", person), move |node, now| {
+        node.card_of(person).ok_or(Error::UnknownPerson)?;
         let (mut updates, mut for_admins) = (Vec::new(), Vec::new());
         for group in groups::all(node, now)? {
             if group.standing == Standing::Out {
@@ -225,7 +225,8 @@ async fn report_lost(
         node.note_lost(person);
         Ok(Removals { updates, for_admins })
     });
-    Ok(Json(removals.await?))
+    let advise = |it: Problem| if it.error == "unknown_person" { stranger() } else { it };
+    removals.await.map(Json).map_err(|it| advise(it.into()))
 }
 
 /// Takes back this node's report, so that the device can be added again. It ends no revocation.

@@ -1,7 +1,7 @@
-//! The key that makes an update safe to repeat.
+//! The key that makes a request safe to repeat.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidewater_core::{Node, Now, api::Error};
+use tidewater_core::{GroupId, MessageId, Node, Now, api::Error};
 use utoipa::IntoParams;
 
 use super::Api;
@@ -28,5 +28,40 @@ impl Retry {
             node.once(self.retry_key.as_deref(), &request, |node| command(node, now))
         };
         api.node.command(once).await
+    }
+}
+
+/// A request from which the node makes a message, out of others that may change or go.
+#[derive(Clone)]
+pub(super) struct Derived<R> {
+    pub to: GroupId,
+    pub key: Option<String>,
+    pub request: R,
+}
+
+/// What its key has been used for.
+#[derive(PartialEq)]
+pub(super) enum Earlier {
+    Nothing,
+    TheSame(MessageId),
+    /// A message with no record of its request, as after a lost disk. Only making it again can tell.
+    Something,
+}
+
+impl<R: Clone + Serialize + Send + 'static> Derived<R> {
+    /// It comes before any check, and waits for the disk as the first try did.
+    pub(super) async fn look_up(self, api: &Api) -> Result<Earlier, CallError> {
+        let look = move |node: &mut Node, _| {
+            Ok(match node.made_from((self.to, self.key.as_deref()), &self.request) {
+                Some(id) => Earlier::TheSame(id),
+                None if node.has_sent(self.to, self.key.as_deref()) => Earlier::Something,
+                None => Earlier::Nothing,
+            })
+        };
+        api.node.command(look).await
+    }
+
+    pub(super) fn on_sent(&self, node: &mut Node, id: MessageId) {
+        node.note_made_from((self.to, self.key.as_deref()), &self.request, id);
     }
 }

@@ -126,7 +126,7 @@ impl Search {
             && let Some(mut slice) = self.slices.pop_back()
         {
             for event in self.read(slice).await?.iter().rev() {
-                seen.extend(event.what.message().map(|it| it.id));
+                seen.extend(event.what.message().filter(|it| !it.is_silent()).map(|it| it.id));
                 if seen.len() == count {
                     slice.after = event.cursor - 1;
                     break;

@@ -237,7 +237,7 @@ impl Driver {
                 &Datagram { peer: transmit.to, ttl: None, bytes: &transmit.bytes }.to_frame(),
             );
         }
-        while let Some(event) = self.node.poll_event() {
+        while let Some(event) = self.node.poll_client_event() {
             self.callers.tell(Feed::Event(Arc::new(event)));
         }
         Ok(self.check()?)

@@ -123,6 +123,9 @@ impl Clock {
                 None => Ok(self.now.date()),
             };
             self.exactly(day.map_err(|_| unreadable())?.to_datetime(time))
+        } else if text.contains(':') {
+            // The library would take it for hours, minutes and seconds ago.
+            Err(unreadable())
         } else {
             let ago = text.parse::<Span>().and_then(|it| self.now.checked_sub(it.abs()));
             ago.map_err(|_| unreadable())
@@ -186,7 +189,17 @@ mod tests {
 
     #[test]
     fn what_is_no_time_or_could_be_two_is_refused() {
-        let bad = ["noon", "12", "25:00", "2027-02-30", "8/1/2027", "06:00+02:00", "99999y"];
+        let bad = [
+            "noon",
+            "12",
+            "25:00",
+            "6:00:00",
+            "24:00:00",
+            "2027-02-30",
+            "8/1/2027",
+            "06:00+02:00",
+            "99999y",
+        ];
         for text in
             bad.into_iter().chain(["2027-11-05T06:00[Asia/Tokyo]", "9999-12-31T23:59:00", " "])
         {

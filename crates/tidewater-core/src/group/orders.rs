@@ -42,20 +42,19 @@ pub fn own_word(cx: &Context, common: &Common, order: MessageId) -> Option<Word>
     Row { group: common.id, order, by: cx.me }.word(&cx.records)
 }
 
-/// What a message says that answers this order.
-pub fn answer_to(
-    cx: &Context,
-    common: &Common,
-    order: MessageId,
-    text: String,
-) -> Result<Content, Error> {
-    let sender = common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)?;
-    Ok(Content { text, reply_to: Some(order), mentions: vec![sender], ..Content::default() })
+/// The sender of an order that asks the user, and still holds.
+pub fn asking(cx: &Context, common: &Common, order: MessageId) -> Result<PersonId, Error> {
+    common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)
+}
+
+/// What a message says that answers this sender's order.
+pub fn answer_to(order: MessageId, sender: PersonId, text: String) -> Content {
+    Content { text, reply_to: Some(order), mentions: vec![sender], ..Content::default() }
 }
 
 /// The user acknowledges an order, to its sender alone.
 pub fn acknowledge(cx: &mut Context, common: &mut Common, order: MessageId) -> Result<(), Error> {
-    let sender = common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)?;
+    let sender = asking(cx, common, order)?;
     if own_word(cx, common, order).is_none() {
         common.mail.roll_calls.debts.on_unsaid(&mut cx.records, sender, order);
     }
@@ -230,7 +229,8 @@ fn gainsaid_tap(cx: &Context, common: &Common, order: MessageId) -> Option<bool>
 fn insist(cx: &mut Context, common: &mut Common, of: MessageId, can: bool) {
     let word = date(cx, common, can);
     give(cx, common, (of, word), Told::TheSame);
-    if can && let Ok(content) = answer_to(cx, common, of, String::new()) {
+    if can && let Ok(sender) = asking(cx, common, of) {
+        let content = answer_to(of, sender, String::new());
         let answer = Extension::Answer(OrderAnswer { of, can });
         _ = post::accept(cx, common, (content, vec![answer.part()]), None);
     }

@@ -31,6 +31,11 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message) {
     message.unmarks().inspect(|&it| records.erase_all(&cleared_key(group, it)));
 }
 
+/// The user has deleted all that are on the map, with their group.
+pub fn forget_all(records: &mut Records, group: GroupId) {
+    records.erase_all(&all(group));
+}
+
 /// For how long a marker is kept, if it is on the map. The highest number means for good.
 pub fn life_s(records: &Records, group: GroupId, original: MessageId) -> Option<u32> {
     let place = records.scan(&all(group).and(original.0), 1).pop()?;

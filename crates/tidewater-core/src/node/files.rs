@@ -25,7 +25,9 @@ impl Node {
 
     /// What seals the file of a message that will be sent with this retry key.
     pub fn sealer(&mut self, group: GroupId, retry_key: Option<&str>) -> Result<Sealer, Error> {
-        self.listed(group)?;
+        if !self.has_sent(group, retry_key) {
+            self.listed(group)?;
+        }
         let tag = self.retry_tag(group, retry_key)?.unwrap_or_else(|| self.cx.rng.random());
         let own = self.cx.identity.derive_key("tidewater file keys");
         let secret = codec::hash("file secret", &(*own, group, tag)).into();
@@ -49,7 +51,7 @@ impl Node {
         let is_here = self.cx.vault.is_whole(label.id())
             || self.cx.vault.put(&mut self.cx.records, self.cx.now, &label, &blob);
         let extensions = [extensions, &[Extension::File(file)]].concat();
-        let sent = match is_here || is_named(self) {
+        let sent = match is_here || is_named(self) || self.has_sent(label.group, retry_key) {
             true => self.send_with(now, label.group, content, &extensions, retry_key),
             false => Err(Error::FilesFull),
         };
@@ -57,6 +59,15 @@ impl Node {
             self.cx.vault.erase(label.id(), permit);
         }
         sent
+    }
+
+    /// Whether a file may be of a message that this node [hides](Node::hides), since the user has once deleted its group.
+    pub fn may_hide_file(&self, group: GroupId, message: MessageId) -> bool {
+        let is_quoted = |it: &(_, _)| matches!(it.1, crate::messages::Origin::Quoted(_));
+        self.consent.given_up(group).is_some()
+            && self.listed(group).is_ok()
+            && Entry::of_message(&self.cx.records, group, message)
+                .is_none_or(|it| !it.messages.iter().any(is_quoted))
     }
 
     /// How much of a message's file is here.

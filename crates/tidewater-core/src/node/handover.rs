@@ -2,7 +2,9 @@
 
 use super::Node;
 use crate::{
-    api::{Brief, Content, Error, Event, Extension, FateState, Handover, Message, Quoted},
+    api::{
+        Brief, Content, Error, Event, Extension, FateState, Handover, MAX_REPLACED, Message, Quoted,
+    },
     files::SealedFile,
     ids::{GroupId, MessageId, PersonId},
     messages::{
@@ -15,13 +17,25 @@ use crate::{
 impl Node {
     /// A group's brief. A message with [`Extension::Pin`] changes it.
     pub fn brief(&self, group: GroupId) -> Result<Brief, Error> {
-        self.listed(group)?;
-        Ok(pins::brief(&self.cx.records, group))
+        let waiting = self.listed(group)?.waiting(&self.cx);
+        let mut brief = pins::brief(&self.cx.records, group);
+        // Each of the user's own that wait names those before it.
+        let own = waiting.iter().rev().filter(|it| it.pin().is_some());
+        brief.replaces.splice(..0, own.map(|it| it.id).take(MAX_REPLACED / 2));
+        brief.replaces.truncate(MAX_REPLACED);
+        Ok(brief)
     }
 
-    /// Whether a message has been corrected or withdrawn, or was the brief and is no longer.
+    /// Whether a message has been corrected or withdrawn, or was the brief and is no longer. The user's
+    /// own word on that counts while it waits.
     pub fn is_void(&self, group: GroupId, message: &Message) -> bool {
+        let is_own = message.sender == self.cx.me;
+        let ends = |it: &Message| {
+            is_own && it.revision().is_some_and(|it| it.replaced().any(|id| id == message.id))
+                || it.pin().is_some_and(|it| it.replaces.contains(&message.id))
+        };
         messages::is_void(&self.cx.records, group, message)
+            || (is_own || message.pin().is_some()) && self.waiting(group).iter().any(ends)
     }
 
     /// The messages of these events that may be shared with these people: those that have been sealed, are
@@ -51,7 +65,11 @@ impl Node {
         (handover, file): (Handover, SealedFile),
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
-        self.command(now, file.label.group, |group, cx| group.prepare_handover(cx, &handover.to))?;
+        if !self.has_sent(file.label.group, retry_key) {
+            self.command(now, file.label.group, |group, cx| {
+                group.prepare_handover(cx, &handover.to)
+            })?;
+        }
         self.send_file(now, file, Content::default(), &[Extension::Handover(handover)], retry_key)
     }
 

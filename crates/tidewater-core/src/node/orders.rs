@@ -2,9 +2,10 @@
 
 use super::Node;
 use crate::{
-    api::{Error, Extension, Fate, OrderAnswer, Version},
+    api::{Error, Extension, Fate, Message, OrderAnswer, Version},
+    group::orders,
     ids::{GroupId, MessageId},
-    messages::{answers, versions},
+    messages::{answers, roll_call, versions},
     time::Now,
 };
 
@@ -41,6 +42,11 @@ impl Node {
         versions::fate(&self.cx.records, version)
     }
 
+    /// The user's messages that have extensions and have yet to be sealed, oldest first.
+    pub fn waiting(&self, group: GroupId) -> Vec<Message> {
+        self.listed(group).map(|it| it.waiting(&self.cx)).unwrap_or_default()
+    }
+
     fn send_answer(
         &mut self,
         now: Now,
@@ -49,7 +55,13 @@ impl Node {
         text: String,
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
-        let content = self.listed(group)?.answer_to(&self.cx, answer.of, text)?;
+        let sender = match self.has_sent(group, retry_key) {
+            true => roll_call::subject(&self.cx.records, group, answer.of)
+                .and_then(|it| it.sender)
+                .ok_or(Error::BadRetryKey)?,
+            false => self.listed(group)?.asking(&self.cx, answer.of)?,
+        };
+        let content = orders::answer_to(answer.of, sender, text);
         self.send_with(now, group, content, &[Extension::Answer(answer)], retry_key)
     }
 }

@@ -31,17 +31,13 @@ impl Node {
             return self.successor(group, id).ok_or(Error::UnknownMessage);
         };
         let is_unsent = |it| unsent::find(records, group, unsent::tag(it)).is_some();
-        if draft.revision().is_some_and(|it| it.replaced().any(is_unsent)) {
+        if named_by(&mut draft.extensions).into_iter().any(|it| is_unsent(*it)) {
             return Err(Error::OriginalUnsent);
         }
         // It may answer or withdraw a draft that has a new ID by now.
         let follow = |id: &mut MessageId| *id = self.successor(group, *id).unwrap_or(*id);
         draft.content.reply_to.iter_mut().for_each(follow);
-        for extension in &mut draft.extensions {
-            if let Extension::Revise(it) = extension {
-                it.replaces.iter_mut().chain([&mut it.of]).for_each(follow);
-            }
-        }
+        named_by(&mut draft.extensions).into_iter().for_each(follow);
         let sent = self.send_tagged(now, group, draft.content, &draft.extensions, Some(tag))?;
         unsent::discard(&mut self.cx.records, group, tag);
         Ok(sent)
@@ -60,7 +56,7 @@ impl Node {
     }
 
     /// The ID of the message that a draft was sent anew as.
-    fn successor(&self, group: GroupId, id: MessageId) -> Option<MessageId> {
+    pub fn successor(&self, group: GroupId, id: MessageId) -> Option<MessageId> {
         let key = roll_call::retry_key(group, unsent::tag(id));
         codec::decode(&self.cx.records.get::<([u8; 16], Vec<u8>)>(&key)?.1)
     }
@@ -68,4 +64,18 @@ impl Node {
     fn draft(&self, (cursor, _): unsent::Row) -> Option<Message> {
         log::Reader::new(&self.cx.records).event(cursor)?.what.message().cloned()
     }
+}
+
+/// The messages that one with these extensions ends.
+fn named_by(extensions: &mut [Extension]) -> Vec<&mut MessageId> {
+    let mut named = Vec::new();
+    for extension in extensions {
+        match extension {
+            Extension::Revise(it) => named.extend(it.replaces.iter_mut().chain([&mut it.of])),
+            Extension::Pin(it) => named.extend(&mut it.replaces),
+            Extension::Unmark(it) => named.push(&mut it.of),
+            _ => {}
+        }
+    }
+    named
 }

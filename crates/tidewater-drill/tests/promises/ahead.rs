@@ -125,3 +125,23 @@ fn known_issue_the_mark_stays_on_a_message_whose_predecessor_is_lost_for_good() 
     assert_eq!(mesh.ahead(READER, group), ["second"]);
     assert_eq!(mesh.inbox(READER, group), ["second"], "nothing before it is left on any disk");
 }
+
+#[test]
+fn a_retry_of_a_message_that_has_come_back_ahead_leaves_its_clocks_as_they_were() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    let send = |mesh: &mut Script| {
+        let content = Content { text: "second".into(), ..Content::default() };
+        mesh.command(0, |node, now| node.send(now, group, content, Some("2")))
+    };
+    let id = send(&mut mesh);
+    mesh.run_for(secs(5));
+    mesh.partition([vec![0, 4, 5], vec![1, 2, READER]].map(NodeSet::from_iter));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(600), |mesh| !mesh.ahead(0, group).is_empty());
+    assert_eq!(send(&mut mesh), id);
+    mesh.run_for(secs(1));
+    let events = mesh.events(0, group);
+    let given = events.iter().filter_map(|it| it.message()).filter(|it| it.id == id);
+    let clocks = Vec::from_iter(given.map(|it| (it.steady_unix_s, it.clock)));
+    assert_eq!(clocks, [clocks[0]; 2]);
+}

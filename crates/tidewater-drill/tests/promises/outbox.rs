@@ -220,6 +220,21 @@ fn a_retry_sends_nothing_more_after_its_message_has_expired() {
     assert_eq!(send_once(&mut mesh, group, "two boats"), Err(Error::BadRetryKey));
 }
 
+#[test]
+fn a_retry_sends_nothing_more_after_its_group_was_erased_and_has_come_back() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.command(0, |node, now| node.set(now, group, Setting::Keep(Some(60))));
+    send_once(&mut mesh, group, "two boats").unwrap();
+    mesh.run_for(secs(300));
+    mesh.remove(0, group, 0);
+    mesh.run_for(secs(5));
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(600), |mesh| mesh.events(0, group) == [Happening::Deleted]);
+    mesh.add(1, group, 0);
+    mesh.converge(group, 0..3);
+    assert_eq!(send_once(&mut mesh, group, "two boats"), Err(Error::BadRetryKey));
+}
+
 fn starts_in_a_seat_that_it_does_not_know_of(is_restored: bool) -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 4);
     mesh.run_for(secs(1));

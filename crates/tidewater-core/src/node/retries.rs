@@ -1,0 +1,92 @@
+//! Retry keys. One is looked up before anything else is checked, since a refusal says that nothing was done.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::Node;
+use crate::{
+    api::{Error, MAX_RETRY_KEY_BYTES},
+    codec,
+    ids::{GroupId, MessageId},
+    messages::{roll_call, sealed::RetryTag},
+    records::{Key, Table},
+};
+
+/// The digest of a request, and its answer.
+type Row = ([u8; 16], Vec<u8>);
+
+impl Node {
+    /// Makes any command but a send safe to retry. A second call with the same `retry_key` returns what
+    /// the first did and changes nothing, or is refused if its `request` is another.
+    pub fn once<T: Serialize + DeserializeOwned>(
+        &mut self,
+        retry_key: Option<&str>,
+        request: &impl Serialize,
+        command: impl FnOnce(&mut Node) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let key = checked(retry_key)?.map(|key| Key::own(Table::Retry).and(key));
+        self.retried(key, request, command)
+    }
+
+    /// Whether a message has been sent with this key, on this disk or a lost one. A send with it then gives that
+    /// one's ID or is refused, and so needs no check of how things stand now.
+    pub fn has_sent(&self, group: GroupId, retry_key: Option<&str>) -> bool {
+        let tag = self.retry_tag(group, retry_key).ok().flatten();
+        tag.is_some_and(|it| roll_call::is_used(&self.cx.records, group, it))
+    }
+
+    /// The message that was made from this request, under this key. It may be past making again by now.
+    pub fn made_from(
+        &self,
+        (group, retry_key): (GroupId, Option<&str>),
+        request: &impl Serialize,
+    ) -> Option<MessageId> {
+        let key = roll_call::request_key(group, self.retry_tag(group, retry_key).ok()??);
+        answer(self.cx.records.get(&key)?, request)
+    }
+
+    /// Notes that one has been.
+    pub fn note_made_from(
+        &mut self,
+        (group, retry_key): (GroupId, Option<&str>),
+        request: &impl Serialize,
+        id: MessageId,
+    ) {
+        if let Ok(Some(tag)) = self.retry_tag(group, retry_key) {
+            self.cx.records.put(&roll_call::request_key(group, tag), &row(request, &id));
+        }
+    }
+
+    pub(super) fn retry_tag(
+        &self,
+        group: GroupId,
+        key: Option<&str>,
+    ) -> Result<Option<RetryTag>, Error> {
+        let secret = || self.cx.identity.derive_key("tidewater retry tags");
+        Ok(checked(key)?.map(|key| codec::hash("retry tag", &(*secret(), group, key))))
+    }
+
+    pub(super) fn retried<T: Serialize + DeserializeOwned>(
+        &mut self,
+        key: Option<Key>,
+        request: &impl Serialize,
+        command: impl FnOnce(&mut Node) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let Some(key) = key else { return command(self) };
+        match self.cx.records.get(&key) {
+            Some(first) => answer(first, request).ok_or(Error::BadRetryKey),
+            None => command(self).inspect(|it| self.cx.records.put(&key, &row(request, it))),
+        }
+    }
+}
+
+fn row(request: &impl Serialize, answer: &impl Serialize) -> Row {
+    (codec::hash("request", request), codec::encode(answer))
+}
+
+fn answer<T: DeserializeOwned>((digest, answer): Row, request: &impl Serialize) -> Option<T> {
+    codec::decode(&answer).filter(|_| digest == codec::hash("request", request))
+}
+
+fn checked(key: Option<&str>) -> Result<Option<&str>, Error> {
+    key.is_none_or(|it| it.len() <= MAX_RETRY_KEY_BYTES).then_some(key).ok_or(Error::BadRetryKey)
+}
