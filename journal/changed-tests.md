@@ -1106,3 +1106,7 @@ These are stricter, with the same seeds, workloads and limits.
 
 `files::sending::input_past_a_limit_is_refused_and_leaves_nothing`, `files::keeping::a_file_expires_with_its_message` and the last line of that test of the fortnight, looked for a blob in the instant in which it was freed, and so asserted
 [that it goes before the sync](bugs/bug-a-blob-was-unlinked-before-its-sync.md). They now look 1 s, 1 s and 5 s later, with the same assertions.
+
+## The case `clients/retry_after_wipe_reorders_the_app`
+
+It needs a message to come back `ahead` after a wipe. In 2 of 5 runs none did, one of them on 0.2.0, and it could not judge. It now wipes again until some do, up to eight times. What it demands is unchanged.

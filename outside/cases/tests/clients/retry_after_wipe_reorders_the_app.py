@@ -5,7 +5,7 @@ it."""
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, verdict
+from harness.case import CONTROL, need, say, unless, until, verdict
 from harness.node import Node
 
 air, faults = Air(0.002), []
@@ -17,10 +17,15 @@ for i in range(400):
         b.post(f"/v1/groups/{g}/refresh")
     time.sleep(0.03)
 need(lambda: set(ids) <= b.ids() and all(a.state(g, id) == "saved" for id in ids), 60)
-a.kill()
-a.wipe()
 air.delay_s = 0.1
-a.start()
+# Now and then all comes back in its turn, and there is nothing to repeat.
+for _ in range(8):
+    a.kill()
+    a.wipe()
+    a.start()
+    until(lambda: len(a.of("ahead")) > 1 or set(ids) <= a.ids("accepted"), 40)
+    if len(a.of("ahead")) > 1:
+        break
 need(lambda: len(a.of("ahead")) > 1, 40, "nothing came ahead")
 old = min(a.of("ahead"), key=lambda x: x["clock"])
 text = old["content"]["text"]
