@@ -20,4 +20,4 @@ If no box confirms it, such a message is kept that much longer. A wall clock tha
 
 ## Tests
 
-`ages::time_off_that_a_phone_counts_late_ages_only_what_was_there_before`.
+`ages::time_off_that_a_phone_counts_late_ages_only_what_was_there_before`, `web/tests/own-expiry.test.js`.

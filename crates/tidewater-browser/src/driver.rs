@@ -24,7 +24,8 @@ use wasm_bindgen::prelude::*;
 use crate::{
     browser::{self, random_bytes},
     clock::{self, Clock},
-    files,
+    files::{self, has_run},
+    tally,
 };
 
 /// The last of the quota is kept from messages, for the largest ledger and for the index.
@@ -59,6 +60,7 @@ pub fn with<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
 pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
     let secret = match files::kept::<[u8; 32]>("secret")? {
         Some(secret) => secret.into(),
+        None if files::has_store()? => bail!("this phone's identity can't be read"),
         None => {
             let secret = random_bytes();
             files::keep("secret", &secret[..]).map(|()| secret)?
@@ -99,11 +101,6 @@ pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
     DRIVER.set(Some(driver));
     browser::want_turn();
     Ok(opened)
-}
-
-/// Whether a store has ever been synced under this identity.
-fn has_run() -> Result<bool> {
-    Ok(files::kept("has run")?.unwrap_or(false))
 }
 
 fn open_node(identity: &Identity, store: &PlainStore, now: Now) -> Result<Node> {
@@ -262,6 +259,7 @@ impl Driver {
         if outcome.is_err() {
             return self.reopen();
         }
+        tally::note(&self.store);
         self.node.synced(self.clock.now(), mark);
         self.callers.note_durable(self.node.cursor(), clock::system_time());
         if was_stopped {

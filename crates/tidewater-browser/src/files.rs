@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `own.db` | The identity, its papers and a few settings. They outlast a damaged store. |
 //! | `rows.db` | The store. |
+//! | `tally.db` | [How often that has been synced](crate::tally). |
 //! | `conversations.db` | The index. |
 //! | `damaged-SECONDS.db` | Each store that was set aside. |
 
@@ -17,15 +18,17 @@ use tidewater_api::host::SetAside;
 use tidewater_store::plain::{self, PlainStore};
 use wasm_bindgen::prelude::*;
 
-use crate::{browser, clock};
+use crate::{browser, clock, tally};
 
 const STORE: &str = "rows.db";
 const ASIDE: (&str, &str) = ("damaged-", ".db");
+/// Under these is kept when the store last lost its latest writes, and all of them, with nothing to set aside.
+const LOSSES: [(&str, bool); 2] = [("rows.db-wal", true), (STORE, false)];
 /// A database's file, and its log.
 const ENDINGS: [&str; 2] = ["", "-wal"];
-/// Files can only be made ahead of time: four databases, their logs, and a journal while one is new.
+/// Files can only be made ahead of time: four databases, their logs, the tally, and a journal while one is new.
 /// Stores that were set aside before come on top.
-const MOST_FILES: usize = 10;
+const MOST_FILES: usize = 11;
 
 thread_local! {
     static POOL: OnceCell<OpfsSAHPoolUtil> = const { OnceCell::new() };
@@ -39,10 +42,12 @@ pub async fn take() -> Result<(), JsError> {
     let settings = OpfsSAHPoolCfgBuilder::new().directory("node").initial_capacity(MOST_FILES);
     let pool = install::<WasmOsCallback>(&settings.build(), true).await?;
     let set_aside = pool.names()?.iter().filter(|it| it.starts_with(ASIDE.0)).count();
-    pool.ensure_capacity(MOST_FILES + set_aside).await?;
+    // With a full quota the node must still show what it has.
+    pool.ensure_capacity(MOST_FILES + set_aside).await.ok();
     POOL.with(|it| drop(it.set(pool)));
     let own = connect("own.db")?;
     own.execute_batch("CREATE TABLE IF NOT EXISTS own (name TEXT PRIMARY KEY, value)")?;
+    empty_log(&own);
     OWN.with(|it| drop(it.set(own)));
     Ok(())
 }
@@ -74,18 +79,44 @@ pub fn kept<T: FromSql>(name: &str) -> rusqlite::Result<Option<T>> {
 
 /// Durably keeps something beside the store.
 pub fn keep(name: &str, value: impl ToSql) -> rusqlite::Result<()> {
-    own(|db| db.execute("REPLACE INTO own VALUES (?, ?)", (name, value)).map(drop))
+    own(|db| db.execute("REPLACE INTO own VALUES (?, ?)", (name, value)).map(|_| empty_log(db)))
+}
+
+/// One bad bit anywhere in a log hides all that follows it. If this fails, the next start tries again.
+fn empty_log(db: &Connection) {
+    db.query_one("PRAGMA wal_checkpoint(TRUNCATE)", [], |_| Ok(())).ok();
+}
+
+pub fn has_store() -> Result<bool> {
+    Ok(pool(|pool| pool.contains(STORE))?)
+}
+
+/// Whether a store has ever been synced under this identity.
+pub fn has_run() -> Result<bool> {
+    Ok(kept("has run")?.unwrap_or(false))
 }
 
 /// Opens the store, or an empty one if it is damaged.
 pub fn open_store(is_suspect: bool) -> Result<PlainStore> {
-    PlainStore::open_if_sound(|| Connection::open(STORE), is_suspect)?.map_or_else(start_over, Ok)
+    let Some(store) = PlainStore::open_if_sound(|| Connection::open(STORE), is_suspect)? else {
+        return start_over();
+    };
+    if tally::is_ahead_of(&store) {
+        keep(LOSSES[0].0, unix_s()?)?;
+        store.renew_mark()?;
+    } else if store.tally()?.1 == 0 && has_run()? {
+        keep(LOSSES[1].0, unix_s()?)?;
+    }
+    Ok(store)
+}
+
+fn unix_s() -> Result<i64> {
+    Ok(clock::system_time().duration_since(std::time::UNIX_EPOCH)?.as_secs().cast_signed())
 }
 
 /// Sets the store aside, which is closed, and opens an empty one.
 pub fn start_over() -> Result<PlainStore> {
-    let at = clock::system_time().duration_since(std::time::UNIX_EPOCH)?.as_secs();
-    let at = stores_set_aside().iter().map(|it| it.at_unix_s + 1).fold(at.cast_signed(), i64::max);
+    let at = stores_set_aside().iter().map(|it| it.at_unix_s + 1).fold(unix_s()?, i64::max);
     for end in ENDINGS {
         let (from, to) = (format!("{STORE}{end}"), format!("{}{at}{}{end}", ASIDE.0, ASIDE.1));
         pool(|pool| if pool.contains(&from)? { pool.rename(&from, &to) } else { Ok(()) })?;
@@ -98,5 +129,11 @@ pub fn stores_set_aside() -> Vec<SetAside> {
         let at_unix_s = name.strip_prefix(ASIDE.0)?.strip_suffix(ASIDE.1)?.parse().ok()?;
         Some(SetAside { folder: name, at_unix_s, is_only_journal: false })
     };
-    pool(|pool| pool.names()).into_iter().flatten().filter_map(aside).collect()
+    let losses = LOSSES.into_iter().filter_map(|(name, is_only_journal)| {
+        Some(SetAside { folder: name.into(), at_unix_s: kept(name).ok()??, is_only_journal })
+    });
+    let stores = pool(|pool| pool.names()).into_iter().flatten().filter_map(aside);
+    let mut all = Vec::from_iter(stores.chain(losses));
+    all.sort_by_key(|it| it.at_unix_s);
+    all
 }

@@ -51,7 +51,7 @@ impl PlainStore {
         prepare(&db)?;
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         db.set_prepared_statement_cache_capacity(32);
-        if !db.table_exists(None, "synced")? {
+        if !db.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
             db.execute_batch(&format!("BEGIN; {} {SCHEMA} COMMIT;", tables::SCHEMA))?;
         }
         let (open, recent, failure) = Default::default();
@@ -67,6 +67,7 @@ impl PlainStore {
     ) -> Result<Option<PlainStore>> {
         for is_suspect in [is_suspect, true] {
             let check = |store: PlainStore| {
+                check_schema(&store.lock().db)?;
                 store.mark_and_note()?;
                 if is_suspect { store.verify() } else { Ok(()) }.map(|()| store)
             };
@@ -81,6 +82,16 @@ impl PlainStore {
     /// What tells this database from one that is made in its place, and the note of the last sync.
     pub fn mark_and_note(&self) -> Result<([u8; 16], String)> {
         self.lock().db.query_one("SELECT mark, note FROM synced", [], |row| row.try_into())
+    }
+
+    /// Its mark, and how many syncs it has. Kept elsewhere, they show whether its log has lost its end.
+    pub fn tally(&self) -> Result<([u8; 16], i64)> {
+        self.lock().db.query_one("SELECT mark, count FROM synced", [], |row| row.try_into())
+    }
+
+    /// Gives it a new mark, so that the node knows it for an old one.
+    pub fn renew_mark(&self) -> Result<()> {
+        self.lock().db.execute_batch("UPDATE synced SET mark = randomblob(16)")
     }
 
     /// Makes all writes so far durable, and `note` with them. After a failure they are gone, so the
@@ -154,6 +165,19 @@ impl PlainStore {
 
 fn kept_digest(db: &Connection) -> Result<i64> {
     db.prepare_cached("SELECT digest FROM synced")?.query_one([], |row| row.get(0))
+}
+
+/// SQLite takes a name with a changed bit for another name.
+fn check_schema(db: &Connection) -> Result<()> {
+    let columns = |db: &Connection| -> Result<Vec<(String, String)>> {
+        let sql =
+            "SELECT t.name, c.name FROM sqlite_schema t, pragma_table_info(t.name) c ORDER BY 1, 2";
+        db.prepare(sql)?.query_map([], |row| row.try_into())?.collect()
+    };
+    let (found, new) = (columns(db)?, Connection::open_in_memory()?);
+    new.execute_batch(&format!("{} {SCHEMA}", tables::SCHEMA))?;
+    let is_whole = columns(&new)?.iter().all(|it| found.contains(it));
+    is_whole.then_some(()).ok_or_else(|| damage("it lacks a column"))
 }
 
 /// Whether an error is about what the database holds, and not about reaching it.
