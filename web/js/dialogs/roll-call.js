@@ -31,7 +31,7 @@ const Meter = ({ label, value, max }) => html`
 export function RollCall({ group, message: { id, content } }) {
   const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
   if (!roll) return null;
-  const { reached, missing, left_out, acknowledged, unable } = roll;
+  const { reached, missing, without_file, left_out, acknowledged, unable } = roll;
   const awaited = [...roll.awaited, ...(roll.gone ?? [])];
   const [asked, readers] = [
     acknowledged.length + unable.length + awaited.length,
@@ -54,9 +54,11 @@ export function RollCall({ group, message: { id, content } }) {
   const rest = reached.filter(
     (each) => !owes(each) && ![...acknowledged, ...unable].includes(each),
   );
+  const unheard = missing.filter((each) => !without_file.includes(each));
   const sections = [
     section(t.roll.unable, unable, "bad"),
-    section(t.roll.missing, missing, "bad"),
+    section(t.roll.missing, unheard, "bad"),
+    section(t.roll.withoutFile, without_file, "caution"),
     section(t.roll.awaited, reached.filter(owes), "caution"),
     section(t.roll.gone, awaited.filter(isGone), "bad"),
     section(t.roll.leftOut, left_out, "caution"),

@@ -25,6 +25,7 @@ function Mail() {
   const mail = useAnswer("/mail", `${useLooks()} ${state.revision}`);
   /** @type {object[]} */
   const waiting = (mail?.held_back ?? []).map(groupById).filter(Boolean);
+  const leftOut = mail?.files_left_out.length ?? 0;
   const warn = (/** @type {object} */ group) =>
     html`<p class="problem">${t.mail.heldBack(isolated(faceOf(group).name))}</p>`;
   return html`
@@ -32,6 +33,7 @@ function Mail() {
       <p>${t.mail.note}</p>
       ${waiting.map(warn)}
       <${ByFile} />
+      ${leftOut > 0 && html`<p class="problem">${t.mail.filesLeftOut(leftOut)}</p>`}
       <${Carriers} carriers=${mail?.carriers ?? []} />
       <${Carrying} bag=${mail?.bag} />
     <//>

@@ -56,6 +56,7 @@ function outcome(loaded) {
     !isRead && !loaded.nothing_new && loaded.not_for_you && words.notForYou,
     loaded.carried && words.carried,
     loaded.incomplete && words.incomplete,
+    loaded.files_left_out && words.filesLeftOut(loaded.files_left_out),
     isDamaged && words.damaged,
     isRead && words.answer,
   ].filter((sentence) => typeof sentence === "string");

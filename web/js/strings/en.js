@@ -297,6 +297,7 @@ export default {
   reached: (n, of) => `Reached ${number(n)} of ${number(of)}`,
   asking: "The others are being asked while this is open.",
   roll: {
+    withoutFile: "Has the message, and may not have its file",
     missing: "May not have it",
     awaited: "Has it, no acknowledgement yet",
     acknowledged: "Acknowledged",
@@ -994,6 +995,8 @@ export default {
     note: "Mail reaches people to whom there is no link. Whoever carries it can't read it.",
     heldBack: (group) =>
       `${group} is waiting, so not all of it goes in the mail. Open it to see why.`,
+    filesLeftOut: (count) =>
+      `Files that are too large for the mail, and stay behind until there is a link: ${count}.`,
     byFile: "By a file",
     write: "Write a file",
     load: "Load a file",
@@ -1005,6 +1008,8 @@ export default {
       nothingNew: "There is nothing new in this file.",
       notForYou: "This mail is not for you.",
       carried: "This device now carries it for those whom it is for.",
+      filesLeftOut: (count) =>
+        `Files that did not come with their messages: ${count}. One over 262 KB needs a link.`,
       incomplete: "Some of it could not be taken: storage is short, or earlier mail is missing.",
       damaged: "Some of this file is damaged. Copy it again, or have it written anew.",
       answer:

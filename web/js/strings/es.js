@@ -299,6 +299,7 @@ export default {
   reached: (n, of) => `Ha llegado a ${number(n)} de ${number(of)}`,
   asking: "Se pregunta a los demás mientras esto esté abierto.",
   roll: {
+    withoutFile: "Tiene el mensaje, pero quizá no su archivo",
     missing: "Puede que no lo tenga",
     awaited: "Lo tiene, aún sin enterado",
     acknowledged: "Ha dado el enterado",
@@ -1011,6 +1012,8 @@ export default {
     note: "El correo llega a las personas con las que no hay enlace. Quien lo lleva no puede leerlo.",
     heldBack: (group) =>
       `${group} está en espera, así que no todo va en el correo. Ábrelo para ver por qué.`,
+    filesLeftOut: (count) =>
+      `Archivos demasiado grandes para el correo, que esperan a que haya conexión: ${count}.`,
     byFile: "En un archivo",
     write: "Crear un archivo",
     load: "Cargar un archivo",
@@ -1022,6 +1025,8 @@ export default {
       nothingNew: "No hay nada nuevo en este archivo.",
       notForYou: "Este correo no es para ti.",
       carried: "Este dispositivo lo lleva ahora para sus destinatarios.",
+      filesLeftOut: (count) =>
+        `Archivos que no llegaron con su mensaje: ${count}. Los de más de 262 KB necesitan conexión.`,
       incomplete: "Una parte no se pudo cargar: queda poco espacio, o falta correo anterior.",
       damaged:
         "Una parte de este archivo está dañada. Cópialo otra vez, o pide que lo creen de nuevo.",

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{GroupId, PersonId};
+use crate::ids::{GroupId, MessageId, PersonId};
 
 /// This node's part in the mail.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,19 @@ pub struct Mail {
     /// The groups that hold something back until the user has answered them: messages that are not
     /// sealed yet, or after a lost disk, everything.
     pub held_back: Vec<GroupId>,
+    /// The messages whose files were too large for the mail that each group last wrote in this run.
+    #[serde(default)]
+    pub files_left_out: Vec<FileLeftOut>,
+}
+
+/// A message that has gone by mail without its file, which needs a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+pub struct FileLeftOut {
+    /// Its group.
+    pub group: GroupId,
+    /// Its ID.
+    pub message: MessageId,
 }
 
 /// What a node carries.
@@ -84,6 +97,9 @@ pub struct Loaded {
     pub carried: u64,
     /// The new messages.
     pub messages: u64,
+    /// How many of their files have not come with them.
+    #[serde(default)]
+    pub files_left_out: u64,
     /// The new joins, removals and other updates.
     pub updates: u64,
     /// Whether the file's end is missing.

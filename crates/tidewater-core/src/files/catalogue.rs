@@ -7,7 +7,7 @@ use super::Label;
 use crate::{
     api::{Extension, File},
     epochs::keyring,
-    ids::{FileId, GroupId, MessageId},
+    ids::{FileId, GroupId, MessageId, PersonId},
     messages::{Attached, Origin, archive, log},
     records::{Key, Records, Table},
     tuning,
@@ -125,6 +125,18 @@ impl Entry {
 /// The file that a message names.
 pub fn file_of(records: &Records, group: GroupId, message: MessageId) -> Option<FileId> {
     records.get(&message_key(group, message))
+}
+
+/// That file's row, and what the message says of it.
+pub fn named_by(records: &Records, group: GroupId, message: MessageId) -> Option<(Entry, File)> {
+    let entry = Entry::of_message(records, group, message)?;
+    let file = entry.file(records, message)?;
+    Some((entry, file))
+}
+
+/// Where it is noted that a reader has the file of this node's message. It is erased with the message's own row.
+pub fn holder_key(group: GroupId, message: MessageId, reader: PersonId) -> Key {
+    message_key(group, message).and("at").and(reader.0)
 }
 
 /// The label of a file of any group.

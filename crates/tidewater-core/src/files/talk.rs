@@ -25,6 +25,10 @@ pub enum FileTalk {
     Keep(u64),
     /// The answer, under that number. `Filed` may follow another.
     Holding(u64, Holding),
+    /// "Have you all of this file of mine?" Nobody fetches it for that.
+    IsItThere,
+    /// The answer, if so.
+    ItIsHere,
 }
 
 /// Why a piece has not come.
@@ -68,6 +72,8 @@ impl FileTalk {
             FileTalk::Excuse(..) => "excuse",
             FileTalk::Keep(_) => "keep",
             FileTalk::Holding(..) => "holding",
+            FileTalk::IsItThere => "is it there",
+            FileTalk::ItIsHere => "it is here",
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Vault {
     taken: BTreeMap<Option<PersonId>, u64>,
     /// The last file for which there was no room.
     refused: Option<Label>,
+    /// The same of those that the user has asked for, or tried to send.
+    awaited: Option<Label>,
     tidy_at: Option<Instant>,
     /// How many pieces have been given out in this [silence](Records::silence).
     given: (Option<SyncMark>, Piece),
@@ -85,6 +87,7 @@ impl Vault {
             opened_at: now,
             taken,
             refused,
+            awaited: None,
             tidy_at,
             given,
         };
@@ -171,7 +174,9 @@ impl Vault {
 
     /// Writes a whole blob of this node's making, if there is room. The next sync has it.
     pub fn put(&mut self, records: &mut Records, now: Instant, label: &Label, blob: &[u8]) -> bool {
-        let is_written = self.write(records, now, label, 0..label.pieces(), blob);
+        self.adopt(now, label);
+        let is_written = self.insist_on_room(records, now, label)
+            && self.write(records, now, label, 0..label.pieces(), blob);
         self.is_filed(records, label.id());
         is_written
     }
@@ -292,6 +297,20 @@ impl Vault {
         fits
     }
 
+    /// The same for a file that the user waits for. Even those that this node is a keeper of give way to that.
+    pub fn insist_on_room(&mut self, records: &Records, now: Instant, label: &Label) -> bool {
+        let fits = self.ask_for_room(records, now, label);
+        if !fits && self.refused == Some(*label) && self.awaited.replace(*label).is_none() {
+            self.blobs.values_mut().for_each(|it| it.offered_at = None);
+        }
+        fits
+    }
+
+    /// Whether there is such a file.
+    pub fn is_room_awaited(&self) -> bool {
+        self.awaited.is_some()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.tidy_at
     }
@@ -300,13 +319,14 @@ impl Vault {
     pub fn tidy(&mut self, records: &Records, now: Instant) -> Option<Label> {
         self.tidy_at.take_if(|at| *at <= now)?;
         self.refused = self.refused.filter(|it| !self.fits(records, it));
+        self.awaited = self.awaited.filter(|it| !self.fits(records, it));
         let is_tight = |payer: Option<PersonId>| {
             let is_in_the_way = |it: Label| match self.taken_by(Some(it.sender)) + price(&it) {
                 bytes if bytes > self.limit(Some(it.sender)) => payer == Some(it.sender),
                 _ => payer.is_none(),
             };
             self.taken_by(payer) > self.limit(payer) / 8 * tuning::EIGHTHS_BEFORE_EVICTION
-                || self.refused.is_some_and(is_in_the_way)
+                || [self.refused, self.awaited].into_iter().flatten().any(is_in_the_way)
         };
         let is_all_tight = is_tight(None);
         let is_idle = |since: Instant, is_tight: bool| {

@@ -65,9 +65,26 @@ pub fn fate(records: &Records, this: Version) -> Option<Fate> {
     Some(Fate { state, current: others.iter().map(|it| it.id).collect() })
 }
 
+/// The message of which this one is a later version.
+pub fn original(records: &Records, group: GroupId, id: MessageId) -> Option<MessageId> {
+    records.get(&original_key(group, id))
+}
+
+/// Whether a message is this sender's correction of another, and still holds.
+pub fn is_correction_by(
+    records: &Records,
+    group: GroupId,
+    sender: PersonId,
+    id: MessageId,
+) -> bool {
+    let row =
+        |original| records.get::<Current>(&current_key(Version { group, sender, original, id }));
+    original(records, group, id).and_then(row).is_some_and(|it| !it.is_withdrawn)
+}
+
 /// Whether a message no longer holds.
 pub fn is_void(records: &Records, group: GroupId, sender: PersonId, id: MessageId) -> bool {
-    let original = records.get(&original_key(group, id)).unwrap_or(id);
+    let original = original(records, group, id).unwrap_or(id);
     fate(records, Version { group, sender, original, id }).is_some_and(|it| it.is_void())
 }
 

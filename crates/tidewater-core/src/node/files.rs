@@ -101,8 +101,9 @@ impl Node {
     /// Makes room, if that is due.
     pub(super) fn tidy_files(&mut self) {
         if let Some(label) = self.cx.vault.tidy(&self.cx.records, self.cx.now) {
-            self.groups
-                .with(&mut self.cx, label.group, |it, cx| it.files.evict(cx.now, label.id()));
+            self.groups.with(&mut self.cx, label.group, |it, cx| {
+                it.files.evict(cx.now, label.id(), cx.vault.is_room_awaited())
+            });
         }
     }
 }

@@ -46,7 +46,9 @@ impl Safe {
         let is_full = |it: &Safe| {
             it.owners.len() >= tuning::MOST_KEEPSAKES && !it.owners.contains_key(&owner)
         };
-        let most_bytes = tuning::MOST_KEEPSAKE_BYTES + crate::identity::SEAL_BYTES;
+        // Each copy also names its trustee.
+        let most_bytes =
+            tuning::MOST_KEEPSAKE_BYTES + size_of::<PersonId>() + crate::identity::SEAL_BYTES;
         if copy.len() > most_bytes
             || records.spare_bytes() == 0
             || records.is_backed_up()

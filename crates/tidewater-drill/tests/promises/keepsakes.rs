@@ -191,3 +191,28 @@ fn a_node_keeps_no_copies_for_strangers_and_only_so_many_for_colleagues() {
     }
     assert_eq!(counts, [0, 64]);
 }
+
+#[test]
+fn a_keepsake_that_has_had_to_be_abridged_still_comes_back() {
+    let (mut mesh, _) = accepted(1, 5);
+    for count in 0..600u32 {
+        let pest = tidewater_core::PersonId(codec::hash("pest", &count));
+        mesh.call(1, |node, now| node.set_blocked(now, pest, true));
+    }
+    mesh.run_for(secs(120));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.wait_for(secs(120), |mesh| blocks(mesh) > 300);
+}
+
+#[test]
+fn a_wiped_node_gets_back_more_groups_than_may_be_requests_at_once() {
+    let mut mesh = Script::start(2);
+    for _ in 0..230 {
+        let group = mesh.create_group(0..2);
+        mesh.command(1, |node, now| node.accept(now, group));
+    }
+    mesh.run_for(secs(3600));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.node(1).unwrap().0.groups().len(), 230);
+}

@@ -166,6 +166,12 @@ fn describe_loaded(it: &Loaded) -> String {
     let mut lines =
         Vec::from_iter(counted.map(|(count, what)| format!("{count} bundle(s): {what}.")));
     lines.extend(lines.is_empty().then(|| "This file has no mail in it.".to_owned()));
+    if it.files_left_out > 0 {
+        lines.push(format!(
+            "{} file(s) did not come with their messages. A small one may come with later mail; one over 262 KB needs a link.",
+            it.files_left_out
+        ));
+    }
     lines.extend(it.is_cut_short.then(|| "The end of the file is missing.".to_owned()));
     if it.taken + it.incomplete > 0 {
         lines.push(
@@ -206,6 +212,12 @@ fn describe_carrier(it: &Carrier) -> String {
 }
 
 fn note_held_back(mail: &Mail, client: &Client, out: Output) -> Result<()> {
+    if !mail.files_left_out.is_empty() {
+        out.note(&format!(
+            "{} file(s) are over 262 KB and stay behind: only their messages go by mail. They need a link.",
+            mail.files_left_out.len()
+        ));
+    }
     let groups = if mail.held_back.is_empty() { Vec::new() } else { lookup::groups(client)? };
     for group in groups.iter().filter(|it| mail.held_back.contains(&it.id)) {
         let (name, id) = (isolated(&one_line(&group.name)), short(group.id));

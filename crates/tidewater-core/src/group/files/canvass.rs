@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
-use super::{claims::Claims, handovers, ranks, rest::Rest, serving::say};
+use super::{audits, claims::Claims, handovers, ranks, rest::Rest, serving::say};
 use crate::{
     context::Context,
     copies::{self, Stake},
@@ -29,6 +29,8 @@ pub enum Aim {
     Audit,
     /// The same, and if all three rank before this node and have filed it, this copy goes.
     Evict,
+    /// The user waits for room. This copy goes if any three have filed it.
+    Yield,
     /// The group is deleted. This copy goes once three members have filed it, or nobody needs it.
     Leave,
 }
@@ -37,8 +39,6 @@ pub enum Aim {
 pub struct Canvasses {
     all: BTreeMap<(Aim, FileId), Canvass>,
     due_at: Option<Instant>,
-    /// When the first began. Whoever has not been heard since the start is missing from then.
-    since: Option<Instant>,
     /// The files of a deleted group that the rule has let go in this run.
     released: BTreeSet<FileId>,
 }
@@ -96,7 +96,6 @@ impl Canvasses {
     }
 
     pub fn begin(&mut self, now: Instant, id: FileId, aim: Aim) {
-        self.since.get_or_insert(now);
         self.all.entry((aim, id)).or_insert_with(|| {
             self.due_at = Some(now);
             Canvass::default()
@@ -117,10 +116,11 @@ impl Canvasses {
         nonce: u64,
         word: Holding,
     ) {
-        for aim in [Aim::Save, Aim::Audit, Aim::Evict, Aim::Leave] {
+        for aim in [Aim::Save, Aim::Audit, Aim::Evict, Aim::Yield, Aim::Leave] {
             let Some(canvass) = self.all.get_mut(&(aim, id)) else { continue };
             let question = canvass.questions.get_mut(&peer).filter(|it| it.nonce == nonce);
             let Some(question) = question else { continue };
+            audits::on_answer(&mut cx.records, common.id, peer);
             let has_gained = question.take(cx.now, word);
             if !canvass.is_resting || has_gained {
                 (canvass.due_at, self.due_at) = (cx.now, Some(cx.now));
@@ -153,14 +153,15 @@ impl Canvasses {
     /// This node has said that it keeps a file. Whoever heard that may erase theirs, so what they said before is void.
     pub fn on_promise(&mut self, id: FileId) {
         self.all.entry((Aim::Evict, id)).and_modify(|it| it.questions.clear());
+        // Nothing ranks two who yield at once, so they would void each other without end.
+        self.all.remove(&(Aim::Yield, id));
         self.all.remove(&(Aim::Leave, id));
     }
 
     pub fn poll(&mut self, cx: &mut Context, common: &Common) {
         if self.due_at.is_some_and(|at| at <= cx.now) {
-            let since = self.since.unwrap_or(cx.now);
             let is_over = |&subject: &_, it: &mut Canvass| {
-                it.due_at <= cx.now && it.poll(cx, common, subject, since).is_none()
+                it.due_at <= cx.now && it.poll(cx, common, subject).is_none()
             };
             for ((aim, id), canvass) in Vec::from_iter(self.all.extract_if(.., is_over)) {
                 self.released.extend(canvass.has_released.then_some(id));
@@ -176,13 +177,7 @@ impl Canvasses {
 
 impl Canvass {
     /// Takes the next step. None once it is over.
-    fn poll(
-        &mut self,
-        cx: &mut Context,
-        common: &Common,
-        (aim, id): (Aim, FileId),
-        since: Instant,
-    ) -> Option<()> {
+    fn poll(&mut self, cx: &mut Context, common: &Common, (aim, id): (Aim, FileId)) -> Option<()> {
         let entry = Entry::load(&cx.records, common.id, id)?;
         let is_unsaved = || entry.messages.iter().any(|it| common.mail.outbox.seeks_holders(it.0));
         (aim != Aim::Save || is_unsaved()).then_some(())?;
@@ -194,7 +189,7 @@ impl Canvass {
         let readers = self.order(cx, common, &entry, (aim, claims.as_ref()));
         let wanted = match aim {
             Aim::Save => readers.len().min(tuning::KEEPERS - 1),
-            Aim::Audit | Aim::Evict | Aim::Leave => tuning::KEEPERS,
+            Aim::Audit | Aim::Evict | Aim::Yield | Aim::Leave => tuning::KEEPERS,
         };
         let (mut seats, mut is_keeper) = (Vec::new(), false);
         self.due_at = cx.now + tuning::FILE_REPEAT / 4;
@@ -206,9 +201,9 @@ impl Canvass {
                 continue;
             }
             let standing = self.ask(cx, &entry, peer);
-            let missed_for = cx.now - cx.view().heard_at(peer).unwrap_or(since);
-            let is_excused = aim == Aim::Audit && missed_for < tuning::KEEPER_PATIENCE;
-            if standing <= Standing::Awaited || standing == Standing::Silent && is_excused {
+            let is_excused = (aim, standing) == (Aim::Audit, Standing::Silent)
+                && audits::silence(cx, common.id, peer) < tuning::KEEPER_PATIENCE;
+            if standing <= Standing::Awaited || is_excused {
                 seats.push(standing);
             }
         }
@@ -217,7 +212,7 @@ impl Canvass {
         match aim {
             _ if is_open => return Some(()),
             Aim::Audit => cx.vault.set_keeper(id, is_keeper),
-            Aim::Evict => {
+            Aim::Evict | Aim::Yield => {
                 let keepers = seats.iter().filter(|&&it| it == Standing::Filed);
                 // This node's own user may want it again.
                 let stakes = keepers.map(|_| Stake::Keeps).chain([Stake::MayRead]);

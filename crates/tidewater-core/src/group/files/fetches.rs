@@ -6,7 +6,11 @@ use super::{ranks, rest::Rest, search::Search, serving};
 use crate::{
     api::FileState,
     context::Context,
-    files::{Excuse, FileTalk, Label, Piece, catalogue::Entry, vault},
+    files::{
+        Excuse, FileTalk, Label, Piece,
+        catalogue::Entry,
+        vault::{self, Vault},
+    },
     group::common::Common,
     ids::{FileId, PersonId},
     seam::{Output, Reach, View},
@@ -30,6 +34,9 @@ pub enum Reason {
 pub struct Fetches {
     all: BTreeMap<FileId, Fetch>,
     due_at: Option<Instant>,
+    /// By sender, a file for which there was no room here or on the disk. And when to see if there is.
+    turned_away: BTreeMap<PersonId, Label>,
+    look_at: Option<Instant>,
 }
 
 struct Fetch {
@@ -46,7 +53,35 @@ struct Fetch {
 
 impl Fetches {
     pub fn deadline(&self) -> Option<Instant> {
-        self.due_at
+        earliest([self.due_at, self.look_at])
+    }
+
+    /// Whether a review would now find room for files that were turned away.
+    pub fn has_room_again(&mut self, cx: &Context) -> bool {
+        if self.look_at.take_if(|at| *at <= cx.now).is_none() {
+            return false;
+        }
+        let mut waiting = std::mem::take(&mut self.turned_away);
+        let count = waiting.len();
+        waiting.retain(|_, it| {
+            self.is_crowded(it, Reason::Small, tuning::MOST_FETCHES / 2)
+                || !cx.vault.fits(&cx.records, it)
+        });
+        waiting.into_values().for_each(|it| self.turn_away(cx.now, it));
+        self.turned_away.len() < count
+    }
+
+    fn turn_away(&mut self, now: Instant, label: Label) {
+        if self.turned_away.len() < tuning::MOST_FETCHES {
+            self.turned_away.insert(label.sender, label);
+        }
+        self.look_at.get_or_insert(now + tuning::FILE_REPEAT);
+    }
+
+    fn is_crowded(&self, label: &Label, reason: Reason, most: usize) -> bool {
+        let rivals = || self.all.values().filter(|it| it.reason >= reason);
+        rivals().count() >= most
+            || rivals().filter(|it| it.label.sender == label.sender).count() >= most / 4
     }
 
     /// That of a file which is not whole.
@@ -66,13 +101,11 @@ impl Fetches {
         reason: Reason,
         tip: Option<PersonId>,
     ) -> bool {
-        let rivals = || self.all.values().filter(|it| it.reason >= reason);
-        let is_crowded = || {
-            rivals().count() >= tuning::MOST_FETCHES
-                || rivals().filter(|it| it.label.sender == label.sender).count()
-                    >= tuning::MOST_FETCHES / 4
-        };
-        if !self.all.contains_key(&label.id()) && reason != Reason::User && is_crowded() {
+        if !self.all.contains_key(&label.id())
+            && reason != Reason::User
+            && self.is_crowded(&label, reason, tuning::MOST_FETCHES)
+        {
+            self.turn_away(now, label);
             return false;
         }
         let (search, rest, waiters) = Default::default();
@@ -183,7 +216,12 @@ impl Fetches {
             }
         }
         for id in &ended {
-            self.all.remove(id);
+            // One that is over the cap stays away, or it would only push another out.
+            let is_for_later =
+                |it: &Label| !cx.vault.fits(&cx.records, it) && cx.vault.fits_easily(it);
+            if let Some(label) = self.all.remove(id).map(|it| it.label).filter(is_for_later) {
+                self.turn_away(cx.now, label);
+            }
             if let Some(entry) = Entry::load(&cx.records, common.id, *id).filter(|it| it.is_wanted)
             {
                 Entry { is_wanted: false, ..entry }.save(&mut cx.records);
@@ -210,7 +248,9 @@ impl Fetch {
             return Some(cx.now + tuning::FILE_PAUSE);
         }
         (!cx.vault.is_whole(id)).then_some(())?;
-        if !cx.vault.ask_for_room(&cx.records, cx.now, &label) {
+        let ask =
+            if self.reason == Reason::User { Vault::insist_on_room } else { Vault::ask_for_room };
+        if !ask(&mut cx.vault, &cx.records, cx.now, &label) {
             self.give_up(cx, Excuse::Lacking);
             self.rest.hurry();
             return (self.reason >= Reason::Keeping).then_some(self.rest.until);

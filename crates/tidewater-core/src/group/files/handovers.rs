@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::ranks;
 use crate::{
-    api::{Extension, Handover, MAX_QUOTES, Message},
+    api::{Extension, Handover, MAX_QUOTES, Message, Part, Revision},
     context::Context,
     epochs::{keyring, roster::Roster},
     files::catalogue::{self, Entry},
@@ -21,6 +21,7 @@ use crate::{
 
 /// Whom one handover is for, and who was told of it.
 pub struct Handed {
+    pub place: Place,
     pub to: Vec<PersonId>,
     pub roster: Roster,
 }
@@ -46,7 +47,7 @@ pub fn of(cx: &Context, entry: &Entry) -> Vec<Handed> {
     }
     let handed = |place: Place| {
         let roster = keyring::load(records, group, place.0)?.0.roster.clone();
-        Some(Handed { to: at(records, group, place)?.to, roster })
+        Some(Handed { place, to: at(records, group, place)?.to, roster })
     };
     places.into_iter().filter_map(handed).collect()
 }
@@ -89,6 +90,23 @@ impl Given {
         self.opened.extend(cx.vault.is_whole(id).then_some(id));
         Some(cx.now + tuning::FILE_PAUSE)
     }
+}
+
+/// The parts of one of this node's messages. A handover quotes only the latest version, so a correction
+/// names its original's file again, over its own signature.
+pub fn with_original_file(cx: &Context, group: GroupId, mut parts: Vec<Part>) -> Vec<Part> {
+    let read = Extension::read_all(&parts);
+    if let Some(revision) = Revision::among(&read).filter(|it| !it.is_withdrawn)
+        && let Some((entry, file)) = catalogue::named_by(&cx.records, group, revision.of)
+        && entry.label.sender == cx.me
+        && Extension::file(&read).is_none()
+    {
+        parts.push(Extension::OriginalFile(file).part());
+        if Part::check_all(&parts).is_err() {
+            parts.pop();
+        }
+    }
+    parts
 }
 
 /// Whether any handover that has been shown is for this node.

@@ -6,6 +6,8 @@
 //! | [`fetches`] | Which files to fetch now. A [`search`] gets one, from one source after another |
 //! | [`serving`] | Answers for pieces, and says who holds what |
 //! | [`canvass`] | Finds holders: for *saved*, for an audit, and before a copy is erased |
+//! | [`audits`] | What those go by, across restarts |
+//! | [`reach`] | Which readers have a file, for its roll call |
 //! | [`claims`] | Who has a stake in a file of a deleted group |
 //! | [`handovers`] | The files that handovers quote |
 //! | [`review`] | Goes through all files, since no duty is stored |
@@ -13,11 +15,13 @@
 //! It uses the network only through the seam. In a group without files it says nothing, draws no
 //! randomness and has no deadline.
 
+pub(crate) mod audits;
 mod canvass;
 mod claims;
 mod fetches;
 pub(super) mod handovers;
 pub(super) mod ranks;
+pub(super) mod reach;
 mod rest;
 mod review;
 mod search;
@@ -38,6 +42,7 @@ use crate::{
         catalogue::{self, Entry},
     },
     ids::{FileId, GroupId, MessageId, PersonId},
+    messages::versions,
     time::{Instant, earliest},
     tuning,
 };
@@ -56,7 +61,7 @@ pub struct Files {
 impl Files {
     pub fn load(cx: &Context, group: GroupId) -> Files {
         let any = Entry::page(&cx.records, group, None, 1).pop();
-        Files { review: any.map(|_| Review::new(cx.now)), ..Files::default() }
+        Files { review: any.map(|_| Review::load(cx, group)), ..Files::default() }
     }
 
     /// Acts on what has happened, and says when that is next needed.
@@ -65,7 +70,7 @@ impl Files {
         for attached in std::mem::take(&mut common.mail.attached) {
             let entry = Entry::note(&mut cx.records, common.id, &attached);
             cx.vault.adopt(cx.now, &entry.label);
-            review.get_or_insert_with(|| Review::new(cx.now));
+            review.get_or_insert_with(|| Review::load(cx, common.id));
             let is_given = given.note(cx, &entry);
             review::fetch_if_due(cx, common, fetches, &entry, (true, is_given));
         }
@@ -107,6 +112,8 @@ impl Files {
                 fetches.on_piece(cx, (peer, id), piece, bytes.into_vec())
             }
             FileTalk::Excuse(piece, excuse) => fetches.on_excuse(cx, (peer, id), piece, excuse),
+            FileTalk::IsItThere => reach::on_question(cx, common, peer, id),
+            FileTalk::ItIsHere => reach::on_answer(cx, common, peer, id),
             FileTalk::Keep(nonce) => debts.on_keep(cx, common, fetches, (peer, id), nonce),
             FileTalk::Holding(nonce, word) => {
                 canvasses.on_word(cx, common, (peer, id), nonce, word)
@@ -138,9 +145,9 @@ impl Files {
         self.review.iter_mut().for_each(|it| it.on_restarted(peer));
     }
 
-    /// Erases this node's copy, if three who rank before it hold theirs.
-    pub fn evict(&mut self, now: Instant, id: FileId) {
-        self.canvasses.begin(now, id, Aim::Evict);
+    /// Erases this node's copy, if three who rank before it hold theirs, or any three if its user is waiting for the room.
+    pub fn evict(&mut self, now: Instant, id: FileId, is_for_user: bool) {
+        self.canvasses.begin(now, id, if is_for_user { Aim::Yield } else { Aim::Evict });
     }
 
     /// Whether the rule has yet to let some file go.
@@ -212,9 +219,19 @@ impl Files {
     }
 }
 
+/// The file of a message, or of the one that it corrects.
 fn named_by(cx: &Context, group: GroupId, message: MessageId) -> Result<(Entry, File), Error> {
-    let entry = Entry::of_message(&cx.records, group, message).ok_or(Error::UnknownFile)?;
-    let file = entry.file(&cx.records, message).ok_or(Error::UnknownFile)?;
+    let of_original = || {
+        let found = catalogue::named_by(
+            &cx.records,
+            group,
+            versions::original(&cx.records, group, message)?,
+        )?;
+        versions::is_correction_by(&cx.records, group, found.0.label.sender, message)
+            .then_some(found)
+    };
+    let found = catalogue::named_by(&cx.records, group, message).or_else(of_original);
+    let (entry, file) = found.ok_or(Error::UnknownFile)?;
     debug_assert_eq!(Label::of(group, entry.label.sender, &file), entry.label);
     Ok((entry, file))
 }

@@ -81,7 +81,7 @@ pub fn is_served(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -
             || common.knows(peer) && reliefs(cx, entry).contains(&peer))
 }
 
-/// Whether this node fetches it without its user's word: for a group that they have touched, and a
+/// Whether this node fetches it without its user's word: for a group that is no request, and a
 /// message that is not marked as after a removal.
 pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
     let Common { keys, mail, .. } = common;
@@ -95,7 +95,8 @@ pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
         };
         mail.is_marked(&cx.records, keys, sender, place).map(|is_marked| !is_marked)
     };
-    common.quota.footing() == Footing::Touched
+    common.quota.footing() != Footing::Request
+        && !common.is_dismissed
         && common.clears(cx.me)
         && entry.messages.iter().any(|it| is_unmarked(it.1) == Some(true))
 }

@@ -1,23 +1,26 @@
 //! Going through all of a group's files, a few at a time.
 //!
 //! No duty is stored, so a node works them out: at its start, whenever the members change or messages
-//! expire, and each half hour. It audits each half hour too, and when a keeper may have been lost.
+//! expire, when there is room for what it has turned away, and each half hour.
+//! It audits each half hour too, and when a keeper may have been lost.
 
 use std::collections::BTreeSet;
 
 use super::{
+    audits::{self, Round},
     canvass::{Aim, Canvasses},
     fetches::{Fetches, Reason},
     handovers::{self, Given},
     ranks,
 };
 use crate::{
+    age::Age,
     codec,
     context::Context,
     copies::{self, Stake},
     files::{catalogue::Entry, vault},
     group::common::Common,
-    ids::{FileId, PersonId},
+    ids::{FileId, GroupId, PersonId},
     ledger::LedgerDigest,
     messages::Origin,
     records::Records,
@@ -38,8 +41,8 @@ pub struct Review {
     members: Vec<PersonId>,
     doubted: (BTreeSet<PersonId>, Instant),
     audit_at: Instant,
-    /// How many walks there have been for audits.
-    round: u64,
+    /// As it is on the disk.
+    round: Option<Round>,
 }
 
 enum Occasion {
@@ -77,18 +80,17 @@ impl Walk {
 }
 
 impl Review {
-    pub fn new(now: Instant) -> Review {
-        let (duties, audits) = (Walk::default(), (Walk::default(), Occasion::Routine));
-        let (seen, members, doubted) = Default::default();
-        Review {
-            seen,
-            duties,
-            audits,
-            members,
-            doubted,
-            audit_at: now + tuning::AUDIT_INTERVAL,
-            round: 0,
-        }
+    pub fn load(cx: &Context, group: GroupId) -> Review {
+        let ran = cx.records.ran();
+        let round = Round::load(&cx.records, group);
+        let left = tuning::AUDIT_INTERVAL
+            .saturating_sub(round.map(|it| it.began.get(ran)).unwrap_or_default());
+        // Nobody is in reach just after a start.
+        let (soonest, after) = (cx.now + tuning::FILE_PATIENCE, round.and_then(|it| it.after));
+        let walk = Walk { due_at: after.map(|_| soonest), after, is_outdated: false };
+        let (seen, duties, members, doubted) = Default::default();
+        let (audits, audit_at) = ((walk, Occasion::Routine), soonest.max(cx.now + left));
+        Review { seen, duties, audits, members, doubted, audit_at, round }
     }
 
     /// When it is next due. A canvass that ends has it polled anyway.
@@ -119,10 +121,19 @@ impl Review {
         (fetches, canvasses, given): (&mut Fetches, &mut Canvasses, &mut Given),
         has_erased: bool,
     ) {
+        let new = Round { began: Age::new(cx.records.ran()), ..Round::default() };
+        let mut round = self.round.unwrap_or(new);
+        cx.records.keep_counting();
+        if fetches.has_room_again(cx) {
+            self.duties.ask(cx.now);
+        }
         let state = (common.keys.book.digest(), common.quota.footing());
         if self.seen.replace(state) != Some(state) || has_erased {
             self.duties.ask(cx.now);
-            self.doubted.0.extend(self.members.drain(..).filter(|&it| !common.clears(it)));
+            for former in self.members.drain(..).filter(|&it| !common.clears(it)) {
+                audits::forget(&mut cx.records, common.id, former);
+                self.doubted.0.insert(former);
+            }
             let standing = common.keys.book.seats().standing().iter();
             self.members.extend(standing.filter(|&&it| common.clears(it)));
         }
@@ -131,7 +142,8 @@ impl Review {
             self.audits.1 = Occasion::Loss(std::mem::replace(&mut self.doubted, next).0);
             self.audits.0.ask(cx.now);
             if self.audit_at <= cx.now {
-                (self.audit_at, self.round) = (cx.now + tuning::AUDIT_INTERVAL, self.round + 1);
+                self.audit_at = cx.now + tuning::AUDIT_INTERVAL;
+                round = Round { number: round.number + 1, ..new };
                 self.audits.1 = Occasion::Routine;
                 self.duties.ask(cx.now);
             }
@@ -155,16 +167,31 @@ impl Review {
                 fetch_if_due(cx, common, fetches, &entry, (false, is_given));
             }
         }
-        if canvasses.is_busy() {
-            return;
+        if !canvasses.is_busy() {
+            self.begin_canvasses(cx, common, canvasses, round.number);
         }
+        if matches!(self.audits.1, Occasion::Routine) {
+            round.after = self.audits.0.after;
+        }
+        if self.round.replace(round) != Some(round) {
+            round.save(&mut cx.records, common.id);
+        }
+    }
+
+    fn begin_canvasses(
+        &mut self,
+        cx: &Context,
+        common: &Common,
+        canvasses: &mut Canvasses,
+        round: u64,
+    ) {
         for entry in self.audits.0.step(cx, common, tuning::AUDITS_AT_ONCE) {
             let aim = match &self.audits.1 {
                 Occasion::Deletion if canvasses.answers_for(cx, common, &entry) => Aim::Leave,
                 _ if !cx.vault.is_whole(entry.label.id()) => continue,
                 Occasion::Deletion => Aim::Leave,
                 _ if !common.clears(cx.me) => continue,
-                Occasion::Routine if is_audit_due(cx, common, &entry, self.round) => Aim::Audit,
+                Occasion::Routine if is_audit_due(cx, common, &entry, round) => Aim::Audit,
                 Occasion::Loss(people) if may_have_kept(cx, common, &entry, people) => Aim::Audit,
                 _ => continue,
             };

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    files::{catalogue::Entry, vault},
+    group::files::ranks,
     identity::CardTag,
     ids::{GroupId, PersonId, UpdateId},
     mail::{
@@ -71,6 +73,16 @@ pub fn reached(
         inventory_of(records, group, person).is_some_and(|it| shows(records, archive, &it, place))
     };
     all(records, group).into_iter().map(|it| it.person).filter(has_it).collect()
+}
+
+/// Whether someone's inventory shows that they have a file: it has the message, and does not ask for that.
+pub fn has_file(records: &Records, archive: &Archive, person: PersonId, file: &Entry) -> bool {
+    vault::is_small(&file.label)
+        && inventory_of(records, file.label.group, person).is_some_and(|it| {
+            it.files.len() < tuning::FILES_LISTED
+                && !it.files.contains(&file.label.id())
+                && ranks::places(file).any(|place| shows(records, archive, &it, place))
+        })
 }
 
 /// What a writer says on its own word, and so must not be taken to say again by a replay.

@@ -105,7 +105,7 @@ impl Group {
     pub fn consign_to_bag(&mut self, cx: &mut Context, left: &mut Left) -> Option<Consignment> {
         self.may_write(cx).then_some(())?;
         let away = self.away(cx);
-        plan::consign(cx, &mut self.common, away, left, tuning::BAG_POSTAGE)
+        self.consign(cx, away, left, tuning::BAG_POSTAGE)
     }
 
     /// Its user has asked for mail to be written, and so has found that the link won't do.
@@ -124,7 +124,19 @@ impl Group {
     ) -> Option<Consignment> {
         self.may_write(cx).then_some(())?;
         let all = self.others(cx).collect();
-        plan::consign(cx, &mut self.common, all, left, postage)
+        self.consign(cx, all, left, postage)
+    }
+
+    fn consign(
+        &mut self,
+        cx: &mut Context,
+        to: Vec<PersonId>,
+        left: &mut Left,
+        postage: Postage,
+    ) -> Option<Consignment> {
+        let mut consignment = plan::consign(cx, &mut self.common, to, left, postage)?;
+        self.files_left_out = std::mem::take(&mut consignment.goods.too_large);
+        Some(consignment)
     }
 
     /// A node that has lost its memory may have forgotten a removal.

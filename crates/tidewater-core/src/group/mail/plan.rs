@@ -17,14 +17,18 @@ use crate::{
     codec,
     context::Context,
     epochs::{header::EpochTag, winner},
-    group::{common::Common, files::ranks},
-    ids::{FileId, PersonId},
+    files::{catalogue::Entry, vault},
+    group::{
+        common::Common,
+        files::{handovers, ranks},
+    },
+    ids::{FileId, MessageId, PersonId},
     ledger::{Offer, pages::Bookmark},
     mail::{
         inventory::{Inventory, Print, Stock},
         letter::Letterhead,
     },
-    messages::twins::Place,
+    messages::{Origin, twins::Place},
     records::{Key, Records, Table},
     seam::View,
     tuning::{self, Postage},
@@ -208,7 +212,8 @@ fn goods(
     let Common { keys, mail, .. } = common;
     classes.iter_mut().for_each(|it| it.people.retain(|&it| mail_key(common, it).is_some()));
     classes.retain(|it| !it.people.is_empty());
-    let mut files = files_by_epoch(cx, common);
+    let mut files = files_by_epoch(cx, common, &classes);
+    let too_large = too_large(cx, common, &classes);
     let (mut parcels, mut needy) = (VecDeque::new(), BTreeSet::new());
     let mut room = postage.bytes as u64 / tuning::USUAL_MESSAGE_BYTES;
     for shelf in shelves {
@@ -239,7 +244,7 @@ fn goods(
         }
     }
     let to = needy.into_iter().flat_map(|at| classes[at].people.clone()).collect();
-    Goods { to, classes, parcels, lying, files: BTreeMap::new(), tail: None }
+    Goods { to, classes, parcels, lying, files: BTreeMap::new(), too_large, tail: None }
 }
 
 /// The ledger's last few updates, as a page that ends it.
@@ -253,16 +258,44 @@ fn tail(cx: &Context, common: &Common, head: &Letterhead, own: &Inventory) -> Op
     pages.take_while(|it| !it.heads.is_empty() && is_short(it)).last()
 }
 
-/// The small files that are here in full, each with the place of its message.
-fn files_by_epoch(cx: &Context, common: &Common) -> BTreeMap<EpochTag, Vec<(Place, FileId)>> {
+/// The small files that are here in full, each with the place of its message. One that is asked for also
+/// goes with the handovers that may quote it, whose readers can't read that.
+fn files_by_epoch(
+    cx: &Context,
+    common: &Common,
+    classes: &[Class],
+) -> BTreeMap<EpochTag, Vec<(Place, FileId)>> {
     let mut files = BTreeMap::<_, Vec<_>>::new();
-    for entry in stock::small_files(cx, common) {
-        let id = entry.label.id();
-        for place in ranks::places(&entry).filter(|_| cx.vault.is_whole(id)) {
-            files.entry(place.0).or_default().push((place, id));
+    for entry in stock::small_files(cx, common).filter(|it| cx.vault.is_whole(it.label.id())) {
+        let (id, mut places) = (entry.label.id(), BTreeSet::from_iter(ranks::places(&entry)));
+        let askers =
+            classes.iter().filter(|it| it.have[0].files.contains(&id)).flat_map(|it| &it.people);
+        for asker in
+            askers.filter(|&&it| ranks::rosters(cx, common, &entry).all(|own| !own.lists(it)))
+        {
+            let mut handed = handovers::of(cx, &entry).into_iter();
+            places.extend(handed.find(|it| it.to.contains(asker)).map(|it| it.place));
         }
+        places.into_iter().for_each(|place| files.entry(place.0).or_default().push((place, id)));
     }
     files
+}
+
+/// The messages that someone is not known to have, and whose files can't go by mail.
+fn too_large(cx: &Context, common: &Common, classes: &[Class]) -> Vec<MessageId> {
+    let is_lacked = |place: Place| {
+        let shows = |it: &Arc<Inventory>| {
+            Some(place.0) < it.floor
+                || correspondents::shows(&cx.records, &common.mail.archive, it, place)
+        };
+        classes.iter().any(|class| !class.have.iter().any(shows))
+    };
+    let large = Entry::all(&cx.records, common.id).filter(|it| !vault::is_small(&it.label));
+    let messages = large.flat_map(|it| it.messages);
+    messages
+        .filter(|it| matches!(it.1, Origin::Shelf(place) if is_lacked(place)))
+        .map(|it| it.0)
+        .collect()
 }
 
 fn letterhead(cx: &mut Context, common: &Common) -> Letterhead {

@@ -15,7 +15,7 @@ use crate::{
     codec::{self, Bytes},
     context::Context,
     epochs::{header::EpochTag, winner},
-    files::catalogue::Entry,
+    files::{Label, catalogue::Entry},
     group::{Group, common::Common, taps},
     ids::{FileId, GroupId, PersonId},
     ledger::{Ledger, Offer, book::Linked, pages::Gathered, update::SignedUpdate},
@@ -24,7 +24,7 @@ use crate::{
         inventory::Inventory,
         letter::{Enclosure, Letter, Letterhead},
     },
-    messages::{Arrival, Mail, sealed::Sealed, twins::Place},
+    messages::{Arrival, Mail, Origin, sealed::Sealed, twins::Place},
     organisation::notice::Notice,
     rations::Source,
     seam::{GroupOutput, Output},
@@ -47,6 +47,8 @@ pub struct Reading {
     /// The messages in it that a member has vouched for.
     places: Vec<Place>,
     messages: u64,
+    /// The files that its new messages name, since this was last taken.
+    pub files: Vec<FileId>,
     updates: u64,
     has_news: bool,
     is_astray: bool,
@@ -98,6 +100,7 @@ impl Reading {
             is_astray: false,
             is_damaged: false,
             was_short: false,
+            files: Vec::new(),
         }
     }
 
@@ -163,6 +166,8 @@ impl Group {
             Enclosure::Messages(messages) => take_messages(cx, common, it, &messages),
             Enclosure::File(id, pieces) => take_file(cx, common, id, &pieces),
         };
+        let named = common.mail.attached.iter().filter(|it| matches!(it.origin, Origin::Shelf(_)));
+        it.files.extend(named.map(|it| Label::of(common.id, it.sender, &it.file).id()));
         if taken == Taken::News || it.messages + it.updates > had {
             (it.has_news, it.gained_at) = (true, cx.now);
             common.emit(cx, GroupOutput::Rumour);

@@ -21,7 +21,7 @@ use crate::{
     },
     files::catalogue::Entry,
     group::{Group, common::Common},
-    ids::{FileId, Number, PersonId},
+    ids::{FileId, MessageId, Number, PersonId},
     ledger::{Offer, pages::Bookmark},
     mail::{
         bundle::{Addressee, Bundle},
@@ -162,6 +162,8 @@ pub struct Goods {
     pub lying: BTreeSet<Place>,
     /// Files go after all messages, since they may not fit: those that most classes lack first, then the newest.
     pub files: BTreeMap<(usize, EpochTag), Vec<(Place, FileId)>>,
+    /// The messages that go without their files.
+    pub too_large: Vec<MessageId>,
 }
 
 /// Those of one epoch.

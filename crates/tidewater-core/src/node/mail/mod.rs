@@ -95,7 +95,12 @@ impl Node {
     /// What it carries, and whom it uses.
     pub fn mail(&self, now: Now) -> api::Mail {
         let holds_back = |&id: &GroupId| self.listed(id).is_ok_and(|it| it.holds_back(&self.cx));
+        let listed = self.groups.iter().filter(|it| self.listed(it.id()).is_ok());
+        let left_out = listed.flat_map(|it| {
+            it.files_left_out.iter().map(|&message| api::FileLeftOut { group: it.id(), message })
+        });
         api::Mail {
+            files_left_out: left_out.collect(),
             bag: self.post.carrier.as_ref().map(|it| it.view(now.instant)),
             carriers: self.post.visitors.iter().map(|it| it.view(&self.cx, now.instant)).collect(),
             held_back: self.groups().into_iter().filter(holds_back).collect(),

@@ -10,7 +10,7 @@ use crate::{
         Group,
         mail::{Consignment, Left, Reading},
     },
-    ids::GroupId,
+    ids::{FileId, GroupId},
     mail::{
         bag::{Origin, Share},
         bundle::{Label, MAX_BUNDLE_BYTES},
@@ -39,6 +39,8 @@ pub struct Loading {
     unpacker: Unpacker,
     reading: Option<Reading>,
     loaded: Loaded,
+    /// The files of its new messages that have not come.
+    lacking: BTreeSet<FileId>,
 }
 
 impl Loading {
@@ -62,7 +64,7 @@ impl Node {
         let mut bytes = Vec::new();
         if !std::mem::replace(&mut stick.has_begun, true) {
             stick.carried = self.post.carrier.as_ref().map(|it| it.bag.all()).unwrap_or_default();
-            stick.groups = self.groups();
+            stick.groups = self.groups.ids();
             stick.groups.retain(|&id| self.groups.writes_mail(&self.cx, &self.consent, id));
             bytes.extend(stick::HEADER);
         }
@@ -99,8 +101,10 @@ impl Node {
 
     /// Takes in some of what has been pushed. Says how long to wait before the next call, unless it has done.
     pub fn load_mail(&mut self, now: Now, loading: &mut Loading) -> Option<Duration> {
-        let (Node { cx, groups, consent, post, .. }, Loading { unpacker, reading, loaded }) =
-            (self, loading);
+        let (
+            Node { cx, groups, consent, post, .. },
+            Loading { unpacker, reading, loaded, lacking },
+        ) = (self, loading);
         cx.set_time(now);
         let (mut desk, mut bytes) =
             (Desk { cx, groups, consent, invitations: &mut post.invitations }, 0);
@@ -124,6 +128,9 @@ impl Node {
             }
         }
         let wait = reading.as_mut().and_then(|it| desk.read_on(it, loaded));
+        lacking.extend(reading.iter_mut().flat_map(|it| it.files.drain(..)));
+        lacking.retain(|&it| !desk.cx.vault.is_whole(it));
+        loaded.files_left_out = lacking.len() as u64;
         reading.take_if(|_| wait.is_none());
         Some(wait.unwrap_or_default())
     }

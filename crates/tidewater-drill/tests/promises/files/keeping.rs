@@ -191,3 +191,68 @@ fn a_draft_from_a_backup_is_sent_anew_with_its_file() {
     mesh.wait_for(secs(60), |mesh| sent.is_saved(mesh));
     assert!(sent.read(&mut mesh, 1) == Ok(sent.bytes.clone()));
 }
+
+#[test_case::test_matrix([(3600, NodeFault::Kill), (300, NodeFault::PowerLoss)])]
+fn lost_keepers_are_replaced_however_often_the_others_restart((run_s, fault): (u64, NodeFault)) {
+    let (mut mesh, group) = accepted(8, 8);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    let mut live = Vec::from_iter(0..8);
+    for holder in sent.holders(&mesh) {
+        mesh.inflict(holder, NodeFault::Destroy);
+        live.retain(|&it| it != holder);
+        for _ in 0..7200 / run_s {
+            live.iter().for_each(|&it| mesh.restart(it, fault));
+            mesh.run_for(secs(run_s));
+        }
+        assert!(sent.holders(&mesh).len() >= 3);
+    }
+}
+
+#[test]
+fn a_full_keeper_makes_room_for_what_its_user_asks_for_or_sends() {
+    let (mut mesh, group) = accepted(4, 4);
+    let files = [0; 12].map(|_| save(&mut mesh, 0, group, PHOTO));
+    [0, 1].into_iter().for_each(|node| cap(&mut mesh, node, 3 * PHOTO));
+    mesh.run_for(secs(300));
+    let offer = |mesh: &mut Script| {
+        mesh.call(0, |node, now| offer(node, now, group, &noise(0, PHOTO), None))
+    };
+    assert_eq!(offer(&mut mesh), Some(Err(Error::FilesFull)));
+    cap(&mut mesh, 1, 100 * PHOTO);
+    mesh.run_for(secs(60));
+    let last = save(&mut mesh, 0, group, PHOTO);
+    assert!(files.iter().chain([&last]).all(|it| it.holders(&mesh).len() >= 3));
+
+    let (mut mesh, group) = accepted(4, 4);
+    let files = [0; 12].map(|_| save(&mut mesh, 0, group, PHOTO));
+    cap(&mut mesh, 1, 3 * PHOTO);
+    save(&mut mesh, 0, group, PHOTO).open(&mut mesh, 1);
+    assert!(files.iter().all(|it| it.holders(&mesh).len() >= 3));
+}
+
+#[test]
+fn members_who_all_make_room_for_their_users_at_once_leave_three_copies() {
+    let (mut mesh, group) = accepted(5, 5);
+    let files = [0; 8].map(|_| save(&mut mesh, 0, group, PHOTO));
+    (1..5).for_each(|node| cap(&mut mesh, node, PHOTO + 10_000));
+    let last = send(&mut mesh, 0, group, PHOTO);
+    (1..5).for_each(|node| last.ask(&mut mesh, node));
+    for _ in 0..2000 {
+        mesh.run_for(secs(2));
+        assert!(files.iter().all(|it| it.holders(&mesh).len() >= 3));
+    }
+}
+
+/// Until they destroy their copies, three who mean to are just like any others.
+#[test]
+#[should_panic(expected = "no copy is left")]
+fn known_issue_a_file_outlasts_three_keepers_who_drop_it_once_the_others_have_evicted_it() {
+    let (mut mesh, group) = accepted(6, 6);
+    let sent = save(&mut mesh, 0, group, PHOTO);
+    (0..6).for_each(|node| cap(&mut mesh, node, 1));
+    mesh.run_for(secs(2000));
+    for keeper in sent.holders(&mesh).into_iter().take(3) {
+        mesh.inflict(keeper, NodeFault::Destroy);
+    }
+    assert!(!sent.holders(&mesh).is_empty(), "no copy is left");
+}

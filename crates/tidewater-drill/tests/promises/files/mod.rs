@@ -2,6 +2,7 @@
 
 mod keeping;
 mod links;
+mod mailed;
 mod secrecy;
 mod sending;
 mod shift_swarm;

@@ -226,3 +226,54 @@ fn a_group_without_files_says_nothing_of_any() {
     mesh.run_for(secs(4000));
     assert!(!frames.try_iter().any(|it| is_frame(&it, "file")));
 }
+
+#[test]
+fn a_colleagues_new_group_gets_its_files_before_anyone_has_opened_it() {
+    let (mut mesh, _) = accepted(4, 4);
+    let group = mesh.create_group(0..4);
+    assert!(save(&mut mesh, 0, group, PHOTO).is_at(&mesh, 0..4));
+}
+
+#[test]
+fn a_message_has_reached_only_those_who_have_its_file() {
+    let (mut mesh, group) = accepted(9, 9);
+    let sent = save(&mut mesh, 0, group, PLAN);
+    for _ in 0..2 {
+        mesh.command(0, |node, now| node.call_roll(now, group, sent.id));
+        mesh.run_for(secs(30));
+        let call = mesh.command(0, |node, now| node.call_roll(now, group, sent.id));
+        let people = |has| {
+            let nodes = (1..9).filter(|&it| sent.is_at(&mesh, [it]) == has);
+            Vec::from_iter(std::collections::BTreeSet::from_iter(nodes.map(|it| mesh.person(it))))
+        };
+        assert_eq!(
+            (call.reached, call.missing, call.without_file),
+            (people(true), people(false), people(false))
+        );
+        let reader = (1..9).find(|&it| !sent.is_at(&mesh, [it])).unwrap();
+        sent.open(&mut mesh, reader);
+        mesh.run_for(secs(30));
+    }
+}
+
+#[test]
+fn a_returner_fetches_more_small_files_of_one_sender_than_may_wait_at_once() {
+    let (mut mesh, group) = accepted(3, 3);
+    mesh.run_for(secs(2));
+    mesh.inflict(2, NodeFault::Kill);
+    let files = [0; 300].map(|_| send(&mut mesh, 0, group, 1000));
+    mesh.run_for(secs(60));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(90));
+    assert!(files.iter().all(|it| it.is_at(&mesh, [2])));
+}
+
+#[test]
+fn small_files_come_once_a_low_disk_is_freed() {
+    let (mut mesh, group) = accepted(8, 8);
+    mesh.call(7, |node, _| node.set_spare_bytes(20 << 20));
+    let files = [0; 6].map(|_| save(&mut mesh, 0, group, 1000));
+    assert_eq!(blobs(&mesh, 7), 0);
+    mesh.call(7, |node, _| node.set_spare_bytes(u64::MAX));
+    mesh.wait_for(secs(70), |mesh| files.iter().all(|it| it.is_at(mesh, [7])));
+}

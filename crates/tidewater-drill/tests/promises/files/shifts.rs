@@ -1,6 +1,6 @@
 //! What is left when those who hold a file hand over, leave and delete the group.
 
-use tidewater_core::api::Happening;
+use tidewater_core::api::{Extension, Happening, Revision};
 use tidewater_drill::scenario::NodeFault;
 
 use super::*;
@@ -125,4 +125,20 @@ fn a_leaver_does_not_count_a_keeper_who_has_been_lost_since_the_leave() {
     mesh.command(0, |node, now| node.delete(now, group));
     mesh.run_for(secs(1500));
     assert_eq!(held(&mesh, 0, group), 1);
+}
+
+#[test]
+fn a_file_whose_caption_was_corrected_is_fetched_by_the_correction_and_is_handed_over() {
+    let (mut mesh, group) = accepted(7, 6);
+    let sent = save(&mut mesh, 1, group, PLAN);
+    let revision = Revision { of: sent.id, replaces: Vec::new(), is_withdrawn: false };
+    let content = Content { text: "the south ramp".into(), ..Content::default() };
+    let id = mesh.command(1, |node, now| {
+        node.send_with(now, group, content, &[Extension::Revise(revision)], None)
+    });
+    let corrected = Sent { id, ..sent };
+    (0..6).for_each(|node| _ = corrected.open(&mut mesh, node));
+    join(&mut mesh, 0, group, &[6]);
+    hand_over(&mut mesh, 0, group, &[6]).unwrap();
+    corrected.open(&mut mesh, 6);
 }

@@ -75,7 +75,7 @@ fn load(mesh: &mut Script, node: NodeIndex, file: &[u8]) -> Loaded {
 }
 
 /// A stick is written at one node and loaded at another, whose camp then has its ten seconds.
-fn cross(mesh: &mut Script, from: NodeIndex, to: NodeIndex) -> Loaded {
+pub fn cross(mesh: &mut Script, from: NodeIndex, to: NodeIndex) -> Loaded {
     mesh.run_for(secs(1));
     let file = write(mesh, from);
     load(mesh, to, &file)
