@@ -1110,3 +1110,7 @@ These are stricter, with the same seeds, workloads and limits.
 ## The case `clients/retry_after_wipe_reorders_the_app`
 
 It needs a message to come back `ahead` after a wipe. In 2 of 5 runs none did, one of them on 0.2.0, and it could not judge. It now wipes again until some do, up to eight times. What it demands is unchanged.
+
+## A disk that has the running time
+
+`outsider::forged_replayed_truncated_and_random_datagrams_change_nothing` compares whole disks before and after. It now leaves out the one new row with [the running time](ages.md), which any sync moves on. Every row that it compared before, it still does.

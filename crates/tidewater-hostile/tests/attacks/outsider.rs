@@ -26,6 +26,8 @@ use tidewater_drill::{
 use crate::siege::{MOMENT, SETTLE, Siege};
 
 const TEXT: &str = "the levee has gone at mile four";
+/// The table whose one row says for how long a node has run, and so changes whatever comes.
+const RUNNING_TIME: u8 = 165;
 
 /// Every datagram of a life with all of its kinds: a founding, talk, a removal and a restart.
 fn record(mesh: &mut Script) -> (GroupId, Vec<Tapped>) {
@@ -63,7 +65,10 @@ fn node_at(mesh: &Script, address: SocketAddr) -> u32 {
 fn forged_replayed_truncated_and_random_datagrams_change_nothing() {
     let (mut mesh, mut rng) = (Script::start(4), ChaCha20Rng::seed_from_u64(1));
     let (id, recorded) = record(&mut mesh);
-    let disks = |mesh: &Script| (0..4).map(|node| mesh.disk(node).rows()).collect::<Vec<_>>();
+    let disks = |mesh: &Script| {
+        let rows = |node| mesh.disk(node).rows().into_iter().filter(|it| it.0[0] != RUNNING_TIME);
+        Vec::from_iter((0..4).map(|node| Vec::from_iter(rows(node))))
+    };
     let addresses = |mesh: &Script| {
         let peers =
             (0..4).filter_map(|node| mesh.node(node)).flat_map(|(node, now)| node.peers(now));
