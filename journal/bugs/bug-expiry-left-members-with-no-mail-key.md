@@ -25,3 +25,4 @@ The limit is today's time and that of the shelves still held. A member who is ab
 ## What failed
 
 To replace the whole leaf each time lost the read keys that were on their way to it.
+A liar's time of no seconds then had a node draw keys without end, which `no_made_up_summary_breaks_a_node` showed. A key now lasts for a minute at least.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Local, leaf::LeafSecret};
 use crate::{
     age::Age,
+    api::MIN_KEEP_S,
     ids::GroupId,
     records::{Key, Records, Table},
     time::{Instant, earliest},
@@ -104,7 +105,9 @@ impl MailKeys {
 
     /// Erases those whose time is up. While messages are kept for only `keep_s`, so are they.
     pub fn expire(&mut self, records: &mut Records, now: Instant, keep_s: Option<u32>) {
-        let limit_s = keep_s.map_or(u64::MAX, u64::from).min(tuning::MAIL_KEY_LIFE_S);
+        // A liar can choose any time, and must not have the others draw keys without end.
+        let limit_s =
+            keep_s.map_or(u64::MAX, u64::from).clamp(MIN_KEEP_S.into(), tuning::MAIL_KEY_LIFE_S);
         if std::mem::replace(&mut self.limit_s, limit_s) != limit_s {
             self.renew_at = None;
         } else if self.erase_at.is_none_or(|at| now < at) {
