@@ -203,12 +203,12 @@ fn a_roll_call_keeps_those_who_have_left() {
 #[test]
 fn acknowledgers_are_given_in_the_order_of_their_arrival_though_the_clock_goes_back() {
     let mut it = Order::new();
-    for node in 1..4 {
+    for (turn, node) in (1..).zip([2, 3, 1]) {
         it.answer(node, true);
-        it.mesh.inflict(0, NodeFault::Clock(-60.0 * f64::from(node)));
+        it.mesh.inflict(0, NodeFault::Clock(-60.0 * f64::from(turn)));
     }
     let all = it.mesh.node(0).unwrap().0.acknowledgers(it.group, it.id);
-    assert!(all.iter().map(|it| it.person).eq((1..4).map(|node| it.mesh.person(node))));
+    assert!(all.iter().map(|it| it.person).eq([2, 3, 1].map(|node| it.mesh.person(node))));
 }
 
 #[test]
