@@ -1,6 +1,7 @@
 //! The bundles that a node carries for others. Each is a blob, with a row that says whose it is.
 //!
 //! Nothing here is anyone's only copy, so a full bag drops the oldest bundle of whoever has most in it.
+//! While most of that is files, it drops the oldest of those.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +42,9 @@ pub struct Origin {
     pub user: PersonId,
     pub share: Share,
     pub is_standing: bool,
+    /// On the disk this is a row of its own.
+    #[serde(skip)]
+    pub has_files: bool,
 }
 
 /// One bundle.
@@ -68,6 +72,16 @@ struct User {
     /// Oldest first.
     bundles: BTreeSet<(Order, Label)>,
     standing: BTreeMap<Label, Order>,
+    /// Those of them that have files, and what they take.
+    files: BTreeSet<(Order, Label)>,
+    taken_by_files: u64,
+}
+
+impl User {
+    /// Files keep a half, or a fortnight of texts that have long been fetched would shut them out.
+    fn next_to_go(&self) -> Option<&(Order, Label)> {
+        if 2 * self.taken_by_files > self.taken { self.files.first() } else { self.bundles.first() }
+    }
 }
 
 /// One node's.
@@ -84,7 +98,8 @@ impl Bag {
         let (entries, users) = Default::default();
         let last = records.get(&last_key()).unwrap_or(0);
         let mut bag = Bag { blobs: records.blobs()?, entries, users, last };
-        for entry in records.scan(&Key::own(Table::Bag), usize::MAX) {
+        for mut entry in records.scan::<Entry>(&Key::own(Table::Bag), usize::MAX) {
+            entry.origin.has_files = records.has(&files_key(entry.id));
             bag.enter(entry);
         }
         Some(bag)
@@ -156,6 +171,7 @@ impl Bag {
         let age = Age::of(Duration::from_secs(age_s.into()), records.ran());
         let entry = Entry { label, order, id, bytes, origin, age };
         records.put(&key(id), &entry);
+        origin.has_files.then(|| records.put(&files_key(id), &()));
         records.put(&last_key(), &order);
         records.sync_soon();
         if let Some(old) = self.standing(origin.user, label).filter(|_| origin.is_standing) {
@@ -194,7 +210,7 @@ impl Bag {
             let users = self.users.iter().filter(|(id, it)| counts(**id, it.share)).map(|it| it.1);
             let is_over = users.clone().map(|it| it.taken).sum::<u64>() > cap;
             let largest = users.max_by_key(|it| it.taken).filter(|_| is_over);
-            let Some(&oldest) = largest.and_then(|it| it.bundles.first()) else { return };
+            let Some(&oldest) = largest.and_then(User::next_to_go) else { return };
             self.remove(records, oldest);
         }
     }
@@ -203,6 +219,10 @@ impl Bag {
         let user = self.users.entry(entry.origin.user).or_default();
         (user.share, user.taken) = (entry.origin.share, user.taken + entry.price());
         user.bundles.insert((entry.order, entry.label));
+        if entry.origin.has_files {
+            user.files.insert((entry.order, entry.label));
+            user.taken_by_files += entry.price();
+        }
         user.standing.extend(entry.origin.is_standing.then_some((entry.label, entry.order)));
         self.entries.insert((entry.label, entry.order), entry);
     }
@@ -212,6 +232,10 @@ impl Bag {
         let user = self.users.get_mut(&entry.origin.user).expect("each bundle has a user");
         user.taken -= entry.price();
         user.bundles.remove(&(order, label));
+        if user.files.remove(&(order, label)) {
+            user.taken_by_files -= entry.price();
+            records.delete(&files_key(entry.id));
+        }
         if user.standing.get(&label) == Some(&order) {
             user.standing.remove(&label);
         }
@@ -225,6 +249,10 @@ impl Bag {
 
 fn key(id: FileId) -> Key {
     Key::own(Table::Bag).and(id.0)
+}
+
+fn files_key(id: FileId) -> Key {
+    Key::own(Table::Mail).and("files").and(id.0)
 }
 
 fn last_key() -> Key {

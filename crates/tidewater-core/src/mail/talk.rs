@@ -64,6 +64,8 @@ pub struct Piece {
     pub is_last: bool,
     /// Whether the bundle takes the place of the visitor's last such bundle under that label.
     pub is_standing: bool,
+    /// Whether it has only files, which go before messages if there is no room.
+    pub has_files: bool,
     /// The visitor's, if it has a certificate, which may earn it a share of its own.
     pub profile: Option<Box<Signed<Profile>>>,
 }

@@ -244,7 +244,16 @@ fn goods(
         }
     }
     let to = needy.into_iter().flat_map(|at| classes[at].people.clone()).collect();
-    Goods { to, classes, parcels, lying, files: BTreeMap::new(), too_large, tail: None }
+    Goods {
+        to,
+        classes,
+        parcels,
+        lying,
+        files: BTreeMap::new(),
+        too_large,
+        is_at_files: false,
+        tail: None,
+    }
 }
 
 /// The ledger's last few updates, as a page that ends it.

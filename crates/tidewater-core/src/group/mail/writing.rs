@@ -51,6 +51,8 @@ pub struct Written {
     pub bytes: Vec<u8>,
     /// Whether it is an inventory, and so makes the last needless.
     pub is_standing: bool,
+    /// Whether it has files, and so no messages.
+    pub has_files: bool,
     /// Those to whom it gives keys.
     given_to: Vec<PersonId>,
 }
@@ -92,7 +94,8 @@ impl Group {
         let bundle = Bundle::seal(&cx.identity, &letter, (addressee, &keys), &mut cx.rng);
         let bytes = codec::encode(&bundle);
         it.room = it.room.saturating_sub(bytes.len());
-        Some(Written { bytes, is_standing, given_to })
+        let has_files = it.goods.is_at_files && !given_to.is_empty();
+        Some(Written { bytes, is_standing, has_files, given_to })
     }
 
     /// Whether a bundle that has yet to leave is still for nobody who has been removed.
@@ -164,6 +167,8 @@ pub struct Goods {
     pub files: BTreeMap<(usize, EpochTag), Vec<(Place, FileId)>>,
     /// The messages that go without their files.
     pub too_large: Vec<MessageId>,
+    /// Whether only those are left. They get bundles of their own, which a full bag drops first.
+    pub is_at_files: bool,
 }
 
 /// Those of one epoch.
@@ -187,6 +192,10 @@ impl Goods {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
         while !is_full(letter) {
             if self.parcels.is_empty() {
+                if readers.is_some() && !self.is_at_files {
+                    break;
+                }
+                self.is_at_files = true;
                 self.parcels
                     .extend(self.files.pop_last().map(|(it, files)| Parcel::files(it.1, files)));
             }
@@ -221,6 +230,7 @@ impl Goods {
                     newer_leaf: None,
                 };
                 letter.enclose(&Enclosure::Epoch(proof, key.clone()));
+                debug_assert!(!self.is_at_files || parcel.messages.is_empty());
                 parcel.fill(cx, common, &known, letter);
             } else {
                 self.parcels.pop_front();

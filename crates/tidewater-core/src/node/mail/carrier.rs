@@ -144,7 +144,8 @@ impl Carrier {
         bundle.extend_from_slice(&piece.bytes);
         if piece.is_last {
             let share = if is_stranger { Share::Stranger } else { Share::Colleague };
-            let origin = Origin { user, share, is_standing: piece.is_standing };
+            let origin =
+                Origin { user, share, is_standing: piece.is_standing, has_files: piece.has_files };
             let now = Now { instant: cx.now, unix_s: cx.unix_s };
             return self.bag.put(&mut cx.records, now, origin, (&bundle, 0)).map(Some);
         }

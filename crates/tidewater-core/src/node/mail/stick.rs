@@ -115,8 +115,12 @@ impl Node {
                 Found::TooLarge => loaded.too_large += 1,
                 Found::Bundle(bundle, age_s) => {
                     if let Some(carrier) = &mut post.carrier {
-                        let origin =
-                            Origin { user: desk.cx.me, share: Share::Own, is_standing: false };
+                        let origin = Origin {
+                            user: desk.cx.me,
+                            share: Share::Own,
+                            is_standing: false,
+                            has_files: false,
+                        };
                         let order =
                             carrier.bag.put(&mut desk.cx.records, now, origin, (&bundle, age_s));
                         loaded.carried += u64::from(order.is_some());

@@ -346,6 +346,7 @@ impl Leaving {
             bytes: bytes.to_vec().into(),
             is_last: more.is_empty(),
             is_standing: written.is_standing,
+            has_files: written.has_files,
             profile: own.certificate.is_some().then(|| Box::new(own.clone())),
         }))
     }

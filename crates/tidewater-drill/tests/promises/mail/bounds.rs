@@ -183,3 +183,23 @@ fn files_that_do_not_all_fit_keep_no_later_message_out_of_the_mail() {
     assert!((16 << 20..18 << 20).contains(&mail(&mesh, 2).bag.unwrap().bytes));
     assert_eq!(cross(&mut mesh, 2, 1).messages, 81);
 }
+
+#[test]
+fn a_users_files_push_none_of_their_messages_out_of_a_box_even_after_its_restart() {
+    let mut mesh = start(3);
+    let groups = [(); 3].map(|()| mesh.create_group(0..2));
+    groups.iter().for_each(|&it| mesh.command(1, |node, now| node.accept(now, it)));
+    mesh.run_for(secs(10));
+    mesh.partition([[0, 2].into(), super::NodeSet::from([1])]);
+    appoint(&mut mesh, 2, [0]);
+    for group in groups {
+        mesh.send(0, group, "an order");
+        (0..14).for_each(|_| _ = pour(&mut mesh, 0, group));
+        mesh.run_for(secs(90));
+        mesh.restart(2, NodeFault::Kill);
+    }
+    mesh.inflict(0, NodeFault::Kill);
+    cross(&mut mesh, 2, 1);
+    assert!(mail(&mesh, 2).bag.unwrap().bytes > 31 << 20);
+    assert_eq!(groups.map(|it| mesh.inbox(1, it).len()), [57; 3]);
+}
