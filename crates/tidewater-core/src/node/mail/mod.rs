@@ -22,7 +22,7 @@ use desk::Desk;
 pub use stick::{Loading, Stick};
 use visitor::Visitor;
 
-use super::Node;
+use super::{Node, organisation};
 use crate::{
     api::{self, Error},
     context::Context,
@@ -181,9 +181,7 @@ impl Node {
         *look_at = (carrier.is_some() || !visitors.is_empty()).then(|| cx.now + tuning::MAIL_LOOK);
         cx.mail_unread_from = match visitors.iter().any(|it| it.is_awaited(cx.now)) {
             true => Some(cx.now),
-            false => look_at
-                .filter(|_| visitors.iter().any(Visitor::is_near))
-                .map(|at| at + tuning::MAIL_SLEEP),
+            false => look_at.filter(|_| !visitors.is_empty()).map(|at| at + tuning::MAIL_SLEEP),
         };
         if was_waiting && !cx.awaits_mail() {
             groups.settle_all(cx);
@@ -210,14 +208,18 @@ impl Node {
                 }
             }
             MailTalk::Ask(id, errand) if cx.view().has_room(Demand::Unseated) => {
+                // The two may share no group, and so never say hello.
+                organisation::on_hello(cx, peer);
                 let serve = |it: &mut Carrier| it.serve(cx, peer, (id, errand), is_colleague);
                 let reply = post.carrier.as_mut().map_or(Reply::Closed, serve);
                 say(cx, peer, MailTalk::Answer(id, reply));
             }
             MailTalk::Ask(..) => {}
             MailTalk::Answer(id, reply) => {
-                let visitor = post.visitors.iter_mut().find(|it| it.person() == peer);
-                visitor.into_iter().for_each(|it| it.on_answer(cx.now, id, &reply));
+                if let Some(visitor) = post.visitors.iter_mut().find(|it| it.person() == peer) {
+                    organisation::on_hello(cx, peer);
+                    visitor.on_answer(cx.now, id, &reply);
+                }
             }
         }
     }

@@ -154,7 +154,8 @@ impl Visitor {
             self.seldom_due_at = cx.now + tuning::SELDOM_VISIT_INTERVAL;
             self.dealings.read_again();
         }
-        let is_awaited = std::mem::take(&mut self.has_slept) && self.is_near();
+        // It may have been carried anywhere in its sleep, so the last visit says nothing.
+        let is_awaited = std::mem::take(&mut self.has_slept);
         self.awaited_until = is_awaited.then(|| cx.now + tuning::WAKING_READ);
         cx.emit(Output::Profile(&self.known.profile));
         Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))

@@ -63,6 +63,10 @@ fn a_node_that_wakes_reads_a_removal_in_the_box_before_it_seals() {
     let (mut mesh, group) = team(start(4), 3);
     appoint(&mut mesh, 3, 0..2);
     mesh.inflict(2, NodeFault::Kill);
+    wakes_to_a_removal(mesh, group);
+}
+
+fn wakes_to_a_removal(mut mesh: super::Script, group: super::GroupId) {
     wake(&mut mesh, 0);
     mesh.remove_for_cause(0, group, 2);
     mesh.run_for(secs(30));
@@ -227,4 +231,30 @@ fn a_visit_ends_in_half_a_minute_at_whichever_moment_its_link_fails_for_seven_se
         });
         assert!(has_ended, "it hangs at moment {moment}");
     }
+}
+
+#[test]
+fn a_node_that_wakes_beside_a_box_reads_there_first_though_its_last_visit_had_failed() {
+    let (mut mesh, group) = team(start(4), 3);
+    appoint(&mut mesh, 3, 0..2);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.partition([[0, 3], [1, 2]]);
+    mesh.wait_for(secs(90), |mesh| mail(mesh, 1).carriers[0].state == CarrierState::OutOfReach);
+    wakes_to_a_removal(mesh, group);
+}
+
+#[test]
+fn a_box_tells_a_colleague_of_a_revocation_though_they_share_no_group() {
+    let (mut mesh, [officer, carrier, user, lost]) = (start(32), [0, 1, 12, 22]);
+    mesh.enrol(0..32, [officer]);
+    mesh.run_for(secs(5));
+    (2..32).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.revoke(officer, lost, 0);
+    mesh.run_for(secs(5));
+    mesh.inflict(officer, NodeFault::Kill);
+    mesh.restart(carrier, NodeFault::Kill);
+    mesh.inflict(user, NodeFault::Start);
+    mesh.run_for(secs(5));
+    appoint(&mut mesh, carrier, [user]);
+    assert_eq!(mesh.node(user).unwrap().0.revocations().len(), 1);
 }
