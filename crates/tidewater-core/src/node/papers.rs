@@ -31,14 +31,14 @@ impl Node {
             let others =
                 group.members().iter().filter(|&&it| it != cx.me && !chosen.contains_key(&it));
             let next = others.min_by_key(|&&it| (it < cx.me, it)).and_then(|&it| group.card_of(it));
-            if chosen.len() < tuning::CONTACTS
+            if (turn == 0 || chosen.len() < tuning::CONTACTS)
                 && chosen.keys().filter(|&&it| group.seats(it)).count() <= turn
             {
                 chosen.extend(next.map(|it| (it.profile.person, it.profile)));
             }
         }
-        let kit =
-            crate::organisation::colleagues(&cx.records, cx.me, tuning::CONTACTS - chosen.len());
+        let room = tuning::CONTACTS.saturating_sub(chosen.len());
+        let kit = crate::organisation::colleagues(&cx.records, cx.me, room);
         kit.into_iter().for_each(|it| _ = chosen.entry(it.person).or_insert(it));
         let own = cx.own.profile().clone();
         let is_blank = chosen.is_empty() && (own.certificate.is_none() || cx.lives.has_lost_one());

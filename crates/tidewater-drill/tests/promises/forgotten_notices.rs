@@ -102,3 +102,22 @@ fn it_has_the_notices_again_and_can_revoke_though_everyone_has_been_started_agai
     mesh.revoke(4, 2, 0);
     mesh.converge(group, 0..2);
 }
+
+#[test]
+fn a_wiped_node_waits_for_the_colleagues_in_its_papers() {
+    let (mut mesh, _) = organised(4, 1);
+    let direct = mesh.create_group(0..2);
+    mesh.run_for(secs(10));
+    mesh.keep_papers(0);
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.revoke(3, 1, 0);
+    mesh.run_for(secs(10));
+    mesh.partition([0..2, 2..4]);
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(300), |mesh| mesh.group(0, direct).is_some());
+    mesh.send(0, direct, "secret");
+    mesh.run_for(secs(60));
+    assert!(mesh.inbox(1, direct).is_empty(), "the revoked device has read it");
+    pass_over(&mut mesh, 0, direct, &[2, 3]);
+}

@@ -216,3 +216,14 @@ fn a_wiped_node_gets_back_more_groups_than_may_be_requests_at_once() {
     mesh.run_for(secs(60));
     assert_eq!(mesh.node(1).unwrap().0.groups().len(), 230);
 }
+
+#[test]
+fn a_wiped_node_that_has_moved_gets_back_every_group_in_its_papers() {
+    let mut mesh = Script::start(9);
+    let groups = Vec::from_iter((1..9).map(|other| mesh.create_group([0, other])));
+    mesh.run_for(secs(30));
+    mesh.keep_papers(0);
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.restart(0, NodeFault::Move);
+    mesh.wait_for(secs(120), |mesh| groups.iter().all(|&it| mesh.group(0, it).is_some()));
+}
