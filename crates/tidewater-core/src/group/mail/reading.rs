@@ -16,7 +16,7 @@ use crate::{
     context::Context,
     epochs::{header::EpochTag, winner},
     files::{Label, catalogue::Entry},
-    group::{Group, common::Common, taps},
+    group::{Group, common::Common, offers, taps},
     ids::{FileId, GroupId, PersonId},
     ledger::{Ledger, Offer, book::Linked, pages::Gathered, update::SignedUpdate},
     mail::{
@@ -275,7 +275,7 @@ fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Of
             is_trimmed = offer.updates.len() < whole.updates.len();
             // Only by its heads could a ledger make this one drop anything.
             offer.heads.retain(|_| is_invitation);
-            new = common.keys.book.take(&mut cx.records, cx.now, me, voucher, &offer);
+            new = offers::take(cx, common, voucher, &offer);
             if new.is_empty()
                 && !common.keys.book.has_all(&cx.records, &heads)
                 && let Some(theirs) = common.keys.book.theirs(cx.now, me, &whole)

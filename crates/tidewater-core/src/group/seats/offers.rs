@@ -65,13 +65,7 @@ pub fn on_fetched(
     };
     let (offered, source) = (offer.updates.len(), common.source(peer));
     let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
-    let mut new = common.keys.book.take(&mut cx.records, cx.now, cx.me, peer, offer);
-    let warranted = with_their_past(&offer.updates, |it| {
-        common.losses.vouches_for(&cx.organisation, &common.keys.book, it)
-    });
-    if !warranted.is_empty() && common.seats(cx.me) {
-        new.extend(common.keys.book.adopt(&mut cx.records, cx.me, &warranted));
-    }
+    let mut new = take(cx, common, peer, offer);
     if presence.is_stranded_with(cx, &common.keys, peer) {
         new.extend(common.keys.book.take_seat_back(&mut cx.records, cx.now, (cx.me, peer), offer));
     }
@@ -114,6 +108,23 @@ pub fn on_fetched(
     let theirs = Sighting { peer, digest: Some(offer.digest()), seat: offer.seat };
     common.sync.ledgers.on_fetched(&common.keys.book, theirs, is_whole);
     Yield::Spent
+}
+
+/// Takes what a member or a warrant vouches for in a ledger that has come by a link or by mail. Returns what is new.
+pub fn take(
+    cx: &mut Context,
+    common: &mut Common,
+    peer: PersonId,
+    offer: &Offer,
+) -> Vec<SignedUpdate> {
+    let mut new = common.keys.book.take(&mut cx.records, cx.now, cx.me, peer, offer);
+    let warranted = with_their_past(&offer.updates, |it| {
+        common.losses.vouches_for(&cx.organisation, &common.keys.book, it)
+    });
+    if !warranted.is_empty() && common.seats(cx.me) {
+        new.extend(common.keys.book.adopt(&mut cx.records, cx.me, &warranted));
+    }
+    new
 }
 
 /// Whether this node is out, and an offer is a member's whose ledger is not this one.

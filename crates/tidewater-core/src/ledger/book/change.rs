@@ -132,10 +132,11 @@ impl Book {
     fn note_lost_join(&mut self, records: &mut Records, me: PersonId, before: &Before) {
         let join = before.my_seat.map(|seat| seat.join);
         if join.is_some() && !self.seats().stands_under(me, join) {
+            let is_known = self.is_back_by_acquaintance(records, me);
             let (told, Aside { lost, acquainted, .. }) = (&self.people.told, &mut self.aside);
             match std::mem::replace(lost, join) {
-                None => *acquainted = told.keys().copied().collect(),
-                Some(_) => acquainted.retain(|person| told.contains_key(person)),
+                Some(_) if !is_known => acquainted.retain(|person| told.contains_key(person)),
+                _ => *acquainted = told.keys().copied().collect(),
             }
             records.put(&Key::of(Table::Aside, self.group), &self.aside);
         }

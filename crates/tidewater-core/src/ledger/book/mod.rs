@@ -66,6 +66,7 @@ pub(crate) struct Aside {
     cards: BTreeSet<CardTag>,
     /// Those whom the ledger has named each time that this node lost a seat. One that is out takes
     /// a ledger from whoever invites it, and a newcomer its first, so any one of them may be false.
+    /// It begins anew with a ledger into which one of them has [invited it back](Book::is_back_by_acquaintance).
     acquainted: BTreeSet<PersonId>,
 }
 
@@ -100,8 +101,8 @@ pub struct Book {
     /// The ledger in which a chore was last looked for.
     checked: Option<LedgerDigest>,
     doubts_own_word: bool,
-    /// Since when, in this run, someone has claimed to be an admin and no admin has signed anything.
-    claimed_at: Option<Instant>,
+    /// The claim to be an admin that is open, and since when in this run no admin has signed anything.
+    claimed_at: Option<(UpdateId, Instant)>,
     believes_claim: bool,
     rulings: Rulings,
     /// From when to when this ledger has been seen to have a removal that one apart from it lacks.
@@ -314,21 +315,31 @@ impl Book {
     ///
     /// One that was wiped, or has gone over, knows as much once it has heard every member, if hashes
     /// tie its present history to those heads. No summary can then be false, since the epoch's author
-    /// had all that came before them, and this node has checked all that came after.
+    /// had all that came before them, and this node has checked all that came after. The same goes for
+    /// one that was out, and is [back by an acquaintance](Self::is_back_by_acquaintance).
     pub fn bears_out(&self, records: &Records, heads: &[UpdateId], member: PersonId) -> bool {
         let Aside { has_hearsay, lost, acquainted, .. } = &self.aside;
         let had =
             |&id: &UpdateId| self.has_all(records, &[id]) || records.has(&self.dropped_key(id));
-        let is_checked = match has_hearsay {
-            true => {
-                self.has_heard_all
-                    && self.questions().next().is_none()
-                    && self.has_all(records, heads)
-            }
-            false => heads.iter().all(had),
+        let is_tied = || {
+            self.has_heard_all && self.questions().next().is_none() && self.has_all(records, heads)
         };
-        let is_wary = self.roots.viewer.is_some_and(|me| self.is_wary(me));
-        is_checked && !is_wary && (lost.is_none() || acquainted.contains(&member))
+        let me = self.roots.viewer;
+        let is_checked = if lost.is_some() && !acquainted.contains(&member) {
+            is_tied() && me.is_some_and(|me| self.is_back_by_acquaintance(records, me))
+        } else if *has_hearsay {
+            is_tied()
+        } else {
+            heads.iter().all(had)
+        };
+        is_checked && !me.is_some_and(|me| self.is_wary(me))
+    }
+
+    /// Whether someone whom this node knew before it was out has signed its latest join, and so all
+    /// that happened meanwhile. That trusts nobody more, since they could confirm an heir themselves.
+    fn is_back_by_acquaintance(&self, records: &Records, me: PersonId) -> bool {
+        self.inviter_of(records, me)
+            .is_some_and(|it| it != me && self.aside.acquainted.contains(&it))
     }
 
     /// The removals that ended a seat, in memory or not.
@@ -388,7 +399,7 @@ impl Book {
             return Vec::new();
         }
         let lost = self.aside.lost;
-        self.ledger.has_claim_lasted = self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        self.ledger.lasted_claim = self.lasted_claim(now, tuning::CLAIM_WAITS.0);
         self.ledger.rulings = self.rulings.clone();
         let take = |ledger: &mut Ledger, records: &Records| {
             let group = ledger.group;
@@ -461,7 +472,7 @@ impl Book {
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
     pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
         self.seats().stands(me).then_some(())?;
-        let claim = self.claim_chore(me, self.has_claim_lasted(now, tuning::CLAIM_WAITS.1));
+        let claim = self.claim_chore(me, self.lasted_claim(now, tuning::CLAIM_WAITS.1).is_some());
         let recall = |removal: &SignedUpdate| self.recall_at_any_seat(removal);
         let recall = self.unrecalled.all().chain(self.untold()).find_map(recall);
         let recall = recall.or(claim.map(Action::Set));
@@ -469,6 +480,8 @@ impl Book {
             return recall;
         }
         let is_due = self.hides_seats()
+            || self.settings.admins().is_some()
+                && self.metered(now, CHORES, |book| book.admins_need_word_of(me))?
             || self.seats().standing().len() <= tuning::MOST_CHECKING_THEIR_WORD
                 && self.metered(now, CHORES, |book| book.needs_word_of(me))?;
         self.doubts_own_word = self.metered(now, CHORES, |book| book.exceeds_word_of(me))?;
@@ -478,8 +491,10 @@ impl Book {
 
     /// Times any claim to be an admin, and says whether it has just come to be believed.
     pub fn watch_claim(&mut self, now: Instant) -> bool {
-        self.claimed_at = self.settings.claimant().and(self.claimed_at.or(Some(now)));
-        let is_believed = self.is_usurped || self.has_claim_lasted(now, tuning::CLAIM_WAITS.0);
+        let timed = |claim| self.claimed_at.filter(|it| it.0 == claim).unwrap_or((claim, now));
+        self.claimed_at = self.open_claim().map(timed);
+        let is_believed =
+            self.is_usurped || self.lasted_claim(now, tuning::CLAIM_WAITS.0).is_some();
         !std::mem::replace(&mut self.believes_claim, is_believed) && is_believed
     }
 
@@ -622,7 +637,9 @@ impl Book {
         Some(Card::of(self.profile(person)?.clone()))
     }
 
-    fn has_claim_lasted(&self, now: Instant, wait: std::time::Duration) -> bool {
-        self.claimed_at.is_some_and(|since| now - since >= wait)
+    /// The open claim, if that very one has lasted so long.
+    fn lasted_claim(&self, now: Instant, wait: std::time::Duration) -> Option<UpdateId> {
+        let (claim, since) = self.claimed_at?;
+        self.open_claim().filter(|&it| it == claim && now - since >= wait)
     }
 }

@@ -248,3 +248,51 @@ fn five_hundred_members_a_thousand_epochs_and_a_shelf_and_a_ledger_of_ten_megaby
     assert_eq!(mesh.inbox(1, group), ["from afar"]);
     assert!(mesh.agree(group, 0..4) && mesh.epoch(3, group).unwrap().roster.len() == 500);
 }
+
+#[test]
+fn a_removal_crosses_on_its_authors_sticks_though_the_other_camp_has_chosen_admins() {
+    let (mut mesh, group) = two_camps();
+    mesh.remove_for_cause(3, group, 5);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.run_for(secs(20));
+    for _ in 0..3 {
+        cross(&mut mesh, 3, 0);
+        cross(&mut mesh, 0, 3);
+    }
+    mesh.converge(group, 0..5);
+    assert!(!mesh.roster(0, group).contains(5));
+}
+
+#[test]
+#[should_panic(expected = "it has not given way")]
+fn known_issue_a_lone_member_learns_by_mail_that_admins_refuse_its_join() {
+    let (mut mesh, group) = team(start(4), 3);
+    mesh.partition([0..2, 2..4]);
+    mesh.add(2, group, 3);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    for _ in 0..5 {
+        cross(&mut mesh, 2, 0);
+        cross(&mut mesh, 0, 2);
+    }
+    assert!(mesh.agree(group, 0..3), "it has not given way");
+}
+
+#[test]
+fn an_officers_return_after_a_theft_crosses_by_mail() {
+    let (mut mesh, group) = crate::organised(5, 5);
+    mesh.remove(3, group, 4);
+    mesh.run_for(secs(5));
+    mesh.inflict(3, NodeFault::Kill);
+    mesh.partition([0..4, 4..5]);
+    mesh.revoke(4, 3, 10);
+    mesh.run_for(secs(2));
+    let officer = mesh.person(4);
+    mesh.command(4, |node, now| node.bring_back(now, group, &[officer]));
+    for _ in 0..3 {
+        cross(&mut mesh, 4, 0);
+        cross(&mut mesh, 0, 4);
+    }
+    mesh.converge(group, [0, 1, 2, 4]);
+}
