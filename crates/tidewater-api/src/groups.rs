@@ -270,6 +270,7 @@ async fn add_members(
 ) -> Reply<Joins> {
     let request = ("add", group, body.cards.clone());
     let joins = retry.once(&api, request, move |node, now| {
+        node.refuse_replacements(group, &body.cards)?;
         let moved = node.moved(&body.cards);
         Ok(Joins { updates: node.add(now, group, &body.cards)?, moved })
     });

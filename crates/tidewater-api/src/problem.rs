@@ -74,6 +74,7 @@ impl From<Error> for Problem {
             Error::RemovedForCause => (StatusCode::CONFLICT, "removed_for_cause"),
             Error::WouldLoseOffice => (StatusCode::CONFLICT, "would_lose_office"),
             Error::NotLost => (StatusCode::CONFLICT, "not_lost"),
+            Error::ConfirmInstead => (StatusCode::CONFLICT, "confirm_instead"),
             Error::TooManyNotices => (StatusCode::CONFLICT, "too_many_notices"),
             Error::NothingToConfirm => (StatusCode::NOT_FOUND, "nothing_to_confirm"),
             Error::NoWarrant => (StatusCode::FORBIDDEN, "no_warrant"),

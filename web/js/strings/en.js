@@ -1093,6 +1093,7 @@ export default {
     disk_full: "This device's storage is nearly full. Free some space.",
     group_full: "A group holds at most 500 members. Remove someone, or start a second group.",
     not_an_admin: "Only this group's admins may do that. Ask one.",
+    confirm_instead: "That device replaces a lost one. Confirm it instead, so that it gets the history too.",
     not_yours_to_choose: "Someone who has been in the group longer has to make that choice.",
     nothing_to_claim: "You can add and remove already.",
     not_a_member: "You are not a member of this group any more. Ask a member to add you again.",

@@ -1115,6 +1115,7 @@ export default {
     disk_full: "Este equipo casi no tiene espacio. Libera un poco.",
     group_full: "Un grupo admite 500 miembros como máximo. Quita a alguien, o crea otro grupo.",
     not_an_admin: "Solo pueden hacerlo quienes administran este grupo. Pídeselo.",
+    confirm_instead: "Ese equipo sustituye a uno perdido. Confírmalo, para que reciba también el historial.",
     not_yours_to_choose: "Tiene que decidirlo alguien que lleve más tiempo en el grupo.",
     nothing_to_claim: "Ya puedes añadir y quitar.",
     not_a_member: "Ya no eres miembro de este grupo. Pide a un miembro que te añada de nuevo.",

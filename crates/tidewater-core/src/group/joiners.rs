@@ -40,6 +40,9 @@ impl Turn {
         if !(has_news || is_due) {
             return;
         }
+        let is_removed = |it| !common.seats(it) && !post::has_left(cx, common, it);
+        let unheeded = outdated::unheeded(&cx.records, common.id, is_removed);
+        outdated::owe_again(&mut cx.records, common.id, &unheeded);
         let Some(owed) = owed(cx, common) else { return self.due_at = None };
         if !is_due {
             let others = common.keys.book.seats().standing().iter().copied();

@@ -27,7 +27,7 @@ pub(crate) struct Corrected {
 
 /// That of a handover: when its hours begin, and whom it is for.
 pub(crate) type Shared = (u64, Vec<PersonId>);
-/// A mark, and who has yet to be sent it.
+/// A mark, and who has yet to be sent it; or who sent it last.
 pub(crate) type Owed = (MessageId, Vec<PersonId>);
 
 /// Takes in a message that has been sealed and is not marked. It may be given again.
@@ -45,8 +45,7 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
             }
             Extension::Handover(it) => {
                 records.put(&name_under(key(group, "shared"), place), &(it.since_unix_s, &it.to));
-                let (all, first) = (key(group, "corrected"), since(group, it.since_unix_s));
-                for row in records.scan_from(&all, &first, tuning::CORRECTIONS_FOLLOWED) {
+                for row in corrections(records, group, it.since_unix_s) {
                     owe(records, group, &row, it.to.clone());
                 }
             }
@@ -55,6 +54,7 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
                     let told = key(group, "told").and(mark.0);
                     records.put(&told, &records.get(&told).map_or(place.0, |it| place.0.max(it)));
                     settle(records, group, mark, Vec::new(), Some(place.0));
+                    records.put(&key(group, "teller").and(mark.0), &(mark, vec![message.sender]));
                 }
             }
             _ => {}
@@ -73,7 +73,9 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
             }
             Extension::Handover(_) => vec![name_under(key(group, "shared"), place)],
             Extension::Outdated(it) => {
-                it.marks.iter().map(|it| key(group, "told").and(it.0)).collect()
+                let rows =
+                    |it: &MessageId| ["told", "teller"].map(|kind| key(group, kind).and(it.0));
+                it.marks.iter().flat_map(rows).collect()
             }
             _ => Vec::new(),
         };
@@ -111,9 +113,39 @@ pub fn on_sending(records: &mut Records, group: GroupId, word: &Outdated, head: 
     }
 }
 
+/// The marks whose last sender `is_removed`. Whoever applied that removal first has not heeded them.
+pub fn unheeded(
+    records: &Records,
+    group: GroupId,
+    is_removed: impl Fn(PersonId) -> bool,
+) -> Vec<MessageId> {
+    let rows: Vec<Owed> = records.scan(&key(group, "teller"), usize::MAX);
+    rows.iter().filter(|it| it.1.iter().all(|&it| is_removed(it))).map(|it| it.0).collect()
+}
+
+/// Owes those again, where this node holds the correction itself.
+pub fn owe_again(records: &mut Records, group: GroupId, marks: &[MessageId]) {
+    if marks.is_empty() {
+        return;
+    }
+    marks.iter().for_each(|it| records.erase_all(&key(group, "teller").and(it.0)));
+    for (_, (since_unix_s, to)) in handovers(records, group) {
+        for row in corrections(records, group, since_unix_s) {
+            for &mark in row.marks.iter().filter(|it| marks.contains(it)) {
+                settle(records, group, mark, to.clone(), Some(row.epoch));
+            }
+        }
+    }
+}
+
 /// Whether a member has said that this message no longer holds.
 pub fn is_told(records: &Records, group: GroupId, message: &Message) -> bool {
     records.has(&key(group, "told").and(mark(message.sender, message.id).0))
+}
+
+fn corrections(records: &Records, group: GroupId, since_unix_s: u64) -> Vec<Corrected> {
+    let (all, first) = (key(group, "corrected"), since(group, since_unix_s));
+    records.scan_from(&all, &first, tuning::CORRECTIONS_FOLLOWED)
 }
 
 fn owe(records: &mut Records, group: GroupId, row: &Corrected, mut to: Vec<PersonId>) {

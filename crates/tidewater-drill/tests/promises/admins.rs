@@ -319,3 +319,30 @@ fn someone_who_removed_everyone_while_they_chose_admins_is_one_group_with_them_o
     let seated = (0..3).filter(|&node| mesh.standing(node, group) != Some(Standing::Out));
     assert!(mesh.agree(group, NodeSet::from_iter(seated)), "they are two groups");
 }
+
+#[test]
+fn a_claim_gains_nothing_by_an_old_one_whose_maker_has_left() {
+    let (mut mesh, group) = ruled();
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.command(2, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(5));
+    mesh.remove(2, group, 2);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(3700));
+    mesh.command(3, |node, now| node.claim_admin(now, group));
+    mesh.run_for(secs(30));
+    assert_eq!([0, 1, 3].map(|node| admins(&mesh, node, group)), [1; 3]);
+}
+
+#[test]
+fn a_second_claimant_waits_a_whole_hour_and_no_longer_for_asking_twice() {
+    let (mut mesh, group) = ruled();
+    mesh.inflict(0, NodeFault::Destroy);
+    for claimant in [1, 2, 2] {
+        mesh.command(claimant, |node, now| node.claim_admin(now, group));
+        mesh.run_for(secs(1790));
+        assert_eq!(admins(&mesh, 3, group), 1);
+    }
+    mesh.wait_for(secs(40), |mesh| admins(mesh, 3, group) == 2);
+}

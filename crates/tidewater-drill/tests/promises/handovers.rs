@@ -332,3 +332,37 @@ fn a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_
     assert_eq!(brief(&mesh, 2, group), ["channel 1"]);
     assert_eq!(brief(&mesh, 3, group), ["channel 6", "channel 1"]);
 }
+
+/// Node 5 has been handed an order of node 0's, who is cut off and has cancelled it.
+fn handed_a_cancelled_order() -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = accepted(6, 5);
+    let order = say(&mut mesh, 0, group, "cross the bridge", &[]);
+    mesh.partition([0..1, 1..6]);
+    say(&mut mesh, 0, group, "it is out", &revise(order, true));
+    join(&mut mesh, 1, group, 5);
+    let id = share(&mut mesh, 1, group, 5);
+    (mesh, group, id)
+}
+
+#[test]
+fn word_of_a_cancellation_is_sent_again_if_the_joiner_has_removed_its_sender_in_a_split() {
+    let (mut mesh, group, id) = handed_a_cancelled_order();
+    mesh.partition([0..5, 5..6]);
+    mesh.run_for(secs(60));
+    let is_mark = |it: &Message| matches!(it.extensions[..], [Extension::Outdated(_)]);
+    let teller = messages(&mesh, 1, group).into_iter().find(is_mark).unwrap().sender;
+    mesh.command(5, |node, now| node.remove(now, group, teller));
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(texts(&read(&mut mesh, 5, group, id)), [("cross the bridge", true)]);
+}
+
+#[test]
+fn word_of_a_cancellation_is_kept_for_as_long_as_the_handover() {
+    let (mut mesh, group, id) = handed_a_cancelled_order();
+    keep(&mut mesh, 1, group, Some(KEEP_S));
+    mesh.heal();
+    mesh.run_for(secs(120 + GONE_S));
+    assert_eq!(texts(&read(&mut mesh, 5, group, id)), [("cross the bridge", true)]);
+}

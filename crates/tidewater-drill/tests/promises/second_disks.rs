@@ -179,3 +179,21 @@ fn a_group_with_a_removal_is_still_erased_however_it_has_gone_on() {
         mesh.wait_for(secs(30), |mesh| is_erased(mesh, 3, group));
     }
 }
+
+#[test]
+fn someone_who_is_reported_lost_is_asked_about_where_they_were_added_in_a_split() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.partition([0..2, 2..4]);
+    mesh.add(2, group, 3);
+    let lost = mesh.person(3);
+    mesh.call(0, |node, _| node.note_lost(lost));
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(20));
+    mesh.send(0, group, "secret");
+    mesh.run_for(secs(20));
+    assert!(mesh.inbox(3, group).is_empty(), "the lost device has read it");
+    assert_eq!(mesh.group(0, group).unwrap().questions, [lost]);
+    mesh.remove(0, group, 3);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(2, group) == ["secret"]);
+}

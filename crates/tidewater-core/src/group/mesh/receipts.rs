@@ -106,7 +106,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     let (mut longest, mut is_cut_off) = (tuning::RECEIPT_WAITS.1, ring.is_lonely);
     let named = Vec::from_iter(receipts.guides.values().flatten().flatten().copied());
     mail.outbox.turn_page(&cx.records, &keys.keyring, cx.now);
-    let wanted = mail.outbox.wanted_receipts(cx.now).into_iter();
+    let wanted = mail.outbox.wanted_receipts(cx.now, &keys.keyring.heirs).into_iter();
     for ((run, epoch), holders) in wanted.sample(&mut cx.rng, tuning::MOST_RUNS_SEEN) {
         let mut holders: Vec<_> = holders.into_iter().collect();
         holders.shuffle(&mut cx.rng);

@@ -1,7 +1,8 @@
 //! The people whom the user has reported lost.
 //!
-//! A report removes them from the groups that are there. After a lost disk more may come back, at any
-//! time. Nothing shows whether a seat in one of those is older than the report, so the user is asked.
+//! A report removes them from the groups that are there. A seat may come to light later: one
+//! that was given in a split, or in a group that comes back after a lost disk. Nothing shows whether it
+//! is older than the report, so the user is asked.
 
 use std::collections::BTreeSet;
 
@@ -40,14 +41,16 @@ pub fn forget(records: &mut Records, person: PersonId) {
     }
 }
 
-/// Makes a question of each of their seats in a group that is in doubt, once, unless its removal waits.
-/// A group that the user has deleted was never lost with a disk, and comes back only as a new one does.
+/// Makes a question of each of their seats, once, unless its removal waits.
 pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
-    if !(common.is_in_doubt() && common.seats(cx.me)) || doubt::was_deleted(&cx.records, common.id)
-    {
+    let reported = all(&cx.records);
+    // The note that a seat was left to the admins has gone with a group that the user has deleted.
+    let is_for_admins =
+        || doubt::was_deleted(&cx.records, common.id) && !common.keys.book.may_invite(cx.me);
+    if reported.is_empty() || !common.seats(cx.me) || is_for_admins() {
         return;
     }
-    for person in all(&cx.records) {
+    for person in reported {
         let Some(seat) = common.keys.book.seats().standing_seat(person) else { continue };
         let asked = asked_key(common, person);
         let generation = u64::from(seat.generation);
