@@ -269,3 +269,9 @@ class Node:
 def agree(group, nodes):
     epochs = {node.epoch(group) for node in nodes}
     return len(epochs) == 1 and None not in epochs
+
+
+def stick(writer, reader):
+    loaded = reader.post("/v1/mail/load", writer.post("/v1/mail/write"))
+    print(writer, "to", reader, {name: count for name, count in loaded.items() if count})
+    time.sleep(2)
