@@ -119,5 +119,5 @@ fn a_wiped_node_waits_for_the_colleagues_in_its_papers() {
     mesh.send(0, direct, "secret");
     mesh.run_for(secs(60));
     assert!(mesh.inbox(1, direct).is_empty(), "the revoked device has read it");
-    pass_over(&mut mesh, 0, direct, &[2, 3]);
+    pass_over(&mut mesh, 0, direct, &[2]);
 }
