@@ -24,6 +24,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(me, set_name))
         .with(route!(whereabouts, set_address))
         .with(route!(set_place))
+        .with(route!(papers))
         .with(route!(stats))
         .with(route!(disk))
         .with(route!(awaited_groups))
@@ -160,6 +161,21 @@ async fn warnings(api: Api) -> Reply<Warnings> {
         api.host.sleep(CLOCKS_ANSWER_IN).await;
     }
     Ok(Json(api.node.read(|node, now| Ok(node.warnings(now))).await?))
+}
+
+/// What a backup has beside the secret.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Papers {
+    /// Whose they are.
+    pub id: PersonId,
+    /// Only that identity opens them. None while the node has nothing new to say.
+    pub sealed: Option<Vec<u8>>,
+}
+
+/// This node's certificate and a few colleagues' cards, sealed for a backup.
+#[utoipa::path(get, path = "/v1/me/papers", tag = "node", responses((status = OK, body = Papers)))]
+async fn papers(api: Api) -> Reply<Papers> {
+    Ok(Json(api.node.read(|node, _| Ok(Papers { id: node.id(), sealed: node.papers() })).await?))
 }
 
 /// The groups that this node was provisioned for, and has not been invited to yet.

@@ -2,17 +2,19 @@
 
 use std::{
     io::{BufRead, BufReader, Read},
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, test_kill_process};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::api::Event;
 use ureq::{Agent, AsSendBody, Body, SendBody, http};
 
 use crate::{
     api::Problem,
-    folder::{Endpoint, Folder},
+    folder::{Endpoint, Folder, Watch},
 };
 
 /// How long a node may take to begin its answer. Adding 499 people on a slow device fits in it.
@@ -23,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     agent: Agent,
     endpoint: Endpoint,
+    folder: Folder,
+    claim: Arc<Watch>,
 }
 
 impl Client {
@@ -37,7 +41,7 @@ impl Client {
         // A proxy from the environment would be handed the token and the messages.
         let config = Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent = config.build().into();
-        Ok(Client { agent, endpoint })
+        Ok(Client { agent, endpoint, folder: folder.clone(), claim: Arc::new(folder.watch()?) })
     }
 
     /// Where the node is.
@@ -95,6 +99,16 @@ impl Client {
         }))
     }
 
+    /// A stopped node's port may be someone else's by now, and they must not be sent the token.
+    fn has_its_port(&self) -> bool {
+        if let Some(present) = self.folder.endpoint() {
+            return present.url == self.endpoint.url;
+        }
+        // A node outlives its disk.
+        let process = Pid::from_raw(self.endpoint.pid.cast_signed());
+        self.claim.is_held() && process.is_some_and(|it| test_kill_process(it).is_ok())
+    }
+
     fn request(&self, method: &str, path: &str, body: Vec<u8>) -> Result<Body> {
         self.send((method, path), ("application/json", body), Some(PATIENCE))
     }
@@ -106,6 +120,7 @@ impl Client {
         patience: Option<Duration>,
     ) -> Result<Body> {
         let Endpoint { url, token, .. } = &self.endpoint;
+        ensure!(self.has_its_port(), "the node at {url} does not answer: it has stopped");
         let request = http::Request::builder()
             .method(method)
             .uri(format!("{url}{path}"))

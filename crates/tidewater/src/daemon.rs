@@ -85,18 +85,31 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
     tokio::spawn(vital(interfaces.clone().follow(node.clone(), phones.clone())));
     tokio::spawn(vital(api::search::prepare(node.clone())));
-    tokio::spawn(vital(renew_papers(node.clone(), settings.identity_in(&folder))));
+    let renewal = renew_papers(node.clone(), settings.identity_in(&folder), stop_signal()?);
+    let renewal = tokio::spawn(vital(renewal));
+    let stop = async {
+        stop.await;
+        tokio::time::timeout(LAST_ANSWERS, renewal).await.ok();
+    };
     let (is_copy, disk_mark) = started.origin();
     if is_copy && !folder.keeps_births() {
         phones.unpair_all();
         claim.distrust_token(&endpoint.token);
         endpoint.token = claim.token()?;
     }
-    driver.on_disk(follow_disk(claim.clone(), endpoint.clone(), phones.clone()));
     let index = IndexKeeper::new(&node, folder.path(), &identity, disk_mark);
     tokio::spawn(vital(api::app::tending::follow(node.clone(), index.clone())));
     let gate =
         Gate::start((folder.clone(), identity.clone()), node.clone(), discovery.clone(), listen);
+    if is_copy {
+        distrust_keys(&folder, &gate);
+    }
+    driver.on_disk(follow_disk(
+        claim.clone(),
+        endpoint.clone(),
+        phones.clone(),
+        (folder.clone(), gate.clone()),
+    ));
     let device = Device { node, identity, folder, interfaces, discovery, gate, index };
     let router =
         server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
@@ -131,7 +144,12 @@ fn print_link(endpoint: &Endpoint) {
 }
 
 /// Keeps the files beside the store in step with what the node finds out about its disk.
-fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> impl Fn(DiskNews) {
+fn follow_disk(
+    claim: Arc<Claim>,
+    endpoint: Endpoint,
+    phones: Arc<Phones>,
+    (folder, gate): (Folder, Arc<Gate>),
+) -> impl Fn(DiskNews) {
     move |news| match news {
         DiskNews::Reopened => {
             if let Err(error) = claim.renew(&endpoint) {
@@ -139,6 +157,7 @@ fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> im
             }
         }
         DiskNews::Image => {
+            distrust_keys(&folder, &gate);
             phones.unpair_all();
             claim.distrust_token(&endpoint.token);
             tracing::warn!("the API's token may have been revoked since; a restart replaces it");
@@ -146,12 +165,26 @@ fn follow_disk(claim: Arc<Claim>, endpoint: Endpoint, phones: Arc<Phones>) -> im
     }
 }
 
-/// Keeps the papers in the identity file up to date. One that can't be written, as on a stick that has
+/// An old disk can't know that the feed's keys or the desk's have been renewed since, to shut someone out.
+fn distrust_keys(folder: &Folder, gate: &Arc<Gate>) {
+    if std::fs::remove_file(folder.feed_keys()).is_ok() {
+        tracing::warn!("the keys of the feed for ATAK are from a copy, so it needs a new package");
+    }
+    if let Err(error) = gate.distrust() {
+        tracing::warn!("the desk's key is from a copy: {error}");
+    }
+}
+
+/// Keeps the papers in the identity file up to date, and once more at a stop. One that can't be written, as on a stick that has
 /// been pulled, is tried again.
-async fn renew_papers(node: NodeHandle, path: PathBuf) {
+async fn renew_papers(node: NodeHandle, path: PathBuf, stop: impl Future<Output = ()>) {
     let (mut kept, mut has_warned) = (identity::papers(&path), false);
-    loop {
-        rest(PAPERS_INTERVAL).await;
+    let (mut stop, mut is_last) = (std::pin::pin!(stop), false);
+    while !is_last {
+        is_last = tokio::select! {
+            () = rest(PAPERS_INTERVAL) => false,
+            () = &mut stop => true,
+        };
         let papers = node.read(|node, _| Ok(node.papers())).await.ok().flatten();
         let Some(papers) = papers.filter(|it| *it != kept) else { continue };
         let path = path.clone();

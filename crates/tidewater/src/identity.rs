@@ -42,6 +42,49 @@ const CHECK_BYTES: usize = 4;
 /// RFC 9106's choice for small machines: Argon2id with 64 MiB, three passes and four lanes.
 const HASH_COST: (u32, u32, u32) = (64 * 1024, 3, 4);
 
+/// The length of a plain secret in a file, and of a locked one.
+const PLAIN_CHARACTERS: usize = 48;
+const LOCKED_CHARACTERS: usize = 86;
+
+/// A file's secret is not whole.
+#[derive(Debug, thiserror::Error)]
+#[error("its first line is damaged")]
+pub struct Damaged;
+
+/// What a file has. Each part has its length, so that neither a wrapped line nor damage after the secret matters.
+struct Parts {
+    kind: &'static str,
+    secret: Zeroizing<String>,
+    papers: Vec<u8>,
+}
+
+impl Parts {
+    fn of(text: &str) -> Result<Parts> {
+        let mut words = text.split_whitespace();
+        let (kind, length) = match [(); 3].map(|()| words.next().unwrap_or_default()) {
+            [MAGIC, VERSION | WITH_PAPERS, "plain"] => ("plain", PLAIN_CHARACTERS),
+            [MAGIC, VERSION | WITH_PAPERS, "locked"] => ("locked", LOCKED_CHARACTERS),
+            [MAGIC, version, _] if ![VERSION, WITH_PAPERS, ""].contains(&version) => bail!(
+                "it has format {version}, and this program reads format {WITH_PAPERS}; use the \
+                 version of tidewater that wrote it"
+            ),
+            _ => bail!(Damaged),
+        };
+        let mut rest = words.flat_map(str::chars);
+        let secret = Zeroizing::new(String::from_iter(rest.by_ref().take(length)));
+        let papers = String::from_iter(rest.skip("papers".len()));
+        Ok(Parts { kind, secret, papers: BASE64.decode(papers.as_bytes()).unwrap_or_default() })
+    }
+
+    fn read(path: &Path) -> Result<Parts> {
+        Parts::of(&read_text(path)?)
+    }
+}
+
+fn read_text(path: &Path) -> std::io::Result<Zeroizing<String>> {
+    Ok(encoding_rs::UTF_8.decode(&Zeroizing::new(fs::read(path)?)).0.into_owned().into())
+}
+
 /// The 32 bytes that are a person.
 pub struct Secret(Zeroizing<[u8; 32]>);
 
@@ -59,17 +102,32 @@ impl Secret {
     /// Reads an identity file. The passphrase is asked for only if the file is locked.
     pub fn load(path: &Path, passphrase: Passphrase) -> Result<Secret> {
         let read = || {
-            let text = Zeroizing::new(fs::read_to_string(path)?);
+            let text = read_text(path)?;
             Secret::decode(&text, || passphrase.read(&format!("Passphrase for {}", path.display())))
         };
         read().with_context(|| format!("can't use the identity file {}", path.display()))
+    }
+
+    /// The same for a node's own, which a backup can mend.
+    pub fn load_own(path: &Path, passphrase: Passphrase) -> Result<Secret> {
+        Secret::load(path, passphrase).map_err(|error| match error.is::<Damaged>() {
+            true => anyhow!("{error:#}; restore it with `tidewater identity restore`"),
+            false => error,
+        })
+    }
+
+    /// Whether this file gives it back, with this passphrase.
+    pub fn is_in(&self, path: &Path, passphrase: &str) -> bool {
+        let open =
+            |text: Zeroizing<String>| Secret::decode(&text, || Ok(passphrase.to_owned().into()));
+        read_text(path).is_ok_and(|text| open(text).is_ok_and(|it| it.0 == self.0))
     }
 
     /// Like [`Secret::load`], but a missing file is created. A passphrase file locks the new one,
     /// and one that was plain, as a kit's is.
     pub fn load_or_create(path: &Path, passphrase: Passphrase) -> Result<Secret> {
         if !matches!(fs::exists(path), Ok(false)) {
-            let secret = Secret::load(path, passphrase)?;
+            let secret = Secret::load_own(path, passphrase)?;
             if passphrase.0.is_some() && !is_locked(path) {
                 let lock = || secret.save(path, Some(&passphrase.choose()?));
                 lock()
@@ -113,19 +171,8 @@ impl Secret {
     }
 
     fn decode(text: &str, ask: impl FnOnce() -> Result<Zeroizing<String>>) -> Result<Secret> {
-        let damaged = || anyhow!("it is damaged; restore it with `tidewater identity restore`");
-        let words: Vec<&str> = text.split_whitespace().collect();
-        let (kind, payload) = match words[..] {
-            [MAGIC, VERSION, kind, payload] | [MAGIC, WITH_PAPERS, kind, payload, ..] => {
-                (kind, payload)
-            }
-            [MAGIC, version, ..] if ![VERSION, WITH_PAPERS].contains(&version) => bail!(
-                "it has format {version}, and this program reads format {WITH_PAPERS}; use the \
-                 version of tidewater that wrote it"
-            ),
-            _ => return Err(damaged()),
-        };
-        let payload = Zeroizing::new(BASE64.decode(payload.as_bytes()).map_err(|_| damaged())?);
+        let (damaged, Parts { kind, secret, .. }) = (|| anyhow!(Damaged), Parts::of(text)?);
+        let payload = Zeroizing::new(BASE64.decode(secret.as_bytes()).map_err(|_| damaged())?);
         match kind {
             "plain" => {
                 let (secret, check) = payload.split_first_chunk().ok_or_else(damaged)?;
@@ -181,16 +228,14 @@ impl IdentityFile {
 
 /// The papers in an identity file, or nothing.
 pub fn papers(path: &Path) -> Vec<u8> {
-    let text = Zeroizing::new(fs::read_to_string(path).unwrap_or_default());
-    let papers = text.split_whitespace().nth(5).unwrap_or_default();
-    BASE64.decode(papers.as_bytes()).unwrap_or_default()
+    Parts::read(path).map(|it| it.papers).unwrap_or_default()
 }
 
 /// Puts these papers in an identity file. That takes no passphrase.
 pub fn keep_papers(path: &Path, papers: &[u8]) -> Result<()> {
     let _turn = take_turn(path);
     ensure!(!fs::metadata(path)?.permissions().readonly(), "it is read-only");
-    write(path, &Zeroizing::new(fs::read_to_string(path)?), papers)
+    write(path, &read_text(path)?, papers)
 }
 
 /// Keeps a running node from writing back a secret that `identity lock` has just replaced.
@@ -203,24 +248,19 @@ fn take_turn(path: &Path) -> Option<fs::File> {
 fn write(path: &Path, text: &str, papers: &[u8]) -> Result<()> {
     let target = if path.is_symlink() { fs::canonicalize(path) } else { Ok(path.to_owned()) };
     let target = target.with_context(|| format!("{} is a link to nothing", path.display()))?;
-    let [MAGIC, VERSION | WITH_PAPERS, kind, payload, ..] =
-        Vec::from_iter(text.split_whitespace())[..]
-    else {
-        bail!("{} is no identity file", path.display());
-    };
+    let Parts { kind, secret, .. } =
+        Parts::of(text).with_context(|| format!("{} is no identity file", path.display()))?;
     let (version, papers) = match papers {
         [] => (VERSION, String::new()),
         _ => (WITH_PAPERS, format!("papers {}\n", BASE64.encode(papers))),
     };
-    let text = [MAGIC, " ", version, " ", kind, " ", payload, "\n", &papers].concat();
+    let text = [MAGIC, " ", version, " ", kind, " ", &secret, "\n", &papers].concat();
     write_private(&target, Zeroizing::new(text).as_bytes())
 }
 
 /// Whether the identity file at `path` needs a passphrase.
 pub fn is_locked(path: &Path) -> bool {
-    fs::read_to_string(path)
-        .map(Zeroizing::new)
-        .is_ok_and(|text| text.split_whitespace().nth(2) == Some("locked"))
+    Parts::read(path).is_ok_and(|it| it.kind == "locked")
 }
 
 fn cipher(passphrase: &str, salt: &[u8]) -> ChaCha20Poly1305 {

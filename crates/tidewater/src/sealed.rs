@@ -8,16 +8,31 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidewater_core::Identity;
 use zeroize::Zeroizing;
 
-use crate::{folder::write_private, random::random_bytes};
+use crate::{
+    folder::{Origin, write_knowing_origin},
+    random::random_bytes,
+};
 
 const NONCE_BYTES: usize = 24;
 
 /// Writes one, under a key for this `purpose` alone.
 pub fn save(path: &Path, identity: &Identity, purpose: &str, value: &impl Serialize) -> Result<()> {
-    let (nonce, plain) =
-        (random_bytes::<NONCE_BYTES>(), Zeroizing::new(serde_json::to_vec(value)?));
-    let sealed = cipher(identity, purpose).encrypt(&XNonce::from(*nonce), &plain[..]);
-    write_private(path, &[&nonce[..], &sealed.ok().context("too much to seal")?].concat())
+    save_knowing_origin(path, identity, purpose, |_| value)
+}
+
+/// The same for one that says which file it is in.
+pub fn save_knowing_origin<T: Serialize>(
+    path: &Path,
+    identity: &Identity,
+    purpose: &str,
+    value: impl FnOnce(Origin) -> T,
+) -> Result<()> {
+    write_knowing_origin(path, |origin| {
+        let (nonce, plain) =
+            (random_bytes::<NONCE_BYTES>(), Zeroizing::new(serde_json::to_vec(&value(origin))?));
+        let sealed = cipher(identity, purpose).encrypt(&XNonce::from(*nonce), &plain[..]);
+        Ok([&nonce[..], &sealed.map_err(|_| ErrorKind::FileTooLarge)?].concat())
+    })
 }
 
 /// Reads one, if it is there.

@@ -151,7 +151,9 @@ impl Spot {
 
     fn waypoint(&self, xml: &mut Writer) -> io::Result<()> {
         let [lat, lon] = self.degrees();
-        element(xml, "wpt", &[("lat", &lat), ("lon", &lon)], |xml| {
+        // GPX has that meridian only by its western name.
+        let lon = if lon == "180" { "-180" } else { &lon };
+        element(xml, "wpt", &[("lat", &lat), ("lon", lon)], |xml| {
             text(xml, "time", &time(self.unix_s))?;
             text(xml, "name", &self.name)?;
             text(xml, "type", self.kind())

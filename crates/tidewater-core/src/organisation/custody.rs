@@ -1,7 +1,8 @@
 //! How a node that has lost its disk, and is in no group, gets its certificate back.
 //!
 //! A kit has the cards from before the enrolment. So each node leaves its profile with its contacts, who
-//! call it from then on, and hand that back when it answers that it has no organisation. A bare certificate
+//! call it from then on, and hand that back when it answers that it has no organisation, or leaves another certificate.
+//! A bare certificate
 //! would not do: anyone can found an organisation and certify any key, and a node joins one for good.
 
 use super::Organisation;

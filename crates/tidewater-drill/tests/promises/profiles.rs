@@ -109,3 +109,17 @@ fn a_name_that_is_chosen_after_the_loss_stays_and_so_does_an_earlier_one_that_is
         assert_is_called(&mut mesh, &[(1, group)], name);
     }
 }
+
+#[test]
+fn an_old_disk_in_no_group_gets_back_its_office() {
+    let mut mesh = Script::start(3);
+    mesh.enrol(0..3, [2]);
+    mesh.run_for(secs(60));
+    mesh.inflict(0, NodeFault::Backup);
+    certify(&mut mesh, "Ana", true);
+    mesh.run_for(secs(600));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.wait_for(secs(600), |mesh| {
+        mesh.node(0).unwrap().0.organisation().unwrap().verified.unwrap().is_officer
+    });
+}

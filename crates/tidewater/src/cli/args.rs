@@ -550,6 +550,9 @@ pub struct IdentityArgs {
     /// A file with the passphrase [default: ask at the terminal]
     #[arg(long, global = true, value_name = "FILE")]
     pub passphrase_file: Option<PathBuf>,
+    /// A file with the passphrase to lock with, if that is another
+    #[arg(long, global = true, value_name = "FILE")]
+    pub new_passphrase_file: Option<PathBuf>,
     #[command(subcommand)]
     pub command: IdentityCommand,
 }

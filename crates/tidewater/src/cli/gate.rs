@@ -64,6 +64,9 @@ pub enum DeskCommand {
         /// Without TLS, on loopback, to try it in this machine's own browser
         #[arg(long)]
         plain: bool,
+        /// On a copy of a desk's folder: no desk has been renewed since it was made
+        #[arg(long)]
+        not_renewed: bool,
     },
     /// Show the QR codes that enrol someone's phone
     Enrol(EnrolArgs),
@@ -143,8 +146,8 @@ pub fn gate(command: Option<GateCommand>, client: &Client, out: Output) -> Resul
 pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Result<()> {
     let status = match command {
         None => client.get("/v1/gate")?,
-        Some(DeskCommand::Open { at: At { address }, plain }) => {
-            client.put("/v1/desk", DeskSettings { address, plain })?
+        Some(DeskCommand::Open { at: At { address }, plain, not_renewed }) => {
+            client.put("/v1/desk", DeskSettings { address, plain, not_renewed })?
         }
         Some(DeskCommand::Enrol(args)) => return enrol(args, client, out),
         Some(DeskCommand::List) => {

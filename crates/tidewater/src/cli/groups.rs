@@ -134,8 +134,18 @@ fn describe_return(Returned { updates, refused }: &Returned) -> String {
 fn add(path: &str, people: Vec<String>, client: &Client, out: Output) -> Result<()> {
     let mut cards = lookup::cards(client, people)?;
     if cards.is_empty() {
-        let text = std::io::read_to_string(std::io::stdin())?;
-        cards = text.split_whitespace().map(str::to_owned).collect();
+        let mut bytes = Vec::new();
+        std::io::Read::read_to_end(&mut std::io::stdin(), &mut bytes)?;
+        for (number, line) in (1..).zip(encoding_rs::UTF_8.decode(&bytes).0.lines()) {
+            for card in line.split_whitespace() {
+                if let Err(error) = tidewater_core::read_card(card) {
+                    let mut problem = crate::api::Problem::from(error);
+                    problem.message = format!("nobody was added; line {number}: {problem}");
+                    return Err(problem.into());
+                }
+                cards.push(card.to_owned());
+            }
+        }
     }
     let joins: Joins = client.post(path, Cards { cards })?;
     out.show(joins, |Joins { updates, moved }| {

@@ -64,6 +64,20 @@ pub fn person(client: &Client, typed: &str) -> Result<PersonId> {
     }
 }
 
+/// The same for a private conversation. A name will not do for someone who is only in a request.
+pub fn person_to_write_to(client: &Client, typed: &str) -> Result<PersonId> {
+    let (id, mut groups) = (person(client, typed)?, groups(client)?);
+    let colleagues: Vec<Colleague> = client.get("/v1/organisation/colleagues")?;
+    groups.retain(|it| !it.is_request);
+    ensure!(
+        is_start_of(typed, id)
+            || everyone(&groups).any(|it| it.id == id)
+            || colleagues.iter().any(|it| it.id == id),
+        "{typed:?} is only in a request, and anyone can take any name; if you mean them, give {id}"
+    );
+    Ok(id)
+}
+
 /// Refuses a whole ID that is nearly a known one. Two keys never share a quarter of their bytes by chance.
 pub fn no_slip<'a>(
     id: PersonId,

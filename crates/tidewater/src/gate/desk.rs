@@ -246,7 +246,7 @@ impl Gate {
                 (offer.recruit.name.clone(), offer.groups.clone(), self.enrolled()?);
             all.retain(|it| it.offer != code);
             all.push(Enrolled { offer: code, id, name, card, groups, is_done });
-            self.write(FILE, &all)?;
+            self.write(FILE, |_| &all)?;
         }
         let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
         let (name, groups) = (offer.recruit.name.clone(), offer.groups.clone());

@@ -44,7 +44,7 @@ use utoipa::ToSchema;
 
 use crate::{
     discovery::Discovery,
-    folder::Folder,
+    folder::{Folder, Origin},
     handout,
     phones::{
         EARLIEST_YEAR, certificate,
@@ -111,6 +111,12 @@ struct Saved {
     handout_port: u16,
     /// None for a plain desk, which is on loopback and has no TLS.
     keys: Option<Keys>,
+    /// The file that this was written to. Release 0.2.0 did not say.
+    #[serde(default)]
+    origin: Option<Origin>,
+    /// Whether the desk's key has come back from a copy, so that a renewal may have retired it.
+    #[serde(default)]
+    is_from_copy: bool,
 }
 
 /// A node's gate and desk. Every change is on the disk before it counts.
@@ -207,7 +213,8 @@ impl Gate {
                 (None, saved) => saved.ok_or(Refusal::NoKey)?,
                 (Some(given), Some(mut saved @ Saved { keys: Some(_), .. })) => {
                     let held = saved.keys.take_if(|it| it.app_name == given.app_name);
-                    Saved { keys: Some(given.joined(held.ok_or(Refusal::OtherTeam)?)), ..saved }
+                    let keys = Some(given.joined(held.ok_or(Refusal::OtherTeam)?));
+                    Saved { keys, is_from_copy: false, ..saved }
                 }
                 (Some(given), _) => Saved::new(everywhere(given.port), Some(given)),
             };
@@ -222,13 +229,16 @@ impl Gate {
     pub async fn open_desk(
         self: &Arc<Gate>,
         address: Option<SocketAddr>,
-        is_plain: bool,
+        (is_plain, is_not_renewed): (bool, bool),
     ) -> Result<(), Problem> {
         self.change(|saved| {
             let usual =
                 if is_plain { (Ipv4Addr::LOCALHOST, PORT).into() } else { everywhere(PORT) };
             let saved = saved.filter(|it| is_plain || it.keys.is_some());
             let mut saved = saved.unwrap_or(Saved::new(usual, None));
+            if std::mem::take(&mut saved.is_from_copy) && !is_not_renewed {
+                return Err(Refusal::FromCopy);
+            }
             let address = saved.address_or(address)?;
             if is_plain && (saved.keys.is_some() || !address.ip().is_loopback()) {
                 return Err(Refusal::NotPlain);
@@ -251,7 +261,7 @@ impl Gate {
         self.change(|saved| {
             let saved = saved.ok_or(Refusal::NoKey)?;
             let keys = saved.keys.ok_or(Refusal::NoKey)?.renewed(set_clock()?)?;
-            Ok(Saved { role: Role::Desk, keys: Some(keys), ..saved })
+            Ok(Saved { role: Role::Desk, keys: Some(keys), is_from_copy: false, ..saved })
         })
     }
 
@@ -267,10 +277,27 @@ impl Gate {
         })
     }
 
+    /// The node's disk has turned out to be an old one. A desk goes on as a gate.
+    pub fn distrust(self: &Arc<Gate>) -> Result<(), Problem> {
+        let mut saved = self.saved();
+        let Some(next) = saved.take().map(Saved::distrusted) else { return Ok(()) };
+        let next = saved.insert(next);
+        if next.is_from_copy {
+            tracing::warn!("the desk is closed: {}", Refusal::FromCopy);
+            // In this order, it closes on a full disk too.
+            self.serve(next, None)?;
+            self.keep(next)?;
+        }
+        Ok(())
+    }
+
     /// The text that makes another node a gate of this team, or a desk too.
     pub fn key(&self, for_a_desk: bool) -> Result<String, Problem> {
         let mut keys =
             self.saved().as_ref().and_then(|it| it.keys.clone()).ok_or(Refusal::NoKey)?;
+        if for_a_desk && self.saved().as_ref().is_some_and(|it| it.is_from_copy) {
+            return Err(Refusal::FromCopy.into());
+        }
         keys.app = for_a_desk.then(|| keys.app.ok_or(Refusal::OnlyAGate)).transpose()?;
         Ok(keys.to_text())
     }
@@ -297,7 +324,7 @@ impl Gate {
                 at(if is_usual { HANDOUT_PORT } else { 0 }).or_else(|_| at(0))?.port();
         }
         let app = next.app()?;
-        self.write(FILE, &next)?;
+        self.keep(&next)?;
         Ok(self.serve(saved.insert(next), app)?)
     }
 
@@ -352,13 +379,25 @@ impl Gate {
     }
 
     fn read(&self) -> Result<Option<Saved>, Refusal> {
-        Ok(sealed::load(&self.path(FILE), &self.identity, FILE)?)
+        let present = self.path(FILE).metadata().ok().map(|it| Origin::of(&it));
+        let saved: Option<Saved> = sealed::load(&self.path(FILE), &self.identity, FILE)?;
+        Ok(saved.map(|it| {
+            if it.origin.is_none() || it.origin == present { it } else { it.distrusted() }
+        }))
     }
 
-    fn write(&self, file: &str, value: &impl Serialize) -> Result<(), Refusal> {
+    fn keep(&self, saved: &Saved) -> Result<(), Refusal> {
+        self.write(FILE, |origin| Saved { origin: Some(origin), ..saved.clone() })
+    }
+
+    fn write<T: Serialize>(
+        &self,
+        file: &str,
+        value: impl FnOnce(Origin) -> T,
+    ) -> Result<(), Refusal> {
         let path = self.path(file);
         self.folder.require_disk().with_context(|| format!("can't write {}", path.display()))?;
-        Ok(sealed::save(&path, &self.identity, file, value)?)
+        Ok(sealed::save_knowing_origin(&path, &self.identity, file, value)?)
     }
 
     fn path(&self, file: &str) -> PathBuf {
@@ -376,7 +415,21 @@ impl Gate {
 
 impl Saved {
     fn new(address: SocketAddr, keys: Option<Keys>) -> Saved {
-        Saved { role: Role::Closed, address, handout_port: HANDOUT_PORT, keys }
+        Saved {
+            role: Role::Closed,
+            address,
+            handout_port: HANDOUT_PORT,
+            keys,
+            origin: None,
+            is_from_copy: false,
+        }
+    }
+
+    fn distrusted(self) -> Saved {
+        match self.keys.as_ref().is_some_and(|it| it.app.is_some()) {
+            true => Saved { role: self.role.min(Role::Gate), is_from_copy: true, ..self },
+            false => self,
+        }
     }
 
     /// Phones know one port. Whoever asks for any has something in front that has it.

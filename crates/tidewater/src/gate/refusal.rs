@@ -29,6 +29,10 @@ pub enum Refusal {
     )]
     OnlyAGate,
     #[error(
+        "this desk's key is from a copy, and a renewal may have retired it; give `tidewater gate open` a new `gate key --desk` from another desk, or run `tidewater desk renew`, or if no desk has been renewed since, `tidewater desk open --not-renewed`"
+    )]
+    FromCopy,
+    #[error(
         "a plain desk is for a trial on one machine: it needs a loopback address, and a node with no gate's key"
     )]
     NotPlain,
@@ -50,6 +54,7 @@ impl From<Refusal> for Problem {
             Refusal::NoKey => (StatusCode::CONFLICT, "no_gate_key"),
             Refusal::OtherTeam => (StatusCode::CONFLICT, "other_gate_key"),
             Refusal::OnlyAGate => (StatusCode::CONFLICT, "no_desk_key"),
+            Refusal::FromCopy => (StatusCode::CONFLICT, "desk_key_from_copy"),
             Refusal::Clock => (StatusCode::CONFLICT, "clock_not_set"),
             Refusal::NoApp(_) => (StatusCode::CONFLICT, "no_phone_program"),
             Refusal::Failed(_) => (StatusCode::SERVICE_UNAVAILABLE, "disk_failing"),

@@ -64,6 +64,8 @@ pub struct DeskSettings {
     pub address: Option<SocketAddr>,
     /// Without TLS, for a trial in this machine's own browser. It needs a loopback address.
     pub plain: bool,
+    /// On a copy of a desk's folder: no desk has been renewed since it was made.
+    pub not_renewed: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -129,7 +131,7 @@ async fn gate_key(own: Own, Query(KeyKind { desk }): Query<KeyKind>) -> Reply<Ga
 /// Serves the app to phones that have nodes of their own, and opens the gate.
 #[utoipa::path(put, path = "/v1/desk", tag = "gate", responses((status = OK, body = GateStatus)))]
 async fn open_desk(own: Own, Json(body): Json<DeskSettings>) -> Reply<GateStatus> {
-    own.open_desk(body.address, body.plain).await?;
+    own.open_desk(body.address, (body.plain, body.not_renewed)).await?;
     Ok(Json(own.status()))
 }
 

@@ -182,3 +182,11 @@ fn someone_who_is_renamed_gets_no_second_identity_unnoticed() {
     write("Luis").unwrap();
     assert!(roster.made(&again)["notes"][0].as_str().unwrap().contains("no longer listed: Ana"));
 }
+
+#[test]
+fn a_strangers_name_opens_no_private_conversation() {
+    let [base, stranger] = [(); 2].map(|()| Node::start());
+    stranger.cli(&["name", "Medic"]);
+    stranger.found(&[&base]);
+    refuses(&base, &["direct", "Medic"], "only in a request");
+}

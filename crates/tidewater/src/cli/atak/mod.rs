@@ -58,7 +58,7 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
         .block_on(TcpListener::bind(address))
         .with_context(|| format!("can't listen on {address}"))?;
     let address = listener.local_addr()?;
-    let tls = package::prepare(folder, address, args.package.as_deref(), args.renew)?;
+    let (tls, authority) = package::prepare(folder, address, args.package.as_deref(), args.renew)?;
     let (spots, watcher) = watch::channel(Spots::new());
     std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
     let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
@@ -69,6 +69,11 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
             let read = |&it| map::read(it, map::unix_s(), &client).map(|it| it.1);
             groups.iter().map(read).collect::<Result<Vec<_>>>()
         });
+        // After the look, so that nothing which is later than a renewal goes out under the old keys.
+        ensure!(
+            package::authority(folder).as_ref() == Some(&authority),
+            "this feed has ended, since its keys have been renewed or deleted; start it again"
+        );
         match look.map(|it| it.concat()) {
             Ok(mut all) => {
                 all.sort_by_key(|it| it.unix_s);

@@ -21,7 +21,7 @@ use time::OffsetDateTime;
 use zip::{ZipWriter, write::SimpleFileOptions};
 
 use crate::{
-    folder::{Folder, write_private},
+    folder::{Folder, Origin, write_knowing_origin, write_private},
     phones::certificate::Certificates,
 };
 
@@ -33,34 +33,49 @@ struct Keys {
     ip: IpAddr,
     server: Certificates,
     client: Certificates,
+    /// The file that they were written to. Release 0.2.0 did not say.
+    #[serde(default)]
+    origin: Option<Origin>,
 }
 
-/// Loads the keys, or makes them, and writes the package if one is wanted.
+/// What tells the folder's present keys from any others.
+pub fn authority(folder: &Folder) -> Option<String> {
+    let keys: Keys = serde_json::from_slice(&fs::read(folder.feed_keys()).ok()?).ok()?;
+    Some(keys.server.authority)
+}
+
+/// Loads the keys, or makes them, and writes the package if one is wanted. Also gives their [`authority`].
 pub fn prepare(
     folder: &Folder,
     address: SocketAddr,
     package: Option<&Path>,
     renew: bool,
-) -> Result<Arc<ServerConfig>> {
-    let (path, ip, now) =
-        (folder.path().join("atak.json"), address.ip(), OffsetDateTime::now_utc());
-    let keys: Keys = if path.exists() && !renew {
+) -> Result<(Arc<ServerConfig>, String)> {
+    let (path, ip, now) = (folder.feed_keys(), address.ip(), OffsetDateTime::now_utc());
+    let mut keys: Keys = if path.exists() && !renew {
         serde_json::from_slice(&fs::read(&path)?)
             .context("the feed's keys are damaged; use --renew")?
     } else {
         ensure!(package.is_some(), "ATAK needs a data package first; give --package FILE.zip");
         let mut both = Certificates::issue_for(&[ServerAuth, ClientAuth], ip, now)?;
-        Keys { ip, server: both.remove(0), client: both.remove(0) }
+        Keys { ip, server: both.remove(0), client: both.remove(0), origin: None }
     };
     ensure!(
         keys.ip == ip && keys.server.is_valid_at(now),
         "the feed's keys are for another address, or are out of date; use --renew, and import the new package"
     );
+    ensure!(
+        keys.origin.is_none_or(|it| path.metadata().is_ok_and(|file| it == Origin::of(&file))),
+        "the feed's keys are from a copy, and may have been shut out since; use --renew, and import the new package"
+    );
     if let Some(package) = package {
         write_private(package, &keys.package(address)?)?;
-        write_private(&path, &serde_json::to_vec(&keys)?)?;
+        write_knowing_origin(&path, |origin| {
+            keys.origin = Some(origin);
+            Ok(serde_json::to_vec(&keys)?)
+        })?;
     }
-    keys.server.private_server_config()
+    Ok((keys.server.private_server_config()?, keys.server.authority))
 }
 
 impl Keys {
