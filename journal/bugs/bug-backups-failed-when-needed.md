@@ -9,7 +9,7 @@
 | O9, F15 | A flipped bit in the second line, a byte order mark or a wrapped line made it useless | It was read as strict UTF-8, by words | One parser takes the secret by its length |
 | O10 | The advice for a damaged identity left the store behind | `restore` refused any file that was there | A backup that opens the store moves a useless file aside |
 | O11 | A fresh backup had no cards | They were written every 10 s | They are written at a stop too, and `backup` asks a running node |
-| O12 | A restored officer in no group lost the office | A kept profile went only to a node with no organisation | It also goes to one that leaves another certificate, and `Own::recall` decides |
+| O12 | A restored officer in no group lost the office | A kept profile went only to a node with no organisation | It also goes to one that leaves another certificate, and `Own::recall` decides. That alone failed: a new certificate now also goes to the contacts at once |
 | O14 | A damaged token was used | Only an empty one was replaced | So is any that is not whole |
 | F15 | Cards with a byte order mark were refused, and GPX had longitude 180 | | The mark is read, a bad line is named, and GPX has -180 |
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{IsTerminal, Write},
+    net::SocketAddr,
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -9,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use axum::serve::ListenerExt;
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use tidewater_core::{Config, Identity};
 use tokio::{
     net::TcpListener,
@@ -56,17 +57,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     socket.follow(interfaces.subscribe());
     let (on_card, surroundings) = (interfaces.for_card(), interfaces.surroundings());
     let api_at = listener.local_addr()?;
-    let mut endpoint = Endpoint {
-        url: format!("http://{api_at}"),
-        ticket: Ticket::issue(api_at),
-        token: claim.token()?,
-        listen,
-        pid: std::process::id(),
-    };
-
-    if !endpoint.has_app() {
-        tracing::warn!("the link has no token, since the app is safe only at 127.0.0.1 and ::1");
-    }
+    let mut endpoint = endpoint(claim, api_at, listen)?;
 
     let file = IdentityFile::at(settings.identity_in(&folder));
     let identity = load_identity(&folder, &file, settings)?;
@@ -87,10 +78,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     tokio::spawn(vital(api::search::prepare(node.clone())));
     let renewal = renew_papers(node.clone(), settings.identity_in(&folder), stop_signal()?);
     let renewal = tokio::spawn(vital(renewal));
-    let stop = async {
-        stop.await;
-        tokio::time::timeout(LAST_ANSWERS, renewal).await.ok();
-    };
+    let stop = stop.then(|()| tokio::time::timeout(LAST_ANSWERS, renewal).map(drop));
     let (is_copy, disk_mark) = started.origin();
     if is_copy && !folder.keeps_births() {
         phones.unpair_all();
@@ -133,6 +121,20 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
     outcome
+}
+
+fn endpoint(claim: &Claim, api_at: SocketAddr, listen: SocketAddr) -> Result<Endpoint> {
+    let endpoint = Endpoint {
+        url: format!("http://{api_at}"),
+        ticket: Ticket::issue(api_at),
+        token: claim.token()?,
+        listen,
+        pid: std::process::id(),
+    };
+    if !endpoint.has_app() {
+        tracing::warn!("the link has no token, since the app is safe only at 127.0.0.1 and ::1");
+    }
+    Ok(endpoint)
 }
 
 fn print_link(endpoint: &Endpoint) {

@@ -49,11 +49,12 @@ impl Node {
         self.cx.records.sync_soon();
     }
 
-    /// Whether any group, kit or notice has shown this node that there is such a key.
+    /// Whether any group, kit, backup or notice has shown this node that there is such a key.
     pub fn has_heard_of(&self, person: PersonId) -> bool {
         person == self.cx.me
             || self.groups.iter().any(|it| it.knows(person))
             || self.cx.organisation.notices().any(|it| [it.lost, it.signer].contains(&person))
+            || crate::papers::acquaintances(&self.cx.records).iter().any(|it| it.0.person == person)
             || self.colleagues().iter().any(|it| it.id == person)
     }
 }
