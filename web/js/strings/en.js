@@ -1074,8 +1074,10 @@ export default {
     other_organisation: "This is from another organisation than yours.",
     revoked: "That device has been reported lost. Ask an officer for a replacement.",
     reported_lost: "You have reported that device lost. Add the card of their new one.",
-    removed_for_cause: "That person was removed from one of your groups as not to be trusted. Their device may be lost.",
-    would_lose_office: "That would take an officer's office. Only the organisation's key can change their name or role.",
+    removed_for_cause:
+      "That person was removed from one of your groups as not to be trusted. Their device may be lost.",
+    would_lose_office:
+      "That would take an officer's office. Only the organisation's key can change their name or role.",
     bad_order: "A replacement has to be a new device: not the lost one, and not your own.",
     nothing_to_confirm: "Someone else has dealt with this already.",
     reserved_name: "That name is kept for private conversations. Choose another.",
@@ -1093,7 +1095,8 @@ export default {
     disk_full: "This device's storage is nearly full. Free some space.",
     group_full: "A group holds at most 500 members. Remove someone, or start a second group.",
     not_an_admin: "Only this group's admins may do that. Ask one.",
-    confirm_instead: "That device replaces a lost one. Confirm it instead, so that it gets the history too.",
+    confirm_instead:
+      "That device replaces a lost one. Confirm it instead, so that it gets the history too.",
     not_yours_to_choose: "Someone who has been in the group longer has to make that choice.",
     nothing_to_claim: "You can add and remove already.",
     not_a_member: "You are not a member of this group any more. Ask a member to add you again.",

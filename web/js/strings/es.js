@@ -1096,8 +1096,10 @@ export default {
     other_organisation: "Esto es de una organización que no es la tuya.",
     revoked: "Ese equipo se ha dado por perdido. Pide un reemplazo a un responsable.",
     reported_lost: "Has dado ese equipo por perdido. Añade la tarjeta de su equipo nuevo.",
-    removed_for_cause: "Se quitó a esa persona de uno de tus grupos por desconfianza. Puede que su equipo se haya perdido.",
-    would_lose_office: "Dejaría de ser responsable. Solo la clave de la organización puede cambiar su nombre o función.",
+    removed_for_cause:
+      "Se quitó a esa persona de uno de tus grupos por desconfianza. Puede que su equipo se haya perdido.",
+    would_lose_office:
+      "Dejaría de ser responsable. Solo la clave de la organización puede cambiar su nombre o función.",
     bad_order: "El reemplazo tiene que ser un equipo nuevo: ni el perdido, ni el tuyo.",
     nothing_to_confirm: "Otra persona ya se ha ocupado de esto.",
     reserved_name: "Ese nombre está reservado para las conversaciones privadas. Elige otro.",
@@ -1115,7 +1117,8 @@ export default {
     disk_full: "Este equipo casi no tiene espacio. Libera un poco.",
     group_full: "Un grupo admite 500 miembros como máximo. Quita a alguien, o crea otro grupo.",
     not_an_admin: "Solo pueden hacerlo quienes administran este grupo. Pídeselo.",
-    confirm_instead: "Ese equipo sustituye a uno perdido. Confírmalo, para que reciba también el historial.",
+    confirm_instead:
+      "Ese equipo sustituye a uno perdido. Confírmalo, para que reciba también el historial.",
     not_yours_to_choose: "Tiene que decidirlo alguien que lleve más tiempo en el grupo.",
     nothing_to_claim: "Ya puedes añadir y quitar.",
     not_a_member: "Ya no eres miembro de este grupo. Pide a un miembro que te añada de nuevo.",
