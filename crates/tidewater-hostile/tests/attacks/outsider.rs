@@ -141,7 +141,7 @@ fn a_listener_sees_no_names_text_rosters_or_group_identifiers() {
 }
 
 #[test]
-fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
+fn a_stranger_who_knows_a_groups_id_gets_no_ledger_key_or_message() {
     let mut siege = Siege::start(3, 3);
     let (id, victim) = (siege.id, siege.person(0));
     siege.send(1, id, TEXT);
@@ -150,6 +150,7 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     stranger.talk(victim, Talk::Hello(stranger.forger.hello()));
     for request in [
         Request::Ledger(Default::default()),
+        Request::Past(Default::default()),
         Request::Epoch(Which::Tag(epoch), stranger.forger.asker()),
         Request::Messages(vec![Wanted { epoch, held: Vec::new() }], stranger.forger.asker()),
         Request::Names(stranger.forger.asker()),
@@ -158,12 +159,29 @@ fn a_stranger_who_knows_a_groups_id_gets_its_ledger_and_no_key_or_message() {
     }
     siege.pass(MOMENT, &mut [&mut stranger]);
 
-    assert!(stranger.was_answered(|answer| matches!(answer, Answer::Ledger(..))));
+    assert!(stranger.was_answered(|answer| matches!(answer, Answer::Busy)));
+    assert!(!stranger.was_answered(|it| matches!(it, Answer::Ledger(_) | Answer::Fallen(_))));
     assert!(
         !stranger
             .was_answered(|answer| matches!(answer, Answer::Messages(b) if !b.messages.is_empty()))
     );
     assert!(!stranger.intruder.has_heard_key(&siege.key(0)));
+}
+
+#[test]
+#[should_panic(expected = "it was sent the join")]
+fn known_issue_a_former_member_learns_nothing_of_later_joiners() {
+    let mut siege = Siege::start(3, 4);
+    let (mut former, id, joiner) = (siege.expel(2), siege.id, siege.person(3));
+    siege.add(0, id, 3);
+    siege.converge(id, [0, 1, 3]);
+    former.ask(siege.person(0), Request::Ledger(Default::default()));
+    siege.pass(SETTLE, &mut [&mut former]);
+    let is_told = former.was_answered(|answer| {
+        let Answer::Ledger(page) = answer else { return false };
+        page.updates.iter().flat_map(|it| it.invites()).any(|it| it.profile.person == joiner)
+    });
+    assert!(!is_told, "it was sent the join");
 }
 
 #[test]

@@ -431,7 +431,7 @@ fn someone_who_is_out_takes_a_removed_members_invitation_and_gives_it_no_key_of_
     assert!(!keys.iter().any(|key| thief.intruder.has_heard_key(key)));
 }
 
-/// Fetches a group's ledger from a node, as anyone can who knows its ID.
+/// Fetches a group's ledger from a node, as anyone can who has been in it.
 fn fetch(siege: &mut Siege, enemy: &mut Enemy, from: NodeIndex, group: GroupId) -> Offer {
     let request = Talk::Ask(1, Request::Ledger(Bookmark::default()));
     enemy.intruder.talk(siege.person(from), group, request);
@@ -461,10 +461,10 @@ fn removed_member_offers_removals(is_under_a_fresh_key: bool) {
 
     siege.people(1..3).into_iter().for_each(|person| _ = culprit.forger.remove(person));
     let mut offer = culprit.forger.offer();
+    let other = fetch(&mut siege, &mut culprit, 2, other);
     if is_under_a_fresh_key {
         culprit = siege.stranger(77, 3);
     }
-    let other = fetch(&mut siege, &mut culprit, 2, other);
     assert!(other.updates.iter().any(|it| matches!(it.action, Action::Reinstate(_))));
     offer.updates.extend(other.updates);
     offer.heads.extend(other.heads);
