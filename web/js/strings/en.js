@@ -486,7 +486,7 @@ export default {
   stranded:
     "This group seems to have gone on, and nobody in reach has the changes that you missed. Switch on the device of someone who was a member then. Or ask a member in person to remove you, leave the group, and have them add you again.",
   schism:
-    "This group has split in two: each side removed the other, and neither can read the other's new messages. Check in person who is on the other side before adding them again.",
+    "This group has split in two: each side removed the other, and neither can read the other's new messages. Agree in person which side goes on. The others leave the group, and that side adds them again.",
   parted: (name) =>
     `${name} is with the other side of the split, and can still read what is written here.`,
   flooding: (name) =>

@@ -489,7 +489,7 @@ export default {
   stranded:
     "Parece que este grupo ha seguido adelante, y nadie al alcance tiene los cambios que te perdiste. Enciende el equipo de alguien que fuera miembro entonces. O pide en persona a un miembro que te quite, sal del grupo y que te añada de nuevo.",
   schism:
-    "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Comprueba en persona quién está al otro lado antes de volver a añadirlos.",
+    "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Acuerda en persona qué parte continúa. Los demás salen del grupo, y esa parte vuelve a añadirlos.",
   parted: (name) =>
     `${name} está con la otra parte del grupo, y aún puede leer lo que se escribe aquí.`,
   flooding: (name) =>

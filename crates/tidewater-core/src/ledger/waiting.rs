@@ -5,6 +5,8 @@
 //! where a user would overlook them. Whoever may be a thief or a thief's guest is asked about only while they
 //! stand, and then singly too.
 //!
+//! Where two sides have put each other out and nobody is left, those wait too, so that any of them can go on.
+//!
 //! The list is this node's advice to its user, and no part of what members must agree on.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,7 @@ use super::{
     Ledger,
     answers::Removal,
     graph::Meter,
+    seats::Seat,
     update::{Cause, SignedUpdate},
 };
 use crate::{api::SeatState, ids::PersonId};
@@ -75,6 +78,34 @@ impl Ledger {
     /// The seats of those who are out and open to a tap, whoever brought them, as far as the updates in
     /// memory show.
     pub(super) fn waiting(&self, me: PersonId) -> Vec<(PersonId, u32)> {
+        [self.overturned_guests(me), self.crossed_out()].concat()
+    }
+
+    /// If nobody stands: the next seats of those who are out only by ordinary removals that were themselves
+    /// crossed. Not of someone who has left, or whom a member had removed before that.
+    fn crossed_out(&self) -> Vec<(PersonId, u32)> {
+        if !self.seats.standing().is_empty() {
+            return Vec::new();
+        }
+        let is_crossed_out = |&(person, seat): &(PersonId, Seat)| {
+            let is_crossed = |removal: &Removal| {
+                let update = &self.graph.entries[removal.at].update;
+                update.cause() == Some(Cause::Ordinary)
+                    && update.author != person
+                    && !self.is_sound(update)
+            };
+            seat.state == SeatState::Removed
+                && self
+                    .removals(person, seat.generation)
+                    .all(|it| it.cause() == Some(Cause::Ordinary))
+                && self.seats.unanswered(person).next().is_some()
+                && self.seats.unanswered(person).all(is_crossed)
+        };
+        let people = self.seats.all().filter(is_crossed_out);
+        people.map(|(it, _)| (it, self.seats.next_generation(it))).collect()
+    }
+
+    fn overturned_guests(&self, me: PersonId) -> Vec<(PersonId, u32)> {
         let overturned = self.seats.all().filter(|(_, seat)| seat.state == SeatState::Overturned);
         let mut seats = Vec::from_iter(overturned.map(|(person, seat)| (person, seat.generation)));
         if seats.is_empty() {
@@ -98,6 +129,17 @@ impl Ledger {
     pub fn may_tap(&self, me: PersonId) -> bool {
         self.seats.stands(me)
             || self.seats.standing().is_empty() && self.waiting(me).iter().any(|it| it.0 == me)
+    }
+
+    /// Whether all that keeps a guest out is that they had left an earlier seat, unseen by their inviter.
+    pub(super) fn has_only_left(&self, me: PersonId, guest: PersonId) -> bool {
+        let is_leave = |removal: &Removal| {
+            let update = &self.graph.entries[removal.at].update;
+            update.author == guest && update.cause() == Some(Cause::Ordinary)
+        };
+        self.seats.is_kept_out(guest)
+            && self.seats.unanswered(guest).all(is_leave)
+            && self.seats.unsoundly_answered(me, guest).iter().all(is_leave)
     }
 
     /// Whether this person has been removed for cause, and has not been let in since.
@@ -125,6 +167,8 @@ impl Ledger {
         };
         let mut last = self.removals_before(seat).peekable();
         seat.1 > 0 && last.peek().is_none()
+            || person != me
+                && self.seats.get(person).is_some_and(|it| it.state == SeatState::Removed)
             || last.any(|it| it.cause() == Some(Cause::Unstated))
             || self.seats.unsoundly_answered(me, person).iter().any(is_to_be_heeded)
             || self.is_unconfirmed_heir(person)

@@ -229,10 +229,10 @@ impl State {
         self.seat(rules, me, me)?;
         let is_due = match head {
             Some(head) => rules.epoch(head).roster[..] != *rules.ledger(ledger).seats().standing(),
-            // A new root is for when no member has a state.
-            None => {
-                self.people().all(|p| self.seat(rules, me, p).and(self.nodes[p].head).is_none())
-            }
+            // A new root is for when no member has a state, but for those who are parted.
+            None => self.people().all(|p| {
+                self.nodes[p].head.is_none() || properties::parts_from(rules, self, me, p)
+            }),
         };
         is_due.then(|| self.nodes[me].head = Some(rules.commit(me, head, ledger)))
     }

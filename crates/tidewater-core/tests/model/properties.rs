@@ -124,7 +124,7 @@ fn is_led_away(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
 }
 
 /// Whether `a` gives `b` no seat, or has found cause to end it.
-fn parts_from(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
+pub fn parts_from(rules: &Rules, state: &State, a: Person, b: Person) -> bool {
     let [mine, theirs] = [a, b].map(|person| rules.ledger(state.nodes[person].ledger));
     state.seat(rules, a, b).is_none() || mine.is_deadlocked_with(rules.ids[a], rules.ids[b], theirs)
 }

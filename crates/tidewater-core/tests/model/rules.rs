@@ -146,7 +146,7 @@ impl Rules {
         let offer = fetch(&mine, peer, theirs);
         _ = match hearing {
             Hearing::Usual { lost, seat } => mine.take((me, lost), peer, &Offer { seat, ..offer }),
-            Hearing::Stranded => mine.take_seat_back(me, peer, &offer),
+            Hearing::Stranded => mine.take_seat_back(me, (peer, false), &offer),
             Hearing::Refused => {
                 let seat = theirs.seats().standing_seat(peer).map(|seat| seat.join);
                 mine.give_way(me, peer, &Offer { seat, ..offer })

@@ -49,6 +49,33 @@ fn an_invitation_that_had_not_seen_a_removal_does_not_undo_it_and_nobody_is_aske
 }
 
 #[test]
+fn an_invitation_that_a_removal_outweighs_is_pending_until_its_author_answers() {
+    for is_wanted in [true, false] {
+        let (mut mesh, group) = missed(5);
+        let join = mesh.node(2).unwrap().0.updates(group).unwrap().last().unwrap().id;
+        mesh.heal();
+        mesh.converge(group, 0..4);
+        for count in 0..700 {
+            mesh.command(1, |node, now| node.rename(now, group, &format!("name {count}")));
+            mesh.run_for(ms(50));
+        }
+        mesh.restart(2, NodeFault::Kill);
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.update(2, group, join), UpdateState::Pending);
+        assert_eq!(mesh.group(2, group).unwrap().waiting_singly, [mesh.person(4)]);
+        if is_wanted {
+            crate::let_in_all(&mut mesh, 2, group);
+        } else {
+            mesh.remove(2, group, 4);
+        }
+        mesh.run_for(secs(10));
+        assert_eq!(mesh.roster(0, group).contains(4), is_wanted);
+        assert_eq!(mesh.update(2, group, join), UpdateState::Applied);
+        assert_eq!(mesh.group(2, group).unwrap().waiting_singly, []);
+    }
+}
+
+#[test]
 fn one_more_invitation_answers_the_removal_and_is_told_as_its_authors() {
     let (mut mesh, group) = missed(5);
     mesh.heal();

@@ -617,8 +617,7 @@ fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_fall
 }
 
 #[test]
-#[should_panic(expected = "it lists the side that is gone")]
-fn known_issue_someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
+fn someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
     for (gone, founder) in [([0, 3], 1), ([1, 4], 0)] {
         let (mut mesh, group) = out_on_both_sides();
         gone.into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));

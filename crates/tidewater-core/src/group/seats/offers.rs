@@ -67,7 +67,8 @@ pub fn on_fetched(
     let offer = &common.quota.trim(cx, &common.keys.book, source, &offer);
     let mut new = take(cx, common, peer, offer);
     if presence.is_stranded_with(cx, &common.keys, peer) {
-        new.extend(common.keys.book.take_seat_back(&mut cx.records, cx.now, (cx.me, peer), offer));
+        let rival = (peer, presence.is_side_gone(cx, &common.keys));
+        new.extend(common.keys.book.take_seat_back(&mut cx.records, cx.now, cx.me, rival, offer));
     }
     let has_refused = presence.has_refused(cx, peer, offer.digest());
     if has_refused {

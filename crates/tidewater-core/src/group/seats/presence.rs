@@ -141,6 +141,12 @@ impl Presence {
         !keys.book.seats().stands(cx.me) && self.rivals.get(&peer).is_some_and(|rival| rival.1)
     }
 
+    /// Whether all who stand here are such rivals, or out of reach.
+    pub fn is_side_gone(&self, cx: &Context, keys: &Keys) -> bool {
+        let mut side = keys.book.seats().standing().iter();
+        side.all(|&it| cx.view().reach(it) == Reach::Down || self.is_stranded_with(cx, keys, it))
+    }
+
     /// Whether some member may be about to turn out so. One that has fallen silent is not waited for.
     pub fn has_laggards(&self, cx: &Context) -> bool {
         self.laggards.values().any(|&(_, since)| cx.now - since < 3 * tuning::REFUSAL_WAIT)

@@ -301,7 +301,7 @@ impl Reports {
         None
     }
 
-    /// The joins that a hold has set aside, though this node has kept its own: each one's place, guest and entry.
+    /// The joins that are [held](Fate::Held): each one's place, guest and entry.
     pub fn held(&self, book: &Book) -> Vec<(usize, PersonId, UpdateId)> {
         let held = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
             (&UpdateKind::Join(guest), Carrier::Ledger { id, .. }) => {
@@ -514,7 +514,8 @@ enum Fate {
     Unseated(PersonId),
     /// The seat that it asked for has been given, and has ended since, or has been held long after.
     Outlived,
-    /// A hold has set it aside, and not the join that this node acted under. It waits for a tap.
+    /// A hold has set it aside, and not the join that this node acted under. Or an ordinary removal that it had
+    /// not seen keeps its guest out. It waits for a tap.
     Held,
     /// The group is full.
     NoRoom,
@@ -533,12 +534,19 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
     // Of an entry that is folded away, a summary keeps only that the seat has ended.
     let has_counted = ids.clone().any(|id| ledger.has_counted(id));
     let is_past = |person| has_counted && seats.has_ended(person, generation);
+    let is_outweighed = |person| {
+        seats.is_kept_out(person)
+            && !seats.has_ended(person, generation)
+            && seats.unanswered_cause(person) == Some(Cause::Ordinary)
+            && !row.is_forfeit()
+    };
     Some(match row.report.kind {
         _ if ledger.is_refused(id) => Fate::Fallen,
         UpdateKind::Remove(person) if is_past(person) => Fate::Unseated(person),
         UpdateKind::Join(person) => {
             match ids.map(|id| seats.outcome(person, id)).find(|&found| found != Outcome::Void) {
                 Some(Outcome::Stands) => Fate::Seated(person),
+                Some(Outcome::Ended) if is_outweighed(person) => Fate::Held,
                 Some(Outcome::Ended) => Fate::Outlived,
                 Some(_) => Fate::NoRoom,
                 None if is_past(person) => Fate::Outlived,

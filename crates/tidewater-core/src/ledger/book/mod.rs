@@ -416,10 +416,11 @@ impl Book {
         &mut self,
         records: &mut Records,
         now: Instant,
-        (me, peer): (PersonId, PersonId),
+        me: PersonId,
+        rival: (PersonId, bool),
         offer: &Offer,
     ) -> Vec<SignedUpdate> {
-        let take = |ledger: &mut Ledger, _: &Records| ledger.take_seat_back(me, peer, offer);
+        let take = |ledger: &mut Ledger, _: &Records| ledger.take_seat_back(me, rival, offer);
         self.metered(now, me, |book| book.change(records, me, take)).unwrap_or_default()
     }
 

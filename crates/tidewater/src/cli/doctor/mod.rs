@@ -192,7 +192,7 @@ fn trouble_with(standing: Standing) -> Option<(&'static str, &'static str)> {
         Standing::Joining | Standing::Member | Standing::Out => return None,
         Standing::Schism => (
             "schism",
-            "has split into two groups; answer what `group show` asks, or else have one invite the others",
+            "has split into two groups; answer what `group show` asks, or else have one side leave, and the other add them again",
         ),
         Standing::Refused => {
             ("refused", "has not taken your invitation, which was no admin's; ask one to add you")
