@@ -62,6 +62,16 @@ pub fn ask_around(
             && common.knows(it)
     };
     let mut unreached = Vec::from_iter(asked.iter().copied().filter(is_unreached));
+    // Where much is lost it takes minutes to use up the tries of dozens behind a cut, so a few are sought sooner.
+    let is_overdue = hellos.listening().is_some_and(|it| it.waited() > tuning::LISTEN_LIMITS.0);
+    let is_unmet = |it: &PersonId| {
+        net.reach(*it) != Reach::Up
+            && !is_unreached(it)
+            && link::is_calm(cx, *it)
+            && common.doubt.as_ref().is_some_and(|doubt| doubt.awaits(*it))
+    };
+    let count = if is_overdue { 2 * tuning::TRIED_GUIDES } else { 0 };
+    unreached.extend(asked.iter().copied().filter(is_unmet).take(count));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
     asked.retain(|&it| !is_pooled(cx, common, hellos, it));
     let wait = keep_to_window(cx, common, hellos, &mut asked);
@@ -109,7 +119,12 @@ fn keep_to_window(
         (tuning::ASKED_AT_ONCE + common.mesh.prompt_answers).saturating_sub(busy.len());
     asked.extend(cheap.iter().take(cheap_room));
     let has_more = dear.len() > room || cheap.len() > cheap_room;
-    asked.extend(dear.into_iter().sample(&mut cx.rng, room));
+    // Those who have been found go before those who may be out of reach.
+    let (found, rest): (Vec<_>, Vec<_>) =
+        dear.into_iter().partition(|&it| net.reach(it) == Reach::Up && common.is_in_doubt());
+    let left = room.saturating_sub(found.len());
+    asked.extend(found.into_iter().sample(&mut cx.rng, room));
+    asked.extend(rest.into_iter().sample(&mut cx.rng, left));
     if has_more { pause / 2 } else { tuning::RESTLESS_ROUND }
 }
 
