@@ -88,10 +88,9 @@ pub fn has_strays(cx: &Context) -> bool {
     !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
 }
 
-/// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
+/// Whether each node seems to have a radio of its own.
 pub fn has_own_air(cx: &Context) -> bool {
-    let is_in_cell = is_routed(cx) || cx.transport.surroundings.site.is_some();
-    !is_in_cell && cx.transport.net.ways().path(crate::net::Place::Home).is_long()
+    cx.transport.net.ways().has_own_air()
 }
 
 /// Whether this node has air of its own, where a fifth of all first tries fail by chance.

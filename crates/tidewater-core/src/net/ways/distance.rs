@@ -9,6 +9,8 @@ use crate::time::Instant;
 
 /// No way is longer: a hop by satellite, and some.
 pub const LONGEST: Seconds = 0.8;
+/// A longer round trip has surely met a queue.
+pub const NO_ROUTE: Seconds = 4.0 * LONGEST;
 /// The signs that make a peer astray, and the most that are kept. An answer on time halves them.
 const SIGNS: (u8, u8) = (2, 6);
 /// The timeouts that do the same, if it has never answered.

@@ -18,6 +18,8 @@ const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.035);
 const FRESH: Seconds = 0.5;
 /// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
 const YOUTH: Seconds = 30.0;
+/// Where air is not shared, one whose round trip is only so much shorter may have yet to learn that it has grown.
+const STALE_WORD: Seconds = 0.2;
 /// After so many false alarms in a row, a peer's hints don't count.
 const FALSE_ALARMS: u8 = 3;
 /// An alarm is false if the next ack meets less than this share of its queue.
@@ -130,16 +132,22 @@ impl Ways {
     /// take the first jam for it.
     fn compare_routes(&mut self, now: Instant, low: Seconds, high: Seconds) {
         let (is_young, is_stale) = (self.is_young(now), age(now, self.prompt_at) > HALF_LIFE);
+        // Most of a crowd may have started in the same jam, so one who knows better is enough.
+        let surplus = self.path(Place::Home).least().map_or(0.0, |it| it.as_secs_f32() - low);
+        let is_plain = surplus > STALE_WORD || !self.has_own_air() && surplus > 0.0;
+        let is_credulous = is_young && is_plain && self.luck.is_crowd();
+        let said = if is_credulous { low } else { high };
         let home = self.path_mut(Place::Home);
         let own = home.trips.least;
         if (is_stale || low < CALM) && low > 2.0 * own && suspicion(own) < 0.5 {
             home.raise((low - own).min(LONGEST));
             self.spell = Default::default();
         } else if home.trips.former.map_or(is_young, |_| home.trips.shortest() == own)
-            && own > 1.5 * high + CALM
+            && own > 1.5 * said + CALM
             && suspicion(low) > 0.5
         {
-            home.trips = Trips::of(high);
+            home.trips = Trips::of(said);
+            (is_credulous && own.is_finite()).then(|| self.luck.forget_chance());
         }
     }
 

@@ -3,7 +3,7 @@
 //! Losses come in runs, so there are two figures: how often a first try fails, and for how many tries
 //! that goes on. A full queue shows in the first, and a fading radio mostly in the second.
 
-use super::Seconds;
+use super::{Seconds, tuning};
 
 /// The most first tries that are taken to fail by chance: 30% each way.
 pub const WORST_LUCK: f32 = 0.52;
@@ -70,6 +70,11 @@ impl Luck {
         share > WORST_LUCK + 0.8 / count.sqrt()
     }
 
+    /// Whether enough people are known to jam a link by their own talk.
+    pub(super) fn is_crowd(&self) -> bool {
+        self.crowd > 4 * tuning::FEW_PEERS
+    }
+
     /// The longest queue that is made of losses which chance might explain.
     pub(super) fn longest_guess(&self) -> Seconds {
         self.crowd as f32 * FOR_EACH_PERSON
@@ -111,6 +116,12 @@ impl Luck {
             // One outage must not pass for the rule.
             self.runs[0].add(misses.min(4.0 * self.run()), SPAN / 2.0);
         }
+        self.sum_up();
+    }
+
+    /// The acks that were taken for prompt have met a queue, so their losses were no chance.
+    pub(super) fn forget_chance(&mut self) {
+        self.failures[1] = Luck::default().failures[1];
         self.sum_up();
     }
 

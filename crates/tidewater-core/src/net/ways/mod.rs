@@ -112,6 +112,7 @@ pub struct Ways {
     /// Of all ways together, since most have too few acks to show that their route has grown.
     spell: Spell,
     pace: Pace,
+    /// When it began to learn its ways: at its start, or its last move.
     pub started_at: Option<Instant>,
     woke_at: Instant,
     /// When any silent way was last tried.
@@ -139,6 +140,9 @@ impl Ways {
     pub fn set_home(&mut self, now: Instant, addresses: &[SocketAddr]) {
         if self.places.set_home(addresses) {
             self.paths.values_mut().for_each(Path::forget);
+            if self.luck.is_crowd() {
+                self.started_at = self.started_at.map(|_| now);
+            }
             self.exit.brake = Brake::waking(now);
         }
     }
@@ -360,6 +364,12 @@ impl Ways {
     pub fn timeout(&self, now: Instant, place: Place, distance: Distance) -> Duration {
         self.wait(now, (place, distance), (0.0, tuning::SAFE_BYTES as f32 / 2.0), 0)
             + self.pause(now, place)
+    }
+
+    /// Whether each node seems to have a radio of its own. A cell is shared air, and so most likely is a very short way.
+    pub fn has_own_air(&self) -> bool {
+        let is_in_cell = self.places.is_routed || self.places.surroundings.site.is_some();
+        !is_in_cell && self.path(Place::Home).is_long()
     }
 
     /// The queue that may stand with no sign of it yet. A few can't make a long one.

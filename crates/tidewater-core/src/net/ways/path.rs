@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     CALM, CONGESTED, Seconds, Slot, age,
     brake::Brake,
+    distance::{LONGEST, NO_ROUTE},
     luck::Luck,
     queues::{Gauge, HALF_LIFE, LONGEST_QUEUE},
     rate::{LEADS, Rate},
@@ -202,7 +203,8 @@ impl Path {
     pub(super) fn on_ack(&mut self, now: Instant, sample: Sample, luck: &Luck) {
         let Sample { slot, trip, misses, is_prompt } = sample;
         if self.trips.least.is_infinite() {
-            self.trips = Trips::of(trip);
+            // Whoever starts in a jam must not take that for the route.
+            self.trips = Trips::of(if trip > NO_ROUTE { LONGEST } else { trip });
         }
         let is_clear = self.bare(slot, trip) < self.trips.longest() - LEADS.0 / 2.0;
         let was_clear = std::mem::replace(&mut self.was_clear, is_clear);
