@@ -1,6 +1,6 @@
 # Queues that nodes could not see
 
-**These changes to the network are [not merged](network-combined.md).**
+**These changes to the network are [not merged](network-combined.md),** but for [a few](network-budget.md).
 
 Why ten drawn fields broke `saved` or `agreement`. All figures are simulated, one run each, on seeds that were tuned on. [The manual](../docs/performance.md#field-networks) has fresh ones.
 Any change moves one run's p99 up to twofold, so only larger differences mean much. "70 s" means that the load was cut there.

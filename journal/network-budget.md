@@ -1,0 +1,45 @@
+# One budget for all tries
+
+What stops a jam in which no answer comes? All figures are simulated, one run each, and on seeds that were tuned on unless said otherwise. Any change moves a run by chance, so only large differences count.
+
+## The problem
+
+[Two fields collapsed](bugs/bug-soundings-kept-the-air-full.md). [Some twenty rules](network-blindness.md) had mended them together, and [were taken back](network-combined.md) since fault tests failed.
+Here each was put behind a switch, beside a new one, and only those were kept that a jam needed.
+
+## What each rule gained
+
+Readings that were unshown after the drain. The two small scenarios are in `scenarios/jams`; the first had a drain of 40 s here, and the second one of 60.
+**In this table the budget was eager:** it bound from the first try, and not only after a sign of a collapse.
+
+| rule | on | beside | without | with |
+|---|---|---|--:|--:|
+| A budget of 48, for soundings alone | 8510018 | nothing | 20,563 | 0 |
+| That, for searches too | `soundings-fill-the-air` | nothing | 1,459 | 278 |
+| Probes and repeated openings pay too. Handshakes had been 42% of the air | `a-queue-passes-for-the-route` | the rules for routes | 749 | 394 |
+| A budget of 16 | the same; `soundings-fill-the-air` | the rules above | 515; 77 | 5; 20 |
+| 0.75 more a second, in place of 1.5 | the same two | the rules above | 5; 20 | 0; 0 |
+| A first trip of over 3.2 s is no route | 8510036 | nothing | 25,860 | 5,533 |
+| A young node believes one neighbour's shorter trip | 8510036 | that, and a budget of 48 | 1,417 | 72 |
+| A node that has moved is young again. Movers had taken 2.6 s for the route, where it was 0.02 | 7731056 | all the others | 3,472 | 0 |
+
+**Only the last three rules are merged.** Without any budget they take `a-queue-passes-for-the-route` from a p99 of 183 s to 132, and its members agree after 61 s of quiet in place of 101.
+No fresh field was run, nor `main.toml`. To go on, trace `short-air` on seed 2 with [the budget](eager-budget.patch): its last readers are in the school, and wait a minute.
+
+## What failed, or was left out
+
+| tried | result |
+|---|---|
+| A budget only once an answer has come late | It mends 8510018, but left 2,086 unshown on 8510036, against 126. A deep queue is full before any answer is late |
+| A budget only once others' soundings arrive, as the sign of a jam | 1,165 on `soundings-fill-the-air`, against 314, for the same reason |
+| Keeping two tries for peers who have frames waiting | Worse in four pairs of runs out of four on 8510036 and one small seed: 132 against 16, and 981 against 0 |
+| No look for company behind a queue, alone | 8510018 was still jammed when the run was stopped |
+| Timing answers for a minute | No clear gain, and a returner of `advances` was late by it |
+| Taking back a rise when losses follow; no chance learned on long routes; spread probes; rarer receipts, rounds and requests; late sessions | No gain beyond chance, once the budget was there |
+| Believing one neighbour on every network | `swarm-185` and `large-5` were late. In the second the route has really grown, by 0.12 s, so a neighbour's shorter trip is stale. It now takes a crowd, and shared air or a difference of 0.2 s |
+| The same budget on every network | A wiped node was late in finding an outpost. |
+| [The eager budget](eager-budget.patch) | It drains 8510018, and both small scenarios in about a minute. It left 0 to 121 unshown on 8510036. But `harsh` was late on seed 4, `short-air` left readings unshown on seed 2, `short-queue-is-taken-for-distance` outlasted its 300 s on seed 2, and a variant raised the p99 of `short-air` on seeds 1 and 3 from 8 and 11 s to 21 and 16 |
+| Binding after 10 s and 100 tries | `never-saved-at-the-end-of-a-chain` and `a_rush_drains_at_a_queue_of_20_ms` failed. Neither was traced further |
+| Binding after 20 s and 400 tries | Those two pass, but 8510018 collapses as before, with 20,232 unshown |
+
+Some kept seeds pass narrowly. Without any of these rules, `large-5` is late on 3 of 8 other seeds, and `large-19` on 2. So each rule is kept to networks that show its signs.
