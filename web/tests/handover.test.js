@@ -47,7 +47,6 @@ testInEachBrowser(
     await relief.press("Read them");
     await relief.sees("Shared by Base");
     await relief.sees("Cross at the bridge");
-    await relief.press("Get");
     await relief.button("Download").waitFor();
 
     await mesh.heal();
