@@ -30,3 +30,8 @@ A file that is kept so costs up to two questions in ten minutes. One that nobody
 ## Tests
 
 `files::shifts`, and `files::shift_swarm`, which judges every erasure by the disks. [Eleven tests that demanded the early erasure were changed](../changed-tests.md#a-deletion-that-leaves-fewer-than-three-copies).
+
+## The last to leave
+
+With this fix, those who had left earlier could keep a deleted group long after its last member had erased it. They released that member's files without having heard of its leave, which then went with the group.
+Now they compare ledgers first (`accounts::ask_whether_left`). The large file's case of `shifts::a_new_shift_keeps_the_files_that_it_was_handed_unasked…` failed before.

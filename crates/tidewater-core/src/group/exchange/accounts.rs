@@ -81,6 +81,18 @@ pub fn ask_again(cx: &mut Context, common: &mut Common, people: Vec<PersonId>) {
     }
 }
 
+/// A peer asks after a file of a deleted group. Says whether they have a seat here, and if so compares ledgers.
+///
+/// They may be the last to have left. Once released they erase that leave, and this node would keep all for them.
+pub fn ask_whether_left(cx: &mut Context, common: &mut Common, peer: PersonId) -> bool {
+    let is_listed = common.is_dismissed && !common.seats(cx.me) && common.seats(peer);
+    if is_listed {
+        common.sync.outsiders.tell([peer]);
+        common.emit(cx, GroupOutput::Awaiting);
+    }
+    is_listed
+}
+
 /// Someone who is out has erased the group, and wants nothing of what was written in their seats.
 pub fn on_erased(cx: &mut Context, common: &mut Common, peer: PersonId) {
     let mine = common.mail.archive.total_for(peer);

@@ -33,12 +33,12 @@ use handovers::Given;
 use review::Review;
 use serving::Debts;
 
-use super::common::Common;
+use super::{accounts, common::Common};
 use crate::{
     api::{Error, File, FileProgress, FileState},
     context::Context,
     files::{
-        BLOCK_BYTES, FileTalk, Label, Piece,
+        BLOCK_BYTES, FileTalk, Holding, Label, Piece,
         catalogue::{self, Entry},
     },
     ids::{FileId, GroupId, MessageId, PersonId},
@@ -97,7 +97,7 @@ impl Files {
     pub fn on_talk(
         &mut self,
         cx: &mut Context,
-        common: &Common,
+        common: &mut Common,
         peer: PersonId,
         id: FileId,
         talk: FileTalk,
@@ -114,6 +114,9 @@ impl Files {
             FileTalk::Excuse(piece, excuse) => fetches.on_excuse(cx, (peer, id), piece, excuse),
             FileTalk::IsItThere => reach::on_question(cx, common, peer, id),
             FileTalk::ItIsHere => reach::on_answer(cx, common, peer, id),
+            FileTalk::Keep(nonce) if accounts::ask_whether_left(cx, common, peer) => {
+                serving::say(cx, peer, common.id, id, FileTalk::Holding(nonce, Holding::Refused));
+            }
             FileTalk::Keep(nonce) => debts.on_keep(cx, common, fetches, (peer, id), nonce),
             FileTalk::Holding(nonce, word) => {
                 canvasses.on_word(cx, common, (peer, id), nonce, word)
