@@ -1123,3 +1123,7 @@ It needs a message to come back `ahead` after a wipe. In 2 of 5 runs none did, o
 | `outsider::a_stranger_who_knows_a_groups_id_gets_no_ledger_key_or_message` | It asserted [that the stranger gets the ledger](bugs/bug-a-stranger-could-fetch-the-ledger.md). It now asserts the opposite, of its past too |
 | `removed::a_removed_member_removes_nobody_by_showing_a_reinstatement_from_another_group` | The culprit fetches the other group's ledger under its own key, before it takes the fresh one. What it offers, and the assertions, are the same |
 | The model's `commit` | A new root waited for a parted member's state, which no node does: `cures::a_side_that_has_lost_its_keys_does_not_wait…` shows that. No state reached it until [an inviting side stayed in](bugs/bug-the-cure-for-a-schism-put-out-a-side.md). The properties and limits are the same |
+
+## A handed-over file in the app
+
+`handover.test.js` tapped "Get" before it expected the file. A handover's readers now fetch its files unasked, so that button never shows. It expects the file with no tap.

@@ -15,3 +15,8 @@ A roster's new group of people who all had folders had no ID in `joins.csv`. The
 **What is left.** Groups that earlier releases left without an ID have no mark, and go by founder and first name alone: another of that founder's with that name passes for it, on a node that is in only that one. A founder who has lost their disk, or been replaced, and has not got the group back, can found it again.
 
 **Tests.** `seating::a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name`, the two after it, and `desk::a_desk_takes_no_namesake_for_a_rosters_group_and_leaves_no_seat_for_a_lost_phone`.
+
+## What the fix broke
+
+A desk whose user had founded the roster's groups by hand no longer seated phones in them, and the browser test of an officer's screen failed.
+A group now also counts if the roster has the desk's user in it, and that node has founded just one under its name.

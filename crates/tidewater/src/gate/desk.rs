@@ -25,7 +25,7 @@ use crate::{
     },
     roster::{
         Roster,
-        joins::{Join, first_hand},
+        joins::{Join, first_hand, founded_by},
         key,
     },
 };
@@ -49,6 +49,9 @@ pub struct Recruit {
     /// Those of them that the desk is to found, unless it has done so before.
     #[serde(default)]
     pub founds: Vec<String>,
+    /// Those of them in which a roster has the desk's own user too, who may have founded them by hand.
+    #[serde(default)]
+    pub shares: Vec<String>,
     /// Whether those names are a roster's. They then mean the roster's groups, whatever any is called now.
     #[serde(default)]
     pub is_from_roster: bool,
@@ -133,7 +136,9 @@ pub(super) struct Offer {
 
 impl Recruit {
     /// Those on a roster who have only a phone. No kit founds a group that has only such people.
-    pub(crate) fn all_on(roster: &Roster) -> Vec<Recruit> {
+    pub(crate) fn all_on(roster: &Roster, desk: Option<&str>) -> Vec<Recruit> {
+        let desk = roster.people.iter().find(|it| Some(key(&it.name)) == desk.map(key));
+        let is_shared = |group: &&String| desk.is_some_and(|it| it.groups.contains(*group));
         let in_kits = roster.people.iter().filter(|it| !it.has_only_phone);
         let in_kits = std::collections::BTreeSet::from_iter(in_kits.flat_map(|it| &it.groups));
         let people = roster.people.iter().filter(|it| it.has_only_phone);
@@ -142,6 +147,7 @@ impl Recruit {
             role: it.role.clone(),
             groups: it.groups.iter().cloned().collect(),
             founds: it.groups.iter().filter(|it| !in_kits.contains(it)).cloned().collect(),
+            shares: it.groups.iter().filter(is_shared).cloned().collect(),
             is_from_roster: true,
             ..Recruit::default()
         }))
@@ -172,6 +178,10 @@ impl Gate {
             }));
         }
         Ok(joins)
+    }
+
+    pub(crate) async fn user_name(&self) -> Result<Option<String>, Problem> {
+        Ok(self.camp.node.read(|node, _| Ok(node.name().map(str::to_owned))).await?)
     }
 
     fn kit(&self) -> Result<Vec<KitGroup>, Problem> {
@@ -331,7 +341,11 @@ fn place(
         // The desk may have deleted a group that it founded.
         let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
         let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
-        let id = first_hand(&origins, node.id(), typed).or(earlier);
+        let by_hand = match founded_by(&origins, &[node.id()], typed)[..] {
+            [only] if recruit.shares.contains(typed) => Some(only.group),
+            _ => None,
+        };
+        let id = first_hand(&origins, node.id(), typed).or(earlier).or(by_hand);
         let is_new = id.is_none() && recruit.founds.contains(typed);
         let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
         let is_meant = |it: &&api::Group| match recruit.is_from_roster {

@@ -176,14 +176,16 @@ async fn left_joins(own: Own) -> Result<impl IntoResponse, Problem> {
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = OK, body = Recruits)))]
 async fn read_roster(
+    own: Own,
     Query(options): Query<RosterOptions>,
     bytes: Result<Bytes, BytesRejection>,
 ) -> Reply<Recruits> {
+    let desk = own.user_name().await?;
     let read = move || {
         let encoding = options.encoding.as_deref().map(sheet::encoding).transpose();
         let tables = sheet::read(&bytes?, encoding.map_err(anyhow::Error::msg)?)?;
         let roster = Roster::read(&tables, options.sheet.as_deref())?;
-        let people = Recruit::all_on(&roster);
+        let people = Recruit::all_on(&roster, desk.as_deref());
         anyhow::ensure!(
             !people.is_empty(),
             "nobody on this roster has only a phone; write yes for them in a column Phone only"
