@@ -1127,3 +1127,20 @@ It needs a message to come back `ahead` after a wipe. In 2 of 5 runs none did, o
 ## A handed-over file in the app
 
 `handover.test.js` tapped "Get" before it expected the file. A handover's readers now fetch its files unasked, so that button never shows. It expects the file with no tap.
+## Plain tests that asserted a bug
+
+Each story is the same, and its right demand is now a `known_issue_…`. No other assertion has changed.
+
+| bug | test | change |
+|---|---|---|
+| K23 | `advances::two_members_who_are_all…` | Turned round |
+| K45 | `limits::one_memory_that_is_run_twice…` | Turned round |
+| K47 | `limits::anyone_with_a_card…` | Turned round. The calls must still be small |
+| K80 | `limits::replayed_openings…` | Turned round. Old sessions must still go on, and the new one form in the end |
+| K82 | `limits::a_member_who_commits_on_stale_heads…` | Turned round. All must still agree, and a message that leaves the joiner out say so |
+| K65 | `limits::a_removed_member_can_raise_a_false_schism…` | It no longer demands the false schism, and is `talk_goes_on_when…` |
+| K37 | `ledger::someone_removed_without_cause_reads_nothing_through_a_later_joiner` | It no longer demands that the victims are out |
+| K85 | `readers::messages_under_epochs_whose_updates_never_come…` | At most one answer, where it demanded just one |
+
+The new ones of K13, K31, K32, K35, K48, K51, K52, K59, K61 to K64, K73 and K76 only share a plain test's set-up.
+The plain tests of K13, K31, K35, K62 to K64 and K73 show the warning or the way out, and so still pass through the bug's state. They must change when it is fixed. So must that of a false `stranded`, and that of false signatures.

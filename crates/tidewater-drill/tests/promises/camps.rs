@@ -52,8 +52,7 @@ fn a_message_crosses_a_schism_from_someone_who_joined_the_other_side_later() {
     (1..3).for_each(|reader| assert_eq!(mesh.inbox(reader, group), ["from a stranger"]));
 }
 
-#[test]
-fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
+fn everyone_who_knew_both_is_out() -> (Script, GroupId) {
     let (mut mesh, group) = settled(6, 2);
     mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
     mesh.remove(0, group, 1);
@@ -68,7 +67,20 @@ fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
 
     mesh.heal();
     mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
+    let (mesh, group) = everyone_who_knew_both_is_out();
     (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(Standing::Schism)));
+}
+
+#[test]
+#[should_panic(expected = "the group is still two")]
+fn known_issue_a_long_split_heals_unasked_when_everyone_who_knew_both_sides_is_out() {
+    let (mesh, group) = everyone_who_knew_both_is_out();
+    assert!(mesh.agree(group, 4..6), "the group is still two");
 }
 
 /// Either founder could be a thief who has got to these people first, so they vouch for neither.
@@ -123,16 +135,37 @@ fn a_schism_removes_nobody_whom_no_user_has_named() {
 
 #[test]
 fn everyone_whom_a_side_lists_is_in_its_epoch_ten_seconds_after_the_heal() {
-    let (mut mesh, group) = listed_on_both_sides(Script::remove);
+    assert_eq!(check_the_listed_are_in_the_epoch(Script::remove), NodeSet::from(2..4));
+}
+
+#[test]
+#[should_panic(expected = "it lists someone who is in another epoch")]
+fn known_issue_everyone_whom_a_side_of_a_schism_lists_is_in_its_epoch() {
+    check_the_listed_are_in_the_epoch(Script::remove_for_cause);
+}
+
+fn check_the_listed_are_in_the_epoch(remove: Remove) -> NodeSet {
+    let (mut mesh, group) = listed_on_both_sides(remove);
     mesh.heal();
     mesh.run_for(secs(10));
-    assert_eq!(mesh.roster(2, group), NodeSet::from(2..4));
-    assert!(mesh.agree(group, 2..4), "it lists someone who is in another epoch");
+    let listed = mesh.roster(2, group);
+    assert!(mesh.agree(group, listed.clone()), "it lists someone who is in another epoch");
+    listed
 }
 
 #[test]
 fn a_removal_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
-    let (mut mesh, group) = listed_on_both_sides(Script::remove);
+    check_a_removal_holds_on_each_side(Script::remove);
+}
+
+#[test]
+#[should_panic(expected = "the other side lists both")]
+fn known_issue_an_applied_removal_holds_on_each_side_of_a_schism() {
+    check_a_removal_holds_on_each_side(Script::remove_for_cause);
+}
+
+fn check_a_removal_holds_on_each_side(remove: Remove) {
+    let (mut mesh, group) = listed_on_both_sides(remove);
     let removal = mesh.remove(3, group, 2);
     mesh.heal();
     mesh.run_for(secs(60));
@@ -172,10 +205,20 @@ fn an_applied_removal_holds_on_its_side_within_ten_seconds_on_a_busy_side_and_lo
 
 #[test]
 fn a_join_that_is_called_applied_holds_on_each_side_that_lists_its_starter() {
+    check_a_join_holds_on_each_side(Script::remove);
+}
+
+#[test]
+#[should_panic(expected = "the other side lacks the guest")]
+fn known_issue_an_applied_join_holds_on_each_side_of_a_schism() {
+    check_a_join_holds_on_each_side(Script::remove_for_cause);
+}
+
+fn check_a_join_holds_on_each_side(remove: Remove) {
     let (mut mesh, group) = settled(4, 2);
     mesh.partition([NodeSet::from([0]), NodeSet::from(1..4)]);
     for (founder, other) in [(0, 1), (1, 0)] {
-        mesh.remove(founder, group, other);
+        remove(&mut mesh, founder, group, other);
         mesh.add(founder, group, 3);
     }
     mesh.run_for(secs(20));

@@ -241,7 +241,7 @@ fn leaves_after(fault: NodeFault, declines: bool) -> NodeSet {
     leaves_in_a_split(fault, declines, 60)
 }
 
-fn leaves_in_a_split(fault: NodeFault, declines: bool, split_s: u64) -> NodeSet {
+fn heals_after_a_leave(fault: NodeFault, declines: bool, split_s: u64) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 3);
     mesh.run_for(secs(1));
     mesh.inflict(1, NodeFault::Backup);
@@ -264,12 +264,24 @@ fn leaves_in_a_split(fault: NodeFault, declines: bool, split_s: u64) -> NodeSet 
     mesh.heal();
     mesh.run_for(secs(30));
     assert!(leave.is_none_or(|it| mesh.update(1, group, it) == UpdateState::Applied));
+    (mesh, group)
+}
+
+fn leaves_in_a_split(fault: NodeFault, declines: bool, split_s: u64) -> NodeSet {
+    let (mut mesh, group) = heals_after_a_leave(fault, declines, split_s);
     if split_s > 3600 {
         crate::let_in_waiting(&mut mesh, 0, group, &[3, 4]);
     }
     let left = mesh.roster(0, group);
     mesh.converge(group, left.clone());
     left
+}
+
+#[test]
+#[should_panic(expected = "its guests are out")]
+fn known_issue_declining_in_a_split_of_over_an_hour_puts_out_no_guest() {
+    let (mesh, group) = heals_after_a_leave(NodeFault::Wipe, true, 4000);
+    assert_eq!(mesh.roster(0, group), [0, 2, 3, 4].into(), "its guests are out");
 }
 
 #[test]

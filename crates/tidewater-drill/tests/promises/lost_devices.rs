@@ -577,15 +577,27 @@ fn or_they_can_let_it_stay() {
     goes_on(&mut mesh, group, 1..4, &[0]);
 }
 
-#[test]
-fn an_officers_slow_clock_costs_an_earlier_guest_one_tap() {
+fn revoked_by_a_slow_clock() -> (Script, GroupId) {
     let (mut mesh, group) = after_clocks_are_set(&[], &[]);
     mesh.inflict(5, NodeFault::Clock(-600.0));
     mesh.revoke(5, 0, 30);
     mesh.run_for(secs(20));
+    (mesh, group)
+}
+
+#[test]
+fn an_officers_slow_clock_costs_an_earlier_guest_one_tap() {
+    let (mut mesh, group) = revoked_by_a_slow_clock();
     tap_back(&mut mesh, 1, group, 3);
     goes_on(&mut mesh, group, 1..4, &[0, 4]);
     assert!((1..4).all(|it| mesh.group(it, group).unwrap().waiting_singly.is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "the guest is out")]
+fn known_issue_an_officers_slow_clock_puts_out_no_earlier_guest() {
+    let (mesh, group) = revoked_by_a_slow_clock();
+    assert!(mesh.roster(1, group).contains(3), "the guest is out");
 }
 
 /// To the members a late notice looks like an officer's slow clock.

@@ -235,6 +235,20 @@ fn write_in_runs(seed: u64, restarts: usize) -> (Script, GroupId) {
 }
 
 #[test]
+#[should_panic(expected = "only the returner marks it")]
+fn known_issue_a_returner_marks_no_message_that_was_written_just_before_its_senders_removal() {
+    let (mut mesh, group) = write_in_runs(1, 0);
+    mesh.send(1, group, "goodbye");
+    mesh.run_for(secs(1) / 100);
+    mesh.remove(0, group, 1);
+    mesh.run_for(secs(10));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(120));
+    assert!(mesh.inbox(3, group).len() == 31 && marked(&mesh, 2, group).is_empty());
+    assert!(marked(&mesh, 3, group).is_empty(), "only the returner marks it");
+}
+
+#[test]
 fn nothing_is_marked_that_was_written_in_time_however_often_its_sender_had_started() {
     for (remover, is_back) in [(0, false), (0, true), (1, false)] {
         let (mut mesh, group) = write_in_runs(1, 30);

@@ -32,8 +32,7 @@ fn a_message_stays_unsent_although_every_disk_forgets_its_senders_removal() {
     assert!(!has(&mesh, 1, group, "in the backup"), "it was sent after all");
 }
 
-#[test]
-fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_they_can_send_it() {
+fn only_a_removed_senders_draft_is_left() -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..3, 3..4]);
     let message = back_up_a_waiting_message(&mut mesh, group);
@@ -45,6 +44,12 @@ fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_t
     mesh.heal();
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
     mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+#[test]
+fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_they_can_send_it() {
+    let (mut mesh, group) = only_a_removed_senders_draft_is_left();
     assert_eq!(crate::unsent::offered(&mesh, group), ["in the backup"]);
     mesh.add(3, group, 0);
     crate::pass_over(&mut mesh, 0, group, &[1, 2]);
@@ -54,9 +59,26 @@ fn a_saved_message_of_which_only_a_removed_senders_draft_is_left_is_kept_until_t
 }
 
 #[test]
+#[should_panic(expected = "node 3 never gets it")]
+fn known_issue_a_saved_message_is_read_although_only_a_removed_senders_draft_is_left() {
+    let (mesh, group) = only_a_removed_senders_draft_is_left();
+    assert!(has(&mesh, 3, group, "in the backup"), "node 3 never gets it");
+}
+
+#[test]
 fn a_member_that_is_wiped_and_moved_gets_back_by_itself() {
+    check_is_found_after_a_wipe_and_a_move(true);
+}
+
+#[test]
+#[should_panic(expected = "nobody has found node 2")]
+fn known_issue_a_member_that_is_wiped_and_moved_gets_back_with_a_bare_secret() {
+    check_is_found_after_a_wipe_and_a_move(false);
+}
+
+fn check_is_found_after_a_wipe_and_a_move(has_papers: bool) {
     let (mut mesh, group) = settled(3, 3);
-    mesh.keep_papers(2);
+    has_papers.then(|| mesh.keep_papers(2));
     mesh.inflict(2, NodeFault::Wipe);
     mesh.restart(2, NodeFault::Move);
     mesh.run_for(secs(120));

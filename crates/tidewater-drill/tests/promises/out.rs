@@ -217,6 +217,16 @@ fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, Grou
 }
 
 #[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_settled_removal_holds_although_its_starter_is_removed_for_cause() {
+    let (mut mesh, group) = a_side_falls([0, 0], 0, false);
+    mesh.send(0, group, "secret");
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert!(mesh.inbox(4, group).is_empty(), "the removed member has read it");
+}
+
+#[test]
 fn a_fallen_removal_is_told_once_if_the_two_sides_have_counted_that_persons_seats_differently() {
     for (seats, is_back) in [([3, 1], true), ([1, 3], false), ([1, 3], true)] {
         let (mesh, group) = a_side_falls(seats, 0, is_back);
@@ -352,17 +362,36 @@ fn a_member_does_not_sign_merges_without_end() {
     assert_eq!(rows(&mesh), before, "rows on all disks, after 30 s in which nobody did anything");
 }
 
-#[test]
-fn a_leave_that_no_member_takes_ends_refused_and_is_applied_once_one_does() {
+fn leaves_out_of_reach() -> (Script, GroupId, UpdateId) {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([0..1, 1..3]);
     let leave = mesh.remove(0, group, 0);
     mesh.run_for(secs(10));
+    (mesh, group, leave)
+}
+
+#[test]
+fn a_leave_that_no_member_takes_ends_refused_and_is_applied_once_one_does() {
+    let (mut mesh, group, leave) = leaves_out_of_reach();
     assert_eq!(mesh.update(0, group, leave), LOST_SEAT);
     assert_eq!(mesh.standing(0, group), Some(Standing::Out));
     mesh.heal();
     mesh.converge(group, 1..3);
     assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
+}
+
+#[test]
+#[should_panic(expected = "it was called refused")]
+fn known_issue_a_leave_that_is_called_refused_is_not_applied_later() {
+    let (mut mesh, group, leave) = leaves_out_of_reach();
+    let first = mesh.update(0, group, leave);
+    mesh.heal();
+    mesh.converge(group, 1..3);
+    assert_ne!(
+        [first, mesh.update(0, group, leave)],
+        [LOST_SEAT, UpdateState::Applied],
+        "it was called refused"
+    );
 }
 
 /// Nodes 3 and 4 are out of a side that has died, whose ledger knows node 0 by an older join.
@@ -387,8 +416,7 @@ fn everyone_who_is_out_by_one_ledger_hears_what_was_refused_and_not_only_the_fir
 }
 
 /// Nodes 0 and 1 never hold the removal, and those who do are put out before they can pass it on.
-#[test]
-fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
+fn all_who_hold_a_removal_are_removed() -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..2, 2..4, 4..5]);
     mesh.remove(2, group, 4);
@@ -397,6 +425,12 @@ fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
     assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
     mesh.partition([0..4, 4..5]);
     mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
+    let (mut mesh, group) = all_who_hold_a_removal_are_removed();
     for member in 0..2 {
         assert_eq!(
             mesh.group(member, group).unwrap().other_side.unwrap().removes,
@@ -407,6 +441,18 @@ fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
     mesh.converge(group, 0..2);
     assert!(!mesh.roster(0, group).contains(4), "the settled removal has fallen");
     assert_eq!(mesh.group(0, group).unwrap().other_side, None);
+}
+
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_member_who_is_asked_about_the_other_side_writes_nothing_to_those_whom_it_removed()
+{
+    let (mut mesh, group) = all_who_hold_a_removal_are_removed();
+    mesh.send(0, group, "secret");
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert!(mesh.inbox(4, group).is_empty(), "the removed member has read it");
 }
 
 /// Node 3 has left, and has then taken a removal that overturns its join. Nobody else ever holds both.
@@ -579,8 +625,7 @@ fn someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again
 
 /// Node 2's side falls. It first meets node 5, who has only just joined and has no past to give, and so
 /// starts over from a summary. There node 4's first seat has ended too, but by node 0's removal.
-#[test]
-fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary() {
+fn a_starter_comes_back_at_a_summary() -> (Script, GroupId, UpdateId) {
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([NodeSet::from([0, 1, 5]), NodeSet::from(2..4), NodeSet::from([4])]);
     let removal = mesh.remove(2, group, 4);
@@ -600,6 +645,12 @@ fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summar
     assert!(has_joined);
     mesh.partition([vec![0, 1], vec![2, 5], vec![3], vec![4]].map(NodeSet::from_iter));
     mesh.wait_for(secs(120), |mesh| mesh.agree(group, [2, 5]));
+    (mesh, group, removal)
+}
+
+#[test]
+fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summary() {
+    let (mut mesh, group, removal) = a_starter_comes_back_at_a_summary();
     mesh.heal();
     mesh.run_for(secs(120));
     assert!(mesh.agree(group, [0, 1, 2, 4, 5]) && mesh.roster(2, group).contains(4));
@@ -607,4 +658,12 @@ fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summar
     let word = mesh.update(2, group, removal);
     assert_eq!(word, UpdateState::Refused(Refusal::StarterLostSeat));
     assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)]);
+}
+
+#[test]
+#[should_panic(expected = "it is called applied")]
+fn known_issue_a_fallen_removal_is_not_called_applied_before_the_past_has_come() {
+    let (mesh, group, removal) = a_starter_comes_back_at_a_summary();
+    assert!(mesh.roster(2, group).contains(4));
+    assert_ne!(mesh.update(2, group, removal), UpdateState::Applied, "it is called applied");
 }

@@ -287,8 +287,7 @@ fn after_a_lost_disk_a_retry_key_fits_no_other_text_and_a_retry_needs_no_seat() 
 }
 
 /// Nodes 1 and 2 get the first sealing first, and node 3 the second.
-#[test]
-fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
+fn restored_without_the_holders() -> (Script, GroupId, Result<MessageId, Error>) {
     let (mut mesh, group) = settled(4, 4);
     mesh.inflict(0, NodeFault::Backup);
     mesh.partition([0..3, 3..4]);
@@ -296,6 +295,12 @@ fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
     mesh.run_for(secs(5));
     mesh.restart(0, NodeFault::Restore);
     mesh.partition([[0, 3], [1, 2]]);
+    (mesh, group, id)
+}
+
+#[test]
+fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
+    let (mut mesh, group, id) = restored_without_the_holders();
     mesh.send(0, group, "between");
     assert_eq!(send_once(&mut mesh, group, "two boats"), id);
     crate::pass_over(&mut mesh, 0, group, &[1, 2]);
@@ -312,4 +317,17 @@ fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
         inbox.sort();
         assert_eq!(inbox, ["between", "two boats"], "at node {node}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it is shown twice")]
+fn known_issue_a_retry_after_a_day_is_shown_once_although_its_holders_were_passed_over() {
+    let (mut mesh, group, id) = restored_without_the_holders();
+    crate::pass_over(&mut mesh, 0, group, &[1, 2]);
+    mesh.run_for(secs(25 * 3600));
+    assert_eq!(send_once(&mut mesh, group, "two boats"), id);
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert!((1..4).all(|it| mesh.inbox(it, group).len() < 2), "it is shown twice");
 }

@@ -93,6 +93,8 @@ fn an_advance_undoes_no_removal_that_the_returner_holds() {
 
 /// As they could by inviting it. This shows that the attacks above fail for the reasons that they name.
 #[test]
-fn two_members_who_are_all_that_a_returner_reaches_can_have_it_write_to_their_guest() {
-    assert_eq!(attack(2, &[1], false), (true, true));
+#[should_panic(expected = "it has written to their guest")]
+fn known_issue_two_members_who_are_all_that_a_returner_reaches_cannot_have_it_write_to_their_guest()
+{
+    assert_ne!(attack(2, &[1], false), (true, true), "it has written to their guest");
 }

@@ -48,8 +48,7 @@ fn a_fix_that_is_played_again_forged_off_the_earth_or_one_of_a_flood_moves_nobod
     assert_eq!(seen(&siege), [5]);
 }
 
-#[test]
-fn a_removed_member_who_answers_first_that_nothing_has_changed_gets_no_fix() {
+fn wake_beside_the_removed(is_member_there: bool) -> (Siege, Enemy, u32) {
     let mut siege = Siege::start(3, 3);
     let (id, mut enemy) = (siege.id, siege.turn(2));
     siege.command(0, |node, now| node.share_location(now, id, 1));
@@ -57,6 +56,9 @@ fn a_removed_member_who_answers_first_that_nothing_has_changed_gets_no_fix() {
     siege.partition([0..1, 1..3]);
     siege.remove_for_cause(1, id, 2);
     siege.pass(SETTLE * 10, &mut []);
+    if !is_member_there {
+        siege.inflict(1, NodeFault::Kill);
+    }
     siege.heal();
     siege.inflict(0, NodeFault::Resume);
     siege.command(0, |node, now| node.locate(now, at(7)));
@@ -71,6 +73,19 @@ fn a_removed_member_who_answers_first_that_nothing_has_changed_gets_no_fix() {
         }
     }
     siege.pass(SETTLE * 10, &mut [&mut enemy]);
+    (siege, enemy, answers)
+}
+
+#[test]
+fn a_removed_member_who_answers_first_that_nothing_has_changed_gets_no_fix() {
+    let (siege, enemy, answers) = wake_beside_the_removed(true);
     assert_eq!((answers, seen(&siege)), (1, vec![7]));
     assert!(!enemy.overheard().iter().any(|it| matches!(it, Item::Fix(_))));
+}
+
+#[test]
+#[should_panic(expected = "it has a fix")]
+fn known_issue_a_removed_member_gets_no_fix_from_a_member_who_hears_nobody_else() {
+    let (_, enemy, _) = wake_beside_the_removed(false);
+    assert!(!enemy.overheard().iter().any(|it| matches!(it, Item::Fix(_))), "it has a fix");
 }

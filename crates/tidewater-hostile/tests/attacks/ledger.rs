@@ -95,7 +95,7 @@ fn assert_nobody_is_out(siege: &Siege, nodes: Range<u32>) {
 }
 
 /// The thief talks to no member. It needs only the card of a colleague who is added later.
-fn recruit_a_later_joiner(members: u32, wait: Duration) {
+fn meet_a_later_joiner_first(members: u32, wait: Duration) -> Siege {
     let (mut siege, mut thief) = after_a_removal(members, 1, true);
     let (id, colleague) = (siege.id, members + 1);
     siege.people(0..members).into_iter().for_each(|person| _ = thief.forger.remove(person));
@@ -105,6 +105,12 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
 
     siege.add(1, id, colleague);
     siege.run_for(6 * SETTLE);
+    siege
+}
+
+fn recruit_a_later_joiner(members: u32, wait: Duration) {
+    let mut siege = meet_a_later_joiner_first(members, wait);
+    let (id, colleague) = (siege.id, members + 1);
     assert_nobody_is_out(&siege, 0..members);
     // The colleague can't tell which side is the thief's. Both say that something is wrong.
     assert_eq!([1, colleague].map(|node| siege.standing(node, id)), [Some(Standing::Schism); 2]);
@@ -114,6 +120,13 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
     siege.run_for(SETTLE);
     assert_nobody_is_out(&siege, 0..members);
     assert!(!siege.is_seated(1, siege.person(colleague)));
+}
+
+#[test]
+#[should_panic(expected = "the newcomer is with the thief")]
+fn known_issue_a_removed_member_who_reaches_a_newcomer_first_does_not_keep_them() {
+    let siege = meet_a_later_joiner_first(6, SETTLE);
+    assert!(!siege.is_seated(7, siege.person(6)), "the newcomer is with the thief");
 }
 
 #[test]
@@ -201,6 +214,19 @@ fn check_nothing_is_read(siege: &mut Siege, writers: NodeSet, thieves: [u32; 2])
 
 /// What an ordinary removal gives away. The thief puts out the `victims` through a colleague whom it has met
 /// first, and brings a puppet.
+fn strike_through_a_later_joiner(members: u32, victims: Range<u32>) -> (Siege, Enemy) {
+    let (mut siege, mut thief) = after_a_removal(members, 2, false);
+    let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
+    siege.people(victims).into_iter().for_each(|person| _ = thief.forger.remove(person));
+    thief.forger.update(invite(&siege, [colleague, puppet]));
+    hand_over(&mut siege, &mut thief, colleague, &[]);
+    siege.run_for(SETTLE);
+
+    siege.add(1, id, colleague);
+    siege.run_for(3 * SETTLE);
+    (siege, thief)
+}
+
 #[test_case(6, 2..3; "one of six")]
 #[test_case(6, 0..6; "all of six")]
 #[test_case(100, 2..3; "one of a hundred")]
@@ -208,16 +234,8 @@ fn someone_removed_without_cause_reads_nothing_through_a_later_joiner(
     members: u32,
     victims: Range<u32>,
 ) {
-    let (mut siege, mut thief) = after_a_removal(members, 2, false);
+    let (mut siege, thief) = strike_through_a_later_joiner(members, victims.clone());
     let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
-    siege.people(victims.clone()).into_iter().for_each(|person| _ = thief.forger.remove(person));
-    thief.forger.update(invite(&siege, [colleague, puppet]));
-    hand_over(&mut siege, &mut thief, colleague, &[]);
-    siege.run_for(SETTLE);
-
-    siege.add(1, id, colleague);
-    siege.run_for(3 * SETTLE);
-    assert!(victims.clone().all(|it| !siege.is_seated(1, siege.person(it))));
     // With no member left in the thief's ledger, the colleague can't tell which is the real one.
     let asked = siege.group(colleague, id).unwrap().other_side;
     assert_eq!(asked.is_some(), victims.contains(&0));
@@ -227,6 +245,13 @@ fn someone_removed_without_cause_reads_nothing_through_a_later_joiner(
     }
     let sealed = check_nothing_is_read(&mut siege, [0, 1, colleague].into(), [members, puppet]);
     assert_eq!(sealed, if victims.contains(&0) { 0 } else { 3 });
+}
+
+#[test]
+#[should_panic(expected = "the victim is out")]
+fn known_issue_someone_removed_without_cause_puts_nobody_out_through_a_later_joiner() {
+    let (siege, _) = strike_through_a_later_joiner(6, 2..3);
+    assert!(siege.is_seated(1, siege.person(2)), "the victim is out");
 }
 
 #[test]

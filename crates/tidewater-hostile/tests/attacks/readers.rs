@@ -166,8 +166,8 @@ fn a_removed_member_is_neither_told_of_later_urgent_messages_nor_given_them_by_n
     assert!(!thief.intruder.has_heard_key(later.key()));
 }
 
-#[test]
-fn messages_under_epochs_whose_updates_never_come_cost_a_sender_ten_seconds_and_one_answer() {
+/// Says how many of 120 messages waited, and how often their sender had to answer.
+fn lie_about_epochs() -> (Siege, u32, u32) {
     let mut siege = Siege::start(4, 4);
     let (id, victim, mut liar) = (siege.id, siege.person(0), siege.turn(3));
     let (mut late, mut answers) = (0, 0);
@@ -193,8 +193,22 @@ fn messages_under_epochs_whose_updates_never_come_cost_a_sender_ten_seconds_and_
             answers += 1;
         }
     }
-    assert_eq!(answers, 1);
+    (siege, late, answers)
+}
+
+#[test]
+fn messages_under_epochs_whose_updates_never_come_cost_a_sender_ten_seconds_and_one_answer() {
+    let (siege, late, answers) = lie_about_epochs();
+    let id = siege.id;
+    assert!(answers <= 1);
     assert!(siege.inbox(0, id).len() > 100, "the lies were not heard");
     assert!((1..=21).contains(&late), "{late} of 120 waited for a tenth of a second");
     assert_eq!(siege.inbox(1, id).len(), 120);
+}
+
+#[test]
+#[should_panic(expected = "its messages waited for a tap")]
+fn known_issue_messages_under_epochs_whose_updates_never_come_cost_a_sender_no_answer() {
+    let (.., answers) = lie_about_epochs();
+    assert_eq!(answers, 0, "its messages waited for a tap");
 }
