@@ -1,31 +1,140 @@
 # Bugs
 
 One file for each: who found it, how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
-Those that are not wholly fixed are among [the known issues](../../docs/known-issues.md).
+Those that are not wholly fixed are among [the known issues](../../docs/known-issues.md). [The last table](#by-id) has those with an ID.
 
 ## Open
 
 | kind | bug |
 |---|---|
+| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
+| security | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
+| security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
+| security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
+| security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
+| security | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
+| security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
+| security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
+| security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
+| security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
+| security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
+| security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
+| security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
+| security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
+| loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
+| loss | [A closed page loses large files](bug-a-closed-page-loses-large-files.md) |
+| loss | [A handover can't be passed on](bug-a-handover-cant-be-passed-on.md) |
+| loss | [A handover leaves out the newest messages](bug-a-handover-leaves-out-the-newest-messages.md) |
+| loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
+| loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
+| loss | [A page that is killed at Send](bug-a-page-that-is-killed-at-send.md) |
+| loss | [A phone leaves out one that was enrolled later](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
+| loss | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
+| loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
+| loss | [One joiner costs all their handover](bug-one-joiner-costs-all-their-handover.md) |
+| loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
+| loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
+| loss | [The last member's brief goes with them](bug-the-last-members-brief-goes-with-them.md) |
+| loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
+| wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| wrong answer | [A brief's text is lost when its sheet closes](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
+| wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
+| wrong answer | [A handed-over reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
+| wrong answer | [A joiner is not told which order was cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
+| wrong answer | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
+| wrong answer | [A marker that was taken off can't be brought back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
+| wrong answer | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
+| wrong answer | [A message that waited for its node has the wrong time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
+| wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
+| wrong answer | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
+| wrong answer | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
+| wrong answer | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
+| wrong answer | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
+| wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
+| wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
+| wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| wrong answer | [A typed position is overridden](bug-a-typed-position-is-overridden.md) |
+| wrong answer | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
+| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| wrong answer | [An acknowledged message is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
+| wrong answer | [An acknowledgement waits unseen](bug-an-acknowledgement-waits-unseen.md) |
+| wrong answer | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
+| wrong answer | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| wrong answer | [An open sheet or search result keeps corrected words](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| wrong answer | [An unpaired phone keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
+| wrong answer | [Half a position is taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
+| wrong answer | [Only 50 earlier alarms are listed](bug-only-50-earlier-alarms-are-listed.md) |
+| wrong answer | [Parts of the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
+| wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
+| wrong answer | [Some marks in the app are stale](bug-some-marks-in-the-app-are-stale.md) |
+| wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| wrong answer | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
+| wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
+| wrong answer | [The banner "No member has answered" is cut off on a phone](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
+| wrong answer | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
+| wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
+| wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| wrong answer | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
+| wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
+| wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
+| hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
+| hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
+| hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
+| hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
+| hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
+| hang | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
+| hang | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
+| hang | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
+| hang | [Five fault tests fail with changes that are not merged](bug-five-fault-tests-fail-with-changes-that-are-not-merged.md) |
+| hang | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
+| hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
+| hang | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
+| hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
+| hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
+| lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
+| lateness | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
+| lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
+| lateness | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
+| lateness | [A split of one large subnet floods it with ARP](bug-a-split-of-one-large-subnet-floods-it-with-arp.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
+| lateness | [Jitter slows a link far too much](bug-jitter-slows-a-link-far-too-much.md) |
+| lateness | [On a busy host a heal takes 12 to 20 s](bug-on-a-busy-host-a-heal-takes-12-to-20-s.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
+| lateness | [Some fault tests hold only on their own seeds](bug-some-fault-tests-hold-only-on-their-own-seeds.md) |
+| lateness | [Starting 50 of 1,000 nodes on one host misses the ten seconds](bug-starting-50-of-1000-nodes-on-one-host-misses-the-ten-seconds.md) |
+| lateness | [The first message after a start can wait 10 to 20 s](bug-the-first-message-after-a-start-can-wait-10-to-20-s.md) |
+| lateness | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
+| lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
 
 ## Partly fixed
 
 | kind | bug |
 |---|---|
-| lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
-| lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
+| loss | [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
 | loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
+| loss | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
@@ -40,6 +149,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Thousands kept a thin link full for good, since most of them knew of no crowd](bug-thousands-jam-a-link-that-each-hardly-uses.md) |
 | hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
+| lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
+| lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
 | lateness | [After a heal a backlog crossed a thin pipe dozens of times, and a guest's keys waited for the brake](bug-a-backlog-crosses-a-thin-pipe-many-times.md) |
 | lateness | [After a heal the nodes fill the channel with their own talk, and keys wait in it](bug-keys-wait-in-a-full-channel.md) |
 | lateness | [After a split, a single pair that came into reach took up to a minute](bug-one-pair-takes-a-minute.md) |
@@ -51,40 +162,15 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
-| wrong answer | [A tap that a removal for cause has undone is still called applied](bug-a-stale-tap-is-called-applied.md) |
-| wrong answer | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
-| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
-| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
-| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
-| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
-| wrong answer | [A wiped or restored reader is shown its messages again](bug-a-wiped-reader-is-shown-things-again.md) |
-| hang | [A member that is wiped and moved at once does not get back by itself](bug-a-wiped-and-moved-member-is-not-found.md) |
-| other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
-| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
-| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
-| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
-| wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
-| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
-| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
-| wrong answer | [A dozen wrong answers about members and updates](bug-wrong-answers-about-members.md) |
-| wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
-| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
-| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
+| security | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md) |
+| security | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
-| loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
-| wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
-| wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
-| wrong answer | [A draft that readers had been given as late was called saved when its backup was put back again](bug-a-late-draft-was-called-saved.md) |
-| wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
-| security | [A roster's list and the waiting list let in people who had been put out](lists-let-in-the-distrusted.md) |
-| wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
-| wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
-| hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
+| security | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
 | security | [A message that waited while expiry was turned off was kept for good](bug-a-waiting-message-outlived-its-time.md) |
+| security | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
 | security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
 | security | [A name revoked an old device once more, if the new one had been enrolled as no replacement](bug-a-name-revoked-a-lost-device-once-more.md) |
 | security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
@@ -95,15 +181,19 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A removal was called applied, and its person stayed in and read on](bug-a-removal-missed-a-later-seat.md) |
 | security | [A removed member had an honest one sign other people's seats away](bug-repeat-signs-away-seats.md) |
 | security | [A removed member removed anyone, though all knew of its removal](bug-removed-member-removes-by-a-reinstatement.md) |
+| security | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
 | security | [A restored node wrote to a revoked device](bug-a-restored-node-forgot-a-revocation.md) |
 | security | [A revocation reached no group in the officer's own camp](bug-a-revocation-stopped-at-silent-contacts.md) |
+| security | [A roster's list and the waiting list let in people who had been put out](lists-let-in-the-distrusted.md) |
 | security | [A stranger could silence a sender's alarms, since a replacement counted in every group](bug-a-replacement-counted-in-every-group.md) |
 | security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
+| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
+| security | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
 | security | [A wiped node did not wait for a witness whose own removal a summary hid](bug-witness-hidden-by-a-summary.md) |
 | security | [A wiped node went without its organisation's revocations](bug-a-wiped-node-lacked-the-revocations.md) |
@@ -118,146 +208,225 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An invitation that waited after a restore undid a later leave](bug-a-waiting-invitation-undid-a-leave.md) |
 | security | [An officer who had been off revoked a person's old device by name, and the new one read on](bug-an-officer-who-was-off-revoked-the-old-device.md) |
 | security | [An officer's key alone read a group, even after it was revoked](bug-officer-reads-through-a-false-heir.md) |
+| security | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
 | security | [Making one admin made another again, who had been unmade while the dialog was open](bug-an-open-dialog-made-an-old-admin-again.md) |
 | security | [One member could hold up everyone's messages again and again, and nobody could tell who](bug-a-member-silenced-a-group-unseen.md) |
 | security | [One member who was no admin removed an admin](bug-member-removes-an-admin.md) |
 | security | [People who were enrolled in the field heard of no revocation once their officer was gone](bug-a-field-team-hung-on-its-officer.md) |
+| security | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| security | [Short runs never counted towards expiry](bug-short-runs-never-counted-towards-expiry.md) |
 | security | [Someone who was blocked could put a user back in a group that they had left](bug-a-blocked-person-could-invite-again.md) |
 | security | [Someone who was reported lost stayed in the groups that came back later](bug-a-lost-device-stayed-in-groups-that-came-back.md) |
+| security | [The cure for a schism put out the side that followed it](bug-the-cure-for-a-schism-put-out-a-side.md) |
 | security | [The example bot accepted any group for its user, even a blocked person's](bug-a-bot-let-a-blocked-person-in.md) |
 | security | [The example bot gave the token to whoever took a killed node's port](bug-the-example-bot-gave-its-token-away.md) |
 | security | [The page gave its token to whoever took the node's port](bug-page-sent-its-token-to-whoever-took-the-port.md) |
 | security | [The question about a fallen removal lapsed, and its starter wrote to that person unasked](bug-the-question-about-a-fallen-removal-lapses.md) |
 | security | [The text of an unsent message never expired](bug-an-unsent-text-never-expired.md) |
+| security | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
+| security | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
+| security | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
+| security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
 | security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
-| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
-| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| loss | [A blob was unlinked before the sync that freed it](bug-a-blob-was-unlinked-before-its-sync.md) |
+| loss | [A box confirmed mail before it had synced it](bug-a-box-confirmed-mail-before-its-sync.md) |
+| loss | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |
+| loss | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | loss | [A colleague's group turned into a silent request, and a block then erased it](bug-a-colleagues-group-became-a-request.md) |
+| loss | [A deleted group's leave and last messages never went by mail](bug-a-deleted-group-wrote-no-mail.md) |
 | loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
+| loss | [A handover's small files never came by mail](bug-a-handovers-files-never-came-by-mail.md) |
 | loss | [A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost](bug-a-hello-spoke-of-what-was-not-synced.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
+| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
 | loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
 | loss | [A message was called saved on receipts for another sealing of it](bug-receipts-counted-for-another-sealing.md) |
 | loss | [A node whose disk was unmounted made a new store under the mount point](bug-an-unmounted-disk-got-a-new-store.md) |
 | loss | [A pause made a saved message expire at once](bug-a-pause-made-a-message-expire-at-once.md) |
 | loss | [A peer that was restored while it listed its shelves had them written off](bug-a-restore-between-two-pages-hid-messages.md) |
+| loss | [A phone gave up its store at one bad read](bug-a-phone-gave-up-its-store-at-one-bad-read.md) |
 | loss | [A replacement got no history from members who had once been wiped](bug-wiped-holders-gave-an-heir-no-history.md) |
 | loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
+| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
+| loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
 | loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
 | loss | [A saved message was erased early, because its sender had been pushed an old epoch](bug-pushed-epoch-erases-early.md) |
+| loss | [A slow clock made a message expire that was written to be kept for good](bug-a-slow-clock-made-a-waiting-message-expire.md) |
 | loss | [An acknowledgement was lost when its giver left and deleted the group](bug-an-acknowledgement-went-with-a-deleted-group.md) |
 | loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
+| loss | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
+| loss | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | loss | [Drafts, read marks, dismissals and `discovery off` were answered before a sync](bug-answered-before-a-sync.md) |
 | loss | [Holders erased saved messages that a member lacked, once any message of the group had expired](bug-a-write-off-hid-what-a-reader-lacked.md) |
 | loss | [Holders who left and deleted a group each relied on the others, and all erased it](bug-leavers-relied-on-each-other.md) |
 | loss | [Leaving and deleting a group destroyed saved messages](bug-deleting-a-group-destroyed-saved-messages.md) |
+| loss | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
+| loss | [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
 | loss | [One device's draft replaced another's unseen](bug-one-devices-draft-replaced-anothers.md) |
 | loss | [One failed read threw away a sound store](bug-failed-read-threw-away-a-sound-store.md) |
+| loss | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
+| loss | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
 | loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
 | loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
 | loss | [To block a colleague left and deleted a group that had been no request](bug-a-block-left-a-shared-group.md) |
+| loss | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
+| loss | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
 | loss | [What waited on the page vanished without a word when the node came back from a backup](bug-a-locked-page-hid-what-waited.md) |
 | loss | [What waited on the page was given up when its node came back without its store](bug-what-waited-on-the-page-was-lost-with-the-store.md) |
+| loss | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
+| loss | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
 | loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
-| loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
-| wrong answer | [Four wrong answers after a device was lost](bug-four-wrong-answers-after-a-loss.md) |
-| wrong answer | [An old ledger accused a later joiner](bug-an-old-ledger-accused-a-later-joiner.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
+| wrong answer | [A backup turned "unable" into "acknowledged"](bug-a-backup-turned-unable-into-acknowledged.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
+| wrong answer | [A deleted group's markers and files came back](bug-a-deleted-groups-markers-and-files-came-back.md) |
+| wrong answer | [A dozen wrong answers about members and updates](bug-wrong-answers-about-members.md) |
+| wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
+| wrong answer | [A draft that readers had been given as late was called saved when its backup was put back again](bug-a-late-draft-was-called-saved.md) |
 | wrong answer | [A draft that was called unsent came from an earlier life, and was shown after its successor](bug-an-unsent-draft-came-back-out-of-order.md) |
+| wrong answer | [A guest who had deleted a group in a second fallen seat left unseen when they were rightly invited](bug-a-deletion-in-a-second-fallen-seat-hid-the-next.md) |
 | wrong answer | [A guest who had deleted an invitation that fell left again, unseen, when invited anew](bug-a-deleted-invitation-hid-the-next.md) |
+| wrong answer | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
 | wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
+| wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
 | wrong answer | [A message that had been called unsent, and had gone out, was never called saved](bug-an-unsent-message-that-had-gone-out-was-never-saved.md) |
 | wrong answer | [A message that landed out of view was marked read unseen](bug-a-late-message-was-read-unseen.md) |
+| wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
 | wrong answer | [A message that was refused still accepted a stranger's group](bug-a-refused-message-accepted-a-request.md) |
+| wrong answer | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
 | wrong answer | [A message was called unsent before the log had that](bug-unsent-was-said-before-the-log-had-it.md) |
 | wrong answer | [A name or a certificate that fell with a seat was never given to the group again](bug-a-fallen-name-was-not-given-again.md) |
 | wrong answer | [A newcomer's first messages stood above all of the history](bug-a-newcomer-wrote-above-all-history.md) |
+| wrong answer | [A node that had just started called a removal or an invitation already done, from a disk that was behind](bug-a-stale-disk-called-an-update-already-done.md) |
 | wrong answer | [A plain restart had an invitation that waited called already done](bug-a-restart-dropped-a-waiting-invitation.md) |
 | wrong answer | [A removal that was called already done was carried out from a backup, and ended a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
 | wrong answer | [A removal was refused as already done, though its person had a seat](bug-already-done-was-untrue.md) |
+| wrong answer | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
 | wrong answer | [A replacement that was added before it was confirmed had the wrong pins, and could not acknowledge](bug-a-replacement-that-was-added-first-had-the-wrong-pins.md) |
+| wrong answer | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
 | wrong answer | [A replacement that was added first was shown old messages after new ones](bug-an-heir-was-shown-old-messages-after-new.md) |
+| wrong answer | [A restored node's removal put out everyone whom that person had invited since the backup](bug-a-removal-from-a-backup-put-out-guests.md) |
 | wrong answer | [A restored or wiped sender's messages were shown out of order, with every holder in reach](bug-a-restored-sender-wrote-before-it-had-its-old-messages.md) |
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
+| wrong answer | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
 | wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
+| wrong answer | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
 | wrong answer | [A revocation that was recorded on an old ledger put out the lost device's rightful guests, and nobody was offered them](bug-a-record-from-across-a-split-overturned-guests.md) |
 | wrong answer | [A revoked device handed on a message that was then shown out of order](bug-a-revoked-device-handed-on-a-message-out-of-order.md) |
 | wrong answer | [A roll call said that a replacement could never read an order which it had been shown](bug-a-roll-call-left-out-a-replacement.md) |
 | wrong answer | [A second replacement, or one that was wiped after a summary, had the wrong orders pinned](bug-a-second-replacement-had-the-wrong-pins.md) |
+| wrong answer | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
+| wrong answer | [A tap that a removal for cause has undone is still called applied](bug-a-stale-tap-is-called-applied.md) |
+| wrong answer | [A wiped or restored reader is shown its messages again](bug-a-wiped-reader-is-shown-things-again.md) |
 | wrong answer | [A wiped sender did not follow a message that its only holder was withholding](bug-a-wiped-sender-missed-a-withheld-message.md) |
+| wrong answer | [A wiped sender's log lacked the answers to its orders](bug-a-wiped-senders-log-lacked-answers.md) |
 | wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
+| wrong answer | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
+| wrong answer | [A withdrawal or an "unable" expired before its order](bug-a-withdrawal-expired-before-its-order.md) |
+| wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
 | wrong answer | [After a lost disk, a retry key took another text and refused its own](bug-a-retry-key-was-forgotten-with-the-disk.md) |
+| wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
+| wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
 | wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
+| wrong answer | [An acknowledgement was confirmed and never sent](bug-an-acknowledgement-was-swallowed.md) |
 | wrong answer | [An admin who invited a refused guest was put out by a removal that it had refused](bug-a-refused-guest-put-out-the-admin.md) |
+| wrong answer | [An expired "unable" left "acknowledged" standing](bug-an-expired-unable-left-acknowledged.md) |
 | wrong answer | [An honest former member's messages were marked, if their device had been started over 16 times](bug-a-removal-spoke-for-sixteen-random-runs.md) |
 | wrong answer | [An honest member behind a thin link was taken for a liar, and messages were shown out of order](bug-a-slow-holder-was-taken-for-a-liar.md) |
 | wrong answer | [An honest member was reported to have tried to remove someone](bug-removal-replayed-from-another-group.md) |
 | wrong answer | [An honest member's messages were marked as possibly a thief's](bug-an-honest-member-was-marked.md) |
 | wrong answer | [An image wrote before its own older message, since the holder was found down just after it was heard](bug-a-holder-who-was-heard-was-found-down.md) |
+| wrong answer | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
+| wrong answer | [An invitation was called applied, though its guest had had that seat and left](bug-an-invitation-was-for-a-seat-that-had-ended.md) |
+| wrong answer | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
+| wrong answer | [An old "unable" beat a later acknowledgement](bug-an-old-unable-beat-a-later-acknowledgement.md) |
 | wrong answer | [An old acknowledgement never reached a sender who had lost its disk, nor any from someone who then left](bug-acknowledgements-were-lost.md) |
+| wrong answer | [An old ledger accused a later joiner](bug-an-old-ledger-accused-a-later-joiner.md) |
 | wrong answer | [An old message of a member who was back was marked, if its remover had joined after it](bug-an-old-message-of-a-member-who-is-back-was-marked.md) |
 | wrong answer | [An order that nobody had tapped could pass for acknowledged](bug-order-passed-for-acknowledged.md) |
 | wrong answer | [An order that was acknowledged while it was marked was pinned for good](bug-an-acknowledged-order-was-pinned-for-good.md) |
+| wrong answer | [An ordinary removal lost an acknowledgement](bug-a-removal-lost-an-acknowledgement.md) |
+| wrong answer | [Answers missed a sender who was out](bug-answers-missed-a-sender-who-was-out.md) |
+| wrong answer | [At 35% loss, a member said `schism` for 24 s though there was no other side](bug-a-false-schism-on-very-lossy-links.md) |
 | wrong answer | [At the end of a chain, a message that everyone had was never called saved](bug-never-saved-at-the-end-of-a-chain.md) |
+| wrong answer | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
 | wrong answer | [During a schism, nodes removed people whom no person asked them to](bug-a-schism-removes-people-unasked.md) |
 | wrong answer | [Five more small faults in the clients](bug-five-more-untruths-in-the-clients.md) |
 | wrong answer | [Four small untruths in the clients](bug-four-small-untruths-in-the-clients.md) |
+| wrong answer | [Four wrong answers after a device was lost](bug-four-wrong-answers-after-a-loss.md) |
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
 | wrong answer | [In an old group, a wiped member marked all messages of someone who had left long ago, and had no name for them](bug-a-wiped-member-marked-an-old-leaver.md) |
+| wrong answer | [No tap cleared an order](bug-an-order-could-not-be-cleared.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
 | wrong answer | [Old messages lost their sender's name](bug-old-messages-lost-their-senders-name.md) |
+| wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
 | wrong answer | [Seven more small untruths in the clients](bug-seven-more-untruths-in-the-clients.md) |
 | wrong answer | [Someone who had left was put back for good, and a new name was lost, if admins were chosen meanwhile](bug-a-leave-was-undone-by-admins.md) |
+| wrong answer | [Someone who was out kept to a side that was gone](bug-someone-out-kept-to-a-side-that-was-gone.md) |
 | wrong answer | [The 17th message that waited for one predecessor stayed *ahead*](bug-the-17th-follower-stayed-ahead.md) |
 | wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
 | wrong answer | [The app gave a member's old name in every group that was not open](bug-the-app-kept-an-old-name.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
+| wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
 | wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
+| wrong answer | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
+| wrong answer | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md) |
+| wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
 | wrong answer | [The page did not notice a paused node, and what was sent vanished from it](bug-the-page-missed-a-paused-node.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
 | wrong answer | [The page on the API said things that were not so](bug-api-page-said-untrue-things.md) |
+| wrong answer | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | wrong answer | [The removal of the last other member was called settled, though no other disk had it](bug-the-last-members-removal-was-called-settled.md) |
 | wrong answer | [Those who joined a side as it fell stayed in it for good, and their rosters and words were wrong](bug-a-removal-was-applied-and-still-listed.md) |
 | wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
 | wrong answer | [Turning expiry off left a sender *ahead* for ever](bug-turning-expiry-off-left-a-sender-ahead.md) |
 | wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
 | wrong answer | [Two who had been removed made a third side of their stale ledgers](bug-two-who-were-out-made-a-third-side.md) |
+| wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
 | wrong answer | [What arrived behind a dialog was marked read](bug-what-arrived-behind-a-dialog-was-read.md) |
 | wrong answer | [When a lost device's rightful guest left, everyone whom that guest had invited was removed](bug-a-rightful-guests-leave-put-out-its-guests.md) |
 | wrong answer | [With admins, members stayed in different epochs for good, and all said "member"](bug-members-stayed-apart-with-admins.md) |
+| wrong answer | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
+| wrong answer | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
 | wrong answer | [`tidewater read` never took back its word that a message was not sent](bug-read-never-took-back-not-sent.md) |
-| wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
+| crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
+| hang | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
 | hang | [A lying member could keep a restarted node from sending until its user acted](bug-a-liar-holds-up-a-restart.md) |
 | hang | [A member signed merges without end](bug-merges-without-end.md) |
+| hang | [A member that is wiped and moved at once does not get back by itself](bug-a-wiped-and-moved-member-is-not-found.md) |
 | hang | [A new device whose first start had failed was taken for a wiped one for good](bug-a-failed-first-start-made-a-device-wiped.md) |
 | hang | [A node that had deleted a group gave no answer, so a wiped member waited for it for ever, and it missed what it was owed](bug-a-deleted-group-gave-no-answer.md) |
+| hang | [A node that starts with no known member in reach sends nothing, though others list someone who is](bug-a-start-with-no-known-member-in-reach.md) |
 | hang | [A past in short stretches made a node's requests and writes grow without bound](bug-short-stretches-made-long-requests.md) |
+| hang | [A replacement's receipt saved nothing](bug-a-replacements-receipt-saved-nothing.md) |
 | hang | [A stranger hung any node for good with 4 KB](bug-stranger-hangs-a-node.md) |
 | hang | [A stranger stopped a node from sending in all its groups, with 2 KB a second](bug-stranger-stops-sending.md) |
 | hang | [A stranger took 2.5 GB of a node's memory with 2 MB, at every start](bug-chain-of-heirs-exhausts-memory.md) |
 | hang | [A stranger's hellos were kept whole, outside any bound](bug-hellos-kept-their-lists.md) |
+| hang | [A task could die unnoticed](bug-a-task-died-unnoticed.md) |
 | hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
 | hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
 | hang | [A wiped member of a large group, or a roll call, could miss the one relay for over a minute](bug-a-lot-missed-the-one-relay.md) |
+| hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | hang | [A wiped node never tried the one member who heard an outpost](bug-a-silent-guide-was-never-tried.md) |
 | hang | [A wiped node's message waited for minutes, since it could not find a member whom only one other heard](bug-a-wiped-node-never-found-an-outpost.md) |
 | hang | [Acknowledgements and roll calls did not cross the one link between two camps](bug-acknowledgements-did-not-cross-a-bridge.md) |
 | hang | [After a long split, one removal was made and undone for minutes](bug-unasked-removals-came-and-went.md) |
 | hang | [After a plain restart, accepted messages were never sent](bug-restart-never-sent.md) |
 | hang | [An update that was made beside a month of history was never taken](bug-an-update-beside-a-month-of-history-was-never-taken.md) |
+| hang | [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
 | hang | [One bad sector in the tally or the journal kept a node from starting](bug-a-bad-sector-stopped-the-start.md) |
 | hang | [One busy group kept the page from sending in any other](bug-a-busy-group-held-up-the-page.md) |
 | hang | [Something was kept in memory of people who had left long ago](bug-those-who-left-long-ago-stayed-in-memory.md) |
@@ -267,42 +436,54 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
 | hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
-| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
+| lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
 | lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
+| lateness | [Devices that had been off for a month wrote unreadable sticks](bug-shelved-devices-wrote-unreadable-sticks.md) |
+| lateness | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
+| lateness | [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
+| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
 | other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
+| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
+| loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
+| wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
+| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
 | other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
+| wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
 | other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
 | other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |
-| other | [The check of the promises lost a race to fill a disk](bug-the-check-lost-a-race-to-fill-a-disk.md) |
-| other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
-| other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
-| other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
-| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
-| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
-| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
-| wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
+| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
+| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
 | wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
 | wrong answer, of the checker | [The check of the promises dates a retried refresh from the retry, and calls a true word untrue](bug-the-check-dates-a-refresh-from-its-retry.md) |
+| other | [The check of the promises lost a race to fill a disk](bug-the-check-lost-a-race-to-fill-a-disk.md) |
+| other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
 | wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
+| other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
 | wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
+| other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
 | wrong answer, of the checker | [The verdict called a true word untrue, when its starter was back in the group within the same sync](bug-verdict-misread-a-word-beside-a-return.md) |
+| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
 | wrong answer, of the checker | [The verdict excused a node that had lost its disk whenever its witness was out of reach](bug-verdict-excused-a-lost-disk.md) |
 | wrong answer, of the checker | [The verdict held a sender to a removal that its user had withdrawn](bug-verdict-missed-a-withdrawal.md) |
 | wrong answer, of the checker | [The verdict held one side of a split to the seats of the other](bug-verdict-counted-seats-across-a-split.md) |
+| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 | wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
-| wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
-| wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
+| other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 
-## No fix is possible
+## Open, and once said to have no fix
+
+For most of these, the argument covers only rules that ask nobody and delay nothing.
 
 | kind | bug |
 |---|---|
@@ -323,3 +504,270 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md) |
+
+## By ID
+
+Of these 244 IDs, 86 are fixed, 15 partly fixed and 143 open. A few bugs were found twice, and have two.
+
+| letter | found by |
+|---|---|
+| K | a reading of the documents, the tests and the journal |
+| R | an outside check of a record of requests under faults |
+| S | an outside test of the core under stress |
+| C | an outside test of the clients |
+| O | an outside test of the operator's tools |
+| F | an outside test of typed input, files and formats |
+| G | an outside test of the desk and lost devices |
+| A | an outside test of the app |
+| V | a review of the design |
+| X | the check of the promises |
+| N | an outside test of the core with admins, organisations and mail |
+| P | an outside test of the phones and the app |
+| B | an outside test of the operator's tools, mail and disks |
+
+| ID | state | bug |
+|---|---|---|
+| K1 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
+| K2 | open | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| K3 | open | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
+| K4 | open | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
+| K5 | open | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| K6 | open | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
+| K7 | open | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| K8 | open | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| K9 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
+| K10 | open | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
+| K11 | open | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
+| K12 | partly fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
+| K20 | open | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
+| K21 | open | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
+| K22 | open | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
+| K23 | open | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
+| K24 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
+| K25 | open | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
+| K26 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
+| K27 | open | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
+| K28 | open | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
+| K29 | open | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
+| K30 | open | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
+| K31 | open | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
+| K32 | open | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
+| K33 | open | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
+| K34 | open | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
+| K35 | open | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
+| K36 | open | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
+| K37 | open | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| K38 | open | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
+| K39 | partly fixed | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
+| K40 | open | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
+| K41 | open | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
+| K42 | open | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
+| K43 | open | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
+| K44 | open | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| K45 | open | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
+| K46 | open | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
+| K47 | open | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
+| K48 | open | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
+| K50 | open | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
+| K51 | open | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
+| K52 | open | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
+| K53 | open | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
+| K54 | partly fixed | [Someone who was out kept to a side that was gone](bug-someone-out-kept-to-a-side-that-was-gone.md) |
+| K55 | partly fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
+| K56 | open | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| K57 | open | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
+| K58 | open | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
+| K59 | open | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
+| K60 | fixed | [An old "unable" beat a later acknowledgement](bug-an-old-unable-beat-a-later-acknowledgement.md) |
+| K61 | open | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
+| K62 | open | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
+| K63 | open | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
+| K64 | open | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
+| K65 | open | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
+| K66 | partly fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| K67 | open | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
+| K68 | fixed | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md); [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
+| K70 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
+| K71 | partly fixed | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
+| K72 | partly fixed | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md); [The cure for a schism put out the side that followed it](bug-the-cure-for-a-schism-put-out-a-side.md) |
+| K73 | open | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
+| K74 | open | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
+| K75 | open | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
+| K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
+| K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
+| K78 | open | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
+| K79 | open | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
+| K80 | open | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
+| K81 | open | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
+| K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
+| K83 | open | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
+| K84 | open | [Five fault tests fail with changes that are not merged](bug-five-fault-tests-fail-with-changes-that-are-not-merged.md) |
+| K85 | open | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
+| K86 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| K90 | open | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
+| K91 | open | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
+| K92 | open | [Starting 50 of 1,000 nodes on one host misses the ten seconds](bug-starting-50-of-1000-nodes-on-one-host-misses-the-ten-seconds.md) |
+| K93 | open | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
+| K94 | open | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
+| K95 | open | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
+| K96 | open | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
+| K97 | open | [After a split, a single pair that came into reach took up to a minute](bug-one-pair-takes-a-minute.md) |
+| K98 | open | [A split of one large subnet floods it with ARP](bug-a-split-of-one-large-subnet-floods-it-with-arp.md) |
+| K99 | open | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
+| K100 | open | [The first message after a start can wait 10 to 20 s](bug-the-first-message-after-a-start-can-wait-10-to-20-s.md) |
+| K101 | open | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
+| K102 | open | [Saved messages took over 90 s to reach a member on the other side of a schism](bug-messages-cross-a-schism-late.md) |
+| K103 | open | [Some fault tests hold only on their own seeds](bug-some-fault-tests-hold-only-on-their-own-seeds.md) |
+| K104 | open | [Jitter slows a link far too much](bug-jitter-slows-a-link-far-too-much.md) |
+| K105 | open | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
+| K106 | open | [On a busy host a heal takes 12 to 20 s](bug-on-a-busy-host-a-heal-takes-12-to-20-s.md) |
+| K107 | open | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
+| R1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
+| R2 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
+| R3 | fixed | [A slow clock made a message expire that was written to be kept for good](bug-a-slow-clock-made-a-waiting-message-expire.md) |
+| R4 | fixed | [A backup turned "unable" into "acknowledged"](bug-a-backup-turned-unable-into-acknowledged.md) |
+| R5 | fixed | [A withdrawal or an "unable" expired before its order](bug-a-withdrawal-expired-before-its-order.md) |
+| R6 | fixed | [Answers missed a sender who was out](bug-answers-missed-a-sender-who-was-out.md) |
+| R7 | fixed | [A withdrawal or an "unable" expired before its order](bug-a-withdrawal-expired-before-its-order.md); [An expired "unable" left "acknowledged" standing](bug-an-expired-unable-left-acknowledged.md) |
+| R8 | fixed | [An acknowledgement was confirmed and never sent](bug-an-acknowledgement-was-swallowed.md) |
+| R9 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
+| R10 | open | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
+| R11 | fixed | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
+| R12 | open | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
+| R13 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
+| R14 | fixed | [A wiped sender's log lacked the answers to its orders](bug-a-wiped-senders-log-lacked-answers.md) |
+| R15 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
+| R16 | open | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
+| S1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
+| S2 | fixed | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
+| S3 | open | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| S4 | open | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
+| S5 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
+| S6 | open | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| S7 | fixed | [Short runs never counted towards expiry](bug-short-runs-never-counted-towards-expiry.md) |
+| S8 | open | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
+| S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
+| S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
+| C1 | fixed | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
+| C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
+| C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
+| C4 | open | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
+| C5 | open | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
+| C6 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
+| C7 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
+| C8 | fixed | [An ordinary removal lost an acknowledgement](bug-a-removal-lost-an-acknowledgement.md) |
+| C9 | open | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
+| C10 | open | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
+| C11 | fixed | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
+| C12 | open | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
+| C13 | fixed | [A handover's small files never came by mail](bug-a-handovers-files-never-came-by-mail.md) |
+| C14 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
+| C15 | open | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| C16 | open | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| C17 | fixed | [No tap cleared an order](bug-an-order-could-not-be-cleared.md) |
+| C18 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
+| C19 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
+| C20 | fixed | [A deleted group's markers and files came back](bug-a-deleted-groups-markers-and-files-came-back.md) |
+| C21 | fixed | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
+| C22 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| C23 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
+| O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
+| O4 | fixed | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
+| O5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
+| O6 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| O7 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O8 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O9 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O10 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O11 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O12 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O13 | fixed | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
+| O14 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| O15 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
+| O16 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
+| O17 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
+| O18 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| F1 | open | [A typed position is overridden](bug-a-typed-position-is-overridden.md) |
+| F2 | open | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
+| F3 | open | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
+| F4 | open | [Half a position is taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
+| F5 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| F6 | open | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
+| F7 | open | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
+| F8 | open | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
+| F9 | open | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
+| F10 | open | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
+| F11 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| F12 | open | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
+| F13 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
+| F14 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
+| F15 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
+| G1 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
+| G2 | open | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
+| G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
+| G4 | open | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
+| G6 | open | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
+| A2 | open | [A handover leaves out the newest messages](bug-a-handover-leaves-out-the-newest-messages.md) |
+| A3 | open | [A handover can't be passed on](bug-a-handover-cant-be-passed-on.md) |
+| A4 | open | [One joiner costs all their handover](bug-one-joiner-costs-all-their-handover.md) |
+| A5 | open | [A closed page loses large files](bug-a-closed-page-loses-large-files.md) |
+| A6 | open | [A page that is killed at Send](bug-a-page-that-is-killed-at-send.md) |
+| A7 | open | [An acknowledgement waits unseen](bug-an-acknowledgement-waits-unseen.md) |
+| A8 | open | [A phone leaves out one that was enrolled later](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| A9 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
+| A10 | open | [The last member's brief goes with them](bug-the-last-members-brief-goes-with-them.md) |
+| A11 | open | [A handed-over reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
+| A12 | open | [A joiner is not told which order was cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| A13 | open | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
+| A14 | open | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
+| A15 | open | [A message that waited for its node has the wrong time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| A16 | open | [An open sheet or search result keeps corrected words](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| A17 | open | [A marker that was taken off can't be brought back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
+| A18 | open | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| A19 | open | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
+| A20 | open | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| A21 | open | [An acknowledged message is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
+| A22 | open | [An unpaired phone keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
+| A23 | open | [A brief's text is lost when its sheet closes](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| A24 | open | [The banner "No member has answered" is cut off on a phone](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| A25 | open | [Parts of the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| A26 | open | [Some marks in the app are stale](bug-some-marks-in-the-app-are-stale.md) |
+| V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
+| V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
+| V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
+| X1 | open | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
+| X2 | open | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
+| X3 | open | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
+| N1 | partly fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
+| N2 | fixed | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
+| N3 | fixed | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
+| N4 | partly fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
+| N5 | fixed | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
+| N6 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| N7 | fixed | [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
+| N8 | open | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
+| N9 | fixed | [A replacement's receipt saved nothing](bug-a-replacements-receipt-saved-nothing.md) |
+| P1 | fixed | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
+| P2 | fixed | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
+| P3 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
+| P4 | open | [Only 50 earlier alarms are listed](bug-only-50-earlier-alarms-are-listed.md) |
+| P5 | fixed | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
+| P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
+| P7 | open | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| P8 | open | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| B1 | fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
+| B2 | fixed | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
+| B3 | fixed | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |
+| B4 | fixed | [A box confirmed mail before it had synced it](bug-a-box-confirmed-mail-before-its-sync.md) |
+| B5 | open | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
+| B6 | fixed | [A deleted group's leave and last messages never went by mail](bug-a-deleted-group-wrote-no-mail.md) |
+| B7 | partly fixed | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md); [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
+| B8 | fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
+| B9 | fixed | [Devices that had been off for a month wrote unreadable sticks](bug-shelved-devices-wrote-unreadable-sticks.md) |
+| B10 | fixed | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
+| B11 | open | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |

@@ -14,7 +14,7 @@ That time it came back from a member, and was not sealed again. Only the sealing
 
 Such a draft seeks no more holders once a message with a later date has come back too. The node forgets that if it restarts in between.
 
-That seed still fails later, in [a way that has no fix](../../docs/known-issues.md#shown-to-have-no-fix): all three disks are lost, so a saved message is left only as a draft in a backup, and that is late.
+That seed still fails later, in [a way that has no fix](../../docs/known-issues.md#wrong-answers): all three disks are lost, so a saved message is left only as a draft in a backup, and that is late.
 
 ## Cost
 

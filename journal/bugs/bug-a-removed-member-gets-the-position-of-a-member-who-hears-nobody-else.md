@@ -1,0 +1,15 @@
+# A removed member gets the position of a member who hears nobody else
+
+**Open.** K48. Security. Found by a reading of the documents, the tests and the journal.
+
+## How it shows
+
+Stop sharing while you are cut off, if that matters.
+
+## Likely cause
+
+The giver has only the removed member's word that the ledger has not changed.
+
+## Test
+
+`fixes::known_issue_a_removed_member_gets_no_fix_from_a_member_who_hears_nobody_else`.

@@ -1,0 +1,15 @@
+# A split of one large subnet floods it with ARP
+
+**Open.** K98. Lateness. Found by a reading of the documents, the tests and the journal.
+
+## How it shows
+
+Halves of 200 try about 3,600 addresses a second in vain. Give each site a subnet of its own.
+
+## Likely cause
+
+Only the sweeps are bounded for a whole side.
+
+## Test
+
+None.

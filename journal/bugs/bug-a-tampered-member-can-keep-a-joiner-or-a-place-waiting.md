@@ -1,0 +1,15 @@
+# A tampered member can keep a joiner or a place waiting
+
+**Open.** K82. Hang. Found by a reading of the documents, the tests and the journal.
+
+## How it shows
+
+It can commit on stale heads, give false labels, end sweeps, or fill disks with spare keys. Remove it.
+
+## Likely cause
+
+A joiner is not waited for, and members' word about the network is believed.
+
+## Test
+
+`limits::known_issue_a_member_who_commits_on_stale_heads_keeps_no_joiner_from_reading`.
