@@ -1142,5 +1142,5 @@ Each story is the same, and its right demand is now a `known_issue_…`. No othe
 | K37 | `ledger::someone_removed_without_cause_reads_nothing_through_a_later_joiner` | It no longer demands that the victims are out |
 | K85 | `readers::messages_under_epochs_whose_updates_never_come…` | At most one answer, where it demanded just one |
 
-The new ones of K13, K31, K32, K35, K48, K51, K52, K59, K61 to K64, K73 and K76 only share a plain test's set-up.
+The new ones of K13, K31, K32, K35, K48, K51, K52, K54, K55, K59, K61 to K64, K72, K73, K76 and K100 only share a plain test's set-up.
 The plain tests of K13, K31, K35, K62 to K64 and K73 show the warning or the way out, and so still pass through the bug's state. They must change when it is fixed. So must that of a false `stranded`, and that of false signatures.

@@ -4,7 +4,7 @@
 
 ## How it shows
 
-That is with a subnet cut off, behind a long backlog, or with a stranger at a dead member's address. A hostile peer can make it minutes.
+That is with a subnet cut off, behind a long backlog, or with a stranger at a dead member's address. A removed member can cause it too, which is all that the test shows, and a tampered member can make it minutes.
 
 ## Likely cause
 
@@ -12,4 +12,4 @@ A node listens for missed removals before it writes. The 20 s behind a backlog a
 
 ## Test
 
-None.
+`stalling::known_issue_a_removed_members_pages_hold_up_a_start_for_under_ten_seconds`.

@@ -15,13 +15,17 @@ use crate::{ms, secs, settled, settled_on};
 
 /// Node 0 removes node 4 a minute after the other side has removed it and let it in again.
 fn missed(nodes: NodeIndex) -> (Script, GroupId) {
+    missed_by(nodes, Script::remove)
+}
+
+fn missed_by(nodes: NodeIndex, remove: crate::camps::Remove) -> (Script, GroupId) {
     let (mut mesh, group) = settled(nodes, 5);
     mesh.partition([0..2, 2..nodes]);
     mesh.remove(2, group, 4);
     mesh.run_for(secs(5));
     mesh.add(2, group, 4);
     mesh.run_for(secs(60));
-    let removal = mesh.remove(0, group, 4);
+    let removal = remove(&mut mesh, 0, group, 4);
     mesh.run_for(secs(5));
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     (mesh, group)
@@ -73,6 +77,17 @@ fn an_invitation_that_a_removal_outweighs_is_pending_until_its_author_answers() 
         assert_eq!(mesh.update(2, group, join), UpdateState::Applied);
         assert_eq!(mesh.group(2, group).unwrap().waiting_singly, []);
     }
+}
+
+#[test]
+#[should_panic(expected = "it is called applied")]
+fn known_issue_an_invitation_that_a_removal_for_cause_outweighs_is_not_called_applied() {
+    let (mut mesh, group) = missed_by(5, Script::remove_for_cause);
+    let join = mesh.node(2).unwrap().0.updates(group).unwrap().last().unwrap().id;
+    mesh.heal();
+    mesh.converge(group, 0..4);
+    mesh.run_for(secs(10));
+    assert_ne!(mesh.update(2, group, join), UpdateState::Applied, "it is called applied");
 }
 
 #[test]

@@ -325,11 +325,15 @@ fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_i
 
 /// Node 2 is out on both sides, and each side lists a member of the other, whose word it takes.
 fn out_on_both_sides() -> (Script, GroupId) {
+    out_on_sides_that_invite([3..5, 3..5])
+}
+
+fn out_on_sides_that_invite(guests: [std::ops::Range<NodeIndex>; 2]) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 3);
     mesh.partition([NodeSet::from([0, 2, 3]), NodeSet::from([1, 4])]);
     for (founder, other) in [(0, 1), (1, 0)] {
         [other, 2].into_iter().for_each(|whom| _ = mesh.remove_for_cause(founder, group, whom));
-        (3..5).for_each(|guest| _ = mesh.add(founder, group, guest));
+        guests[founder as usize].clone().for_each(|guest| _ = mesh.add(founder, group, guest));
     }
     mesh.run_for(secs(20));
     mesh.heal();
@@ -661,8 +665,18 @@ fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_fall
 
 #[test]
 fn someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone() {
+    check_gives_up_the_side_that_is_gone(out_on_both_sides);
+}
+
+#[test]
+#[should_panic(expected = "it lists the side that is gone")]
+fn known_issue_someone_who_is_out_gives_up_a_dead_side_that_lists_nobody_of_the_other() {
+    check_gives_up_the_side_that_is_gone(|| out_on_sides_that_invite([3..4, 4..5]));
+}
+
+fn check_gives_up_the_side_that_is_gone(story: fn() -> (Script, GroupId)) {
     for (gone, founder) in [([0, 3], 1), ([1, 4], 0)] {
-        let (mut mesh, group) = out_on_both_sides();
+        let (mut mesh, group) = story();
         gone.into_iter().for_each(|node| mesh.inflict(node, NodeFault::Destroy));
         let founder = mesh.person(founder);
         mesh.run_for(secs(600));

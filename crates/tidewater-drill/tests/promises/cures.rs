@@ -75,6 +75,16 @@ fn a_side_that_adds_the_others_again_stays_in(when: Invited, theirs: Remove, inv
 }
 
 #[test]
+#[should_panic(expected = "they are two groups")]
+fn known_issue_two_sides_that_have_removed_each_other_for_cause_do_not_stay_two_groups() {
+    let (mut mesh, group) = crossed(4, Script::remove_for_cause, Script::remove_for_cause);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let goes_on = |node| mesh.standing(node, group) != Some(Standing::Out);
+    assert!(!(goes_on(0) && goes_on(2)) || mesh.agree(group, [0, 2]), "they are two groups");
+}
+
+#[test]
 fn two_sides_that_each_add_the_other_again_both_stay_in() {
     let (mut mesh, group) = crossed(4, Script::remove_for_cause, Script::remove_for_cause);
     mesh.heal();
