@@ -48,7 +48,7 @@ def build(breakages, tree):
 
     # The usual target folder has the libraries built already. With another version and another
     # name for the program, nothing that is built here can be taken for the real thing.
-    substitute(tree / "Cargo.toml", '\nversion = "0.1.0', "FOUND-sabotaged")
+    substitute(tree / "Cargo.toml", '[workspace.package] version = "', "FOUND0.0.0-sabotaged.")
     with open(tree / "crates/tidewater-drill/Cargo.toml", "a") as manifest:
         manifest.write(f'\n[[bin]]\nname = "{PROGRAM}"\npath = "src/main.rs"\n')
     command = ["cargo", "build", "--target-dir", TARGET, "--workspace", "--bin", PROGRAM]
