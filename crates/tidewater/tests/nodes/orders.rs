@@ -70,6 +70,7 @@ fn two_colleagues_share_one_direct_conversation_until_a_third_is_added() {
     let [base, boat, medic] = named(["Base", "Boat 1", "Medic 2"]);
     base.found(&[&boat, &medic]);
     medic.cli(&["group", "accept", "ops"]);
+    boat.cli(&["group", "accept", "ops"]);
     let direct = boat.cli(&["direct", "Medic 2"]);
     boat.cli(&["send", &direct, "just us"]);
     medic.await_inbox(&["just us"]);
