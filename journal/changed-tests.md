@@ -1144,3 +1144,12 @@ Each story is the same, and its right demand is now a `known_issue_…`. No othe
 
 The new ones of K13, K31, K32, K35, K48, K51, K52, K54, K55, K59, K61 to K64, K72, K73, K76 and K100 only share a plain test's set-up.
 The plain tests of K13, K31, K35, K62 to K64 and K73 show the warning or the way out, and so still pass through the bug's state. They must change when it is fixed. So must that of a false `stranded`, and that of false signatures.
+
+## `direct` by a name in a request
+
+In `orders::two_colleagues_share_one_direct_conversation…` the boat named someone whom it knew only from a request, which is P5 and is now refused. It accepts the group first, and the assertions are the same.
+
+## A second reading of the tests of deletion
+
+An outside reader agreed that the old tests demanded erasure with too few keepers. It found two of the new ones looser: `see_the_last_reader_out` accepts two of three leavers' copies where the rule keeps three,
+and in `a_file_expires_with_its_message` the added second also comes before two checks that needed none. Four tests of `leavers` now demand [D2](bugs/bug-what-the-rule-for-copies-missed.md).

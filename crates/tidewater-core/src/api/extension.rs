@@ -48,8 +48,6 @@ pub enum Extension {
     Marker(Marker),
     /// It takes a marker off the map.
     Unmark(Unmark),
-    /// The file of the message that it corrects. In a handover it is given as its own.
-    OriginalFile(File),
 }
 
 /// An extension as it is sealed.
@@ -97,7 +95,6 @@ impl Extension {
             8 => codec::decode(&part.bytes).map(Extension::Forwarded),
             9 => codec::decode(&part.bytes).map(Extension::Marker),
             10 => codec::decode(&part.bytes).map(Extension::Unmark),
-            16 => File::from_bytes(&part.bytes).map(Extension::OriginalFile),
             _ => None,
         }
     }
@@ -106,7 +103,6 @@ impl Extension {
     pub fn part(&self) -> Part {
         match self {
             Extension::File(file) => Part { kind: Extension::FILE, bytes: file.to_bytes() },
-            Extension::OriginalFile(file) => Part { kind: 16, bytes: file.to_bytes() },
             Extension::Unknown(part) => part.clone(),
             Extension::Revise(it) => Part { kind: 2, bytes: codec::encode(it) },
             Extension::Answer(it) => Part { kind: 3, bytes: codec::encode(it) },
@@ -122,7 +118,7 @@ impl Extension {
 
     /// Whether only a node can make one of its kind, and no client.
     pub fn is_of_node(&self) -> bool {
-        matches!(self.part().kind, Extension::FILE | 5..=7 | 16)
+        matches!(self.part().kind, Extension::FILE | 5..=7)
     }
 
     /// For how long the messages that it repeats are kept, unless for good. It is kept no longer.

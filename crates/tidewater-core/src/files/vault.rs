@@ -4,7 +4,7 @@
 //! believed until a piece fails its check. Nothing is cut off then, since a read may fail only once:
 //! the piece is fetched again, and those after it are checked in turn.
 
-use std::collections::{BTreeMap, btree_map::Entry::Vacant};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry::Vacant};
 
 use super::{Label, Piece, catalogue};
 use crate::{
@@ -27,6 +27,8 @@ pub struct Vault {
     opened_at: Instant,
     /// What the blobs take, or will when they are whole: by sender, and under none for all.
     taken: BTreeMap<Option<PersonId>, u64>,
+    /// The groups that the user has deleted. What stays of those is in no sender's share, since nobody can free it.
+    deleted: BTreeSet<GroupId>,
     /// The last file for which there was no room.
     refused: Option<Label>,
     /// The same of those that the user has asked for, or tried to send.
@@ -86,6 +88,7 @@ impl Vault {
             strays,
             opened_at: now,
             taken,
+            deleted: BTreeSet::new(),
             refused,
             awaited: None,
             tidy_at,
@@ -268,6 +271,11 @@ impl Vault {
         self.cap_bytes = bytes;
     }
 
+    pub fn set_deleted(&mut self, group: GroupId, is_deleted: bool) {
+        self.deleted.remove(&group);
+        self.deleted.extend(is_deleted.then_some(group));
+    }
+
     /// What files take, and what they may.
     pub fn usage(&self) -> (u64, u64) {
         (self.taken_by(None), self.cap_bytes)
@@ -378,7 +386,12 @@ impl Vault {
 
     fn taken_by(&self, payer: Option<PersonId>) -> u64 {
         let strays: usize = if payer.is_none() { self.strays.values().sum() } else { 0 };
+        let labels =
+            self.deleted.first().into_iter().flat_map(|_| self.blobs.values()).map(|it| &it.label);
+        let deleted =
+            labels.filter(|it| payer == Some(it.sender) && self.deleted.contains(&it.group));
         self.taken.get(&payer).copied().unwrap_or_default() + strays as u64
+            - deleted.map(price).sum::<u64>()
     }
 }
 

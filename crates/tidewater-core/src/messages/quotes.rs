@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::sealed::{MessageKey, Sealed};
 use crate::{
-    api::{Error, Extension, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message},
+    api::{Error, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message},
     codec,
     entropy::Entropy,
     epochs::header::{Epoch, EpochTag, Header},
@@ -35,15 +35,7 @@ impl Quote {
     /// What it says, whoever has signed it.
     pub(crate) fn unchecked(&self, group: GroupId) -> Option<Message> {
         let Quote { author, sealed, key } = self;
-        let mut message =
-            sealed.open_with(key)?.into_message(group, *author, sealed.envelope.number);
-        let has_file = Extension::file(&message.extensions).is_some();
-        for extension in message.extensions.iter_mut().filter(|_| !has_file) {
-            if let Extension::OriginalFile(file) = extension {
-                *extension = Extension::File(file.clone());
-            }
-        }
-        Some(message)
+        Some(sealed.open_with(key)?.into_message(group, *author, sealed.envelope.number))
     }
 }
 

@@ -137,7 +137,7 @@ pub fn roll_call(
     let path = format!("/v1/groups/{group}/messages/{id}/roll-call");
     let mut roll: RollCall = client.post(&path, ())?;
     for _ in 0..wait {
-        if roll.missing.is_empty() {
+        if roll.missing.len() == roll.without_file.len() {
             break;
         }
         std::thread::sleep(std::time::Duration::from_secs(1));
@@ -146,8 +146,11 @@ pub fn roll_call(
     let group =
         lookup::lookalikes(client)?.label_in_line(client.get(&format!("/v1/groups/{group}"))?);
     out.show(roll, |roll| {
+        let mut unheard = roll.missing.clone();
+        unheard.retain(|it| !roll.without_file.contains(it));
         let lists = [
-            ("No answer from", &roll.missing),
+            ("No answer from", &unheard),
+            ("File not confirmed by", &roll.without_file),
             ("Not sent to", &roll.left_out),
             ("Reached", &roll.reached),
             ("Not yet acknowledged by", &roll.awaited),

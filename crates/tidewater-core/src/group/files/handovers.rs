@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 
 use super::ranks;
 use crate::{
-    api::{Extension, Handover, MAX_QUOTES, Message, Part, Revision},
+    api::{Extension, Handover, MAX_QUOTES, Message},
     context::Context,
     epochs::{keyring, roster::Roster},
-    files::catalogue::{self, Entry},
+    files::catalogue::Entry,
     group::common::Common,
-    ids::{FileId, GroupId, PersonId},
+    ids::{FileId, GroupId, MessageId, PersonId},
     messages::{Attached, Origin, archive, outdated, quotes::Quotes, sealed::Body, twins::Place},
     records::Records,
     time::Instant,
@@ -92,21 +92,11 @@ impl Given {
     }
 }
 
-/// The parts of one of this node's messages. A handover quotes only the latest version, so a correction
-/// names its original's file again, over its own signature.
-pub fn with_original_file(cx: &Context, group: GroupId, mut parts: Vec<Part>) -> Vec<Part> {
-    let read = Extension::read_all(&parts);
-    if let Some(revision) = Revision::among(&read).filter(|it| !it.is_withdrawn)
-        && let Some((entry, file)) = catalogue::named_by(&cx.records, group, revision.of)
-        && entry.label.sender == cx.me
-        && Extension::file(&read).is_none()
-    {
-        parts.push(Extension::OriginalFile(file).part());
-        if Part::check_all(&parts).is_err() {
-            parts.pop();
-        }
-    }
-    parts
+/// Whether a quote's file has yet to be catalogued under the handover in this place. Each handover expires by itself.
+fn is_new(records: &Records, group: GroupId, quote: MessageId, place: Place) -> bool {
+    Entry::of_message(records, group, quote).is_none_or(|entry| {
+        entry.messages.iter().all(|it| matches!(it.1, Origin::Quoted(other) if other != place))
+    })
 }
 
 /// Whether any handover that has been shown is for this node.
@@ -117,7 +107,7 @@ pub fn is_any_for_me(cx: &Context, group: GroupId) -> bool {
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
 pub fn take(cx: &Context, common: &mut Common, place: Place, quote: &Message) {
     if let Some(file) = quote.attachment()
-        && catalogue::file_of(&cx.records, common.id, quote.id).is_none()
+        && is_new(&cx.records, common.id, quote.id, place)
     {
         let (message, sender, origin) = (quote.id, quote.sender, Origin::Quoted(place));
         common.mail.attached.push(Attached { message, sender, origin, file: file.clone() });
@@ -137,7 +127,7 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     all.quotes.truncate(MAX_QUOTES);
     all.quotes.retain(|quote| {
         quote.unchecked(common.id).is_some_and(|it| {
-            it.attachment().is_some() && catalogue::file_of(&cx.records, common.id, it.id).is_none()
+            it.attachment().is_some() && is_new(&cx.records, common.id, it.id, place)
         })
     });
     for quote in all.check(common.id, &handover, 0..all.quotes.len()) {
