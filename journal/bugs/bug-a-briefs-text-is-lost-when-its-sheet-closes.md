@@ -1,15 +1,9 @@
-# A brief's text is lost when its sheet closes
+# One stray tap loses a brief
 
-**Open.** A23. Wrong answer. Found by an outside test of the app.
+**Open.** A23. Loss. Found by an outside test of the app.
 
-## How it shows
+A tap outside the sheet throws away a brief that is being typed. "Take down" removes one for everyone with no question.
 
-"Take down" also asks no question.
+The cause, from reading: The text is only in the dialog's state, and `takeDown` sends at once. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A23" in `web/tests/known-screens.test.js`.

@@ -1,15 +1,9 @@
-# A closed page loses large files
+# A closed page loses a large file's message
 
 **Open.** A5. Loss. Found by an outside test of the app.
 
-## How it shows
+On a phone's own node, a 3.8 MB file is sent with a caption and the page is closed within 2 s. No message, draft or notice is left. Of ten photos, some go the same way.
 
-On a phone's own node, a file over 1.2 MB or some of a batch of photos are lost with no word if the page is closed within 2 s of Send. Wait until they are shown.
+The cause, from reading: The composer is emptied first, and the outbox stores nothing of a message whose file is over `MOST_STORED_FILE_BYTES`. No fix has been tried.
 
-## Likely cause
-
-`web/js/node/outbox.js` stores only small files, and the composer is emptied first.
-
-## Test
-
-None.
+**Test.** "known issue A5" in `web/tests/known-phone.test.js`. It holds the call to the node.

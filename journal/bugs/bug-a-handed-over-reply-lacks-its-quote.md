@@ -1,15 +1,9 @@
-# A handed-over reply lacks its quote
+# A shared reply lacks its quote
 
 **Open.** A11. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+In a handover, a bare "Yes, safe for trucks" stands by the question about the wrong bridge. So does an "Unable", which `tidewater shared` leaves out.
 
-It can seem to answer another question.
+The cause, from reading: `Quote` in `dialogs/handover.js` ignores `reply_to`. No fix has been tried.
 
-## Likely cause
-
-`Quote` ignores what a message replies to.
-
-## Test
-
-None.
+**Test.** "known issue A11" in `web/tests/known-handover.test.js`. "Unable" has no test.

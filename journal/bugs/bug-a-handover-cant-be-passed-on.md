@@ -1,15 +1,9 @@
-# A handover can't be passed on
+# A joiner passes no shared hours on
 
-**Open.** A3. Loss. Found by an outside test of the app.
+**Open.** A3. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+Someone who joined with 12 hours adds another with 12 hours. She is told "They lack no message of those hours", and he gets none.
 
-Someone who was handed hours can't hand them on, and is told that the joiner lacks nothing. Have an older member do it.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A3" in `web/tests/known-handover.test.js`.

@@ -1,15 +1,9 @@
-# A handover leaves out the newest messages
+# A handover lacks what came after its hours were picked
 
 **Open.** A2. Loss. Found by an outside test of the app.
 
-## How it shows
+What is sent between picking the hours and tapping Add is in neither the joiner's conversation nor the handover. Of a message that is corrected then, both versions are left out.
 
-What is sent or corrected between picking the hours and tapping Add never reaches the joiners. Pick the hours last.
+The cause, from reading: `useSharing` fixes the list when the hours are picked. No fix has been tried.
 
-## Likely cause
-
-`useSharing` fixes the list when the hours are picked.
-
-## Test
-
-None.
+**Test.** "known issue A2" in `web/tests/known-handover.test.js`. The correction has no test.

@@ -1,15 +1,9 @@
-# A joiner is not told which order was cancelled
+# A joiner can't tell which shared order is cancelled
 
 **Open.** A12. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+The joiner sees "Order cancelled" and "What it replaces is not on this device". Search and export lack all shared messages.
 
-Search and export also lack handed-over messages.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A12" in `web/tests/known-handover.test.js`. The export has no test.

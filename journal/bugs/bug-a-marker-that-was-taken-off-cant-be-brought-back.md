@@ -1,15 +1,9 @@
-# A marker that was taken off can't be brought back
+# A marker that was taken off does not come back
 
 **Open.** A17. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+Withdrawing a marker's removal, or correcting the marker after it, is accepted, and the log says "on the map". It is not.
 
-Withdrawing that is accepted, and the log says "on the map". Place it anew.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A17" in `web/tests/known-corrections.test.js`.

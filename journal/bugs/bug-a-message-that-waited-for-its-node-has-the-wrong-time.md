@@ -1,15 +1,9 @@
-# A message that waited for its node has the wrong time
+# A message that waited in the page has a late time
 
 **Open.** A15. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+What is written while one's node is off has the time of its next start, under "Written" and in the log.
 
-It is dated when the node starts.
+The cause, from reading: `node/outbox.js` never sends `at`. No fix has been tried.
 
-## Likely cause
-
-The outbox does not send the time of writing.
-
-## Test
-
-None.
+**Test.** "known issue A15" in `web/tests/known-delivery.test.js`.

@@ -1,15 +1,9 @@
-# A page that is killed at Send
+# A killed page leaves both a message and its draft, or neither
 
 **Open.** A6. Loss. Found by an outside test of the app.
 
-## How it shows
+A phone's page was killed within 0.3 s of Send. Of 12 tries, three left both and one neither.
 
-If a phone's page is killed within 0.3 s of Send, the text can be both sent and a draft, or neither. Look when you open it again.
+The cause, from reading: Sending and emptying the draft are two calls. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A6" in `web/tests/known-phone.test.js`. It holds the second call. "Neither" has no test.

@@ -1,15 +1,9 @@
-# A phone leaves out one that was enrolled later
+# Nobody is told that an unknown joiner was left out
 
 **Open.** A8. Loss. Found by an outside test of the app.
 
-## How it shows
+A phone that has not heard of a later enrolment writes. The joiner never gets that, and only the message's sheet says "Joined too late to read it".
 
-A phone that has not heard of a later one, and goes on alone at a box, writes without it. Only the message's dialog says so.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A8" in `web/tests/known-delivery.test.js`. A split stands in for the closed phone.

@@ -1,15 +1,9 @@
-# An acknowledged message is called unconfirmed
+# An order that is acknowledged by mail is called unconfirmed
 
 **Open.** A21. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+Its sheet has "Acknowledged" beside "No device has confirmed it yet".
 
-That is by mail. The acknowledgement is true.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** None. One showed it with native nodes, and was left out as unsteady: with nodes in a browser the mail was "Loaded" and the order was not pinned. The reason is not known.

@@ -1,15 +1,9 @@
-# An acknowledgement waits unseen
+# A waiting acknowledgement is not said to wait
 
 **Open.** A7. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+A phone is opened with no member in reach, and an order is acknowledged. It says "You acknowledged", and nothing goes until "Go on without them" is tapped.
 
-A phone that was opened with no member in reach says "You acknowledged", and sends nothing until you go on without them in the conversation.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A7" in `web/tests/known-delivery.test.js`.

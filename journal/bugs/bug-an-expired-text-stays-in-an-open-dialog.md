@@ -1,15 +1,9 @@
 # An expired text stays in an open dialog
 
-**Open.** P8. Wrong answer. Found by an outside test of the phones and the app.
+**Open.** P8. Leak. Found by an outside test of the app.
 
-## How it shows
+A message that expires while "Correct" or "Forward" is open stays there, and its correction can still be sent.
 
-That is "Correct" or "Forward". Close it.
+The cause, from reading: Those dialogs lack `useExpiry`. No fix has been tried.
 
-## Likely cause
-
-Those dialogs don't watch for expiry.
-
-## Test
-
-None.
+**Test.** "known issue P8" in `web/tests/known-corrections.test.js`. The expiry is simulated in the page, since a real one takes two minutes.

@@ -1,15 +1,9 @@
-# An unpaired phone keeps its screen
+# The last phone to be unpaired keeps its screen
 
-**Open.** A22. Wrong answer. Found by an outside test of the app.
+**Open.** A22. Leak. Found by an outside test of the app.
 
-## How it shows
+After `tidewater unpair` the only paired phone keeps its messages and composer, under "Reconnecting".
 
-The open conversation stays until the page is closed.
+The cause, from reading: The page clears itself at a 401, and a node with no phone left stops listening. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A22" in `web/tests/known-phone.test.js`.

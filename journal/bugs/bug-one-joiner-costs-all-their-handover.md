@@ -1,15 +1,9 @@
-# One joiner costs all their handover
+# One distrusted joiner costs all joiners their hours
 
 **Open.** A4. Loss. Found by an outside test of the app.
 
-## How it shows
+Two people are added with 12 hours, one of whom was once removed for cause. Both are added, neither gets the hours, and the error names nobody.
 
-If one of several joiners was once removed for cause, none gets the hours, and the error is out of sight. Add that person separately.
+The cause, from reading: The dialog adds first, and the handover is then refused as a whole. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A4" in `web/tests/known-handover.test.js`.

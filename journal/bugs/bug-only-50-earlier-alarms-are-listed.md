@@ -1,15 +1,9 @@
-# Only 50 earlier alarms are listed
+# One tap dismisses earlier alarms that were not listed
 
-**Open.** P4. Wrong answer. Found by an outside test of the phones and the app.
+**Open.** P4. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+After a lost disk the strip counted 121 earlier alarms, the dialog listed 50, and "Understood" dismissed all.
 
-After a lost disk, one tap dismisses the rest too. They stay unread in their groups.
+The cause, from reading: `EarlierList` ignores `more`. No fix has been tried.
 
-## Likely cause
-
-`EarlierList` ignores that there are more.
-
-## Test
-
-None.
+**Test.** "known issue P4" in `web/tests/known-delivery.test.js`.

@@ -1,15 +1,9 @@
-# Parts of the app are hard to read
+# Three things in the app are hard to read
 
-**Open.** A25. Wrong answer. Found by an outside test of the app.
+**Open.** A25. Hard to read. Found by an outside test of the app.
 
-## How it shows
+In dark mode the map's zoom buttons have a contrast of 1:1. A brief, two orders and an urgent bar leave as little as 22 px for messages at 320 by 568. A screenshot of 1,080 by 9,000 is shrunk to 154 wide.
 
-The map's zoom buttons vanish in dark mode, pins can crowd out the messages, and a long screenshot is shrunk too far.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Its styles, and the bound on a photo's longer side.
-
-## Test
-
-None.
+**Test.** "known issue A25" in `web/tests/known-screens.test.js`.

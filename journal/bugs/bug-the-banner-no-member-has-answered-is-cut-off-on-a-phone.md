@@ -1,15 +1,9 @@
-# The banner "No member has answered" is cut off on a phone
+# The banner of a lone start is hard to read
 
-**Open.** A24. Wrong answer. Found by an outside test of the app.
+**Open.** A24. Hard to read. Found by an outside test of the app.
 
-## How it shows
+On a phone "No member has answered" is a narrow column, cut off before it names who can read. For 5 s it has no button, and advises removing the others. It speaks of backups to phones, which have none.
 
-It has no button for 5 s, and speaks of backups, which phones lack.
+The cause, from reading: The banner's text may shrink to 9em beside its buttons. No fix has been tried.
 
-## Likely cause
-
-Its layout.
-
-## Test
-
-None.
+**Test.** "known issue A24" in `web/tests/known-delivery.test.js`. The wording has no test.

@@ -1,15 +1,9 @@
-# The last member's brief goes with them
+# A relief gets no brief from a member who has left
 
 **Open.** A10. Loss. Found by an outside test of the app.
 
-## How it shows
+A group's only member pins a brief, adds a relief who is off, and leaves. The relief has nothing pinned, and the handover is marked as perhaps sent after the leave.
 
-If a group's only member adds a relief who is off, and leaves, the relief gets no brief. Stay until they have it.
+The cause has not been looked into. No fix has been tried.
 
-## Likely cause
-
-Not traced.
-
-## Test
-
-None.
+**Test.** "known issue A10" in `web/tests/known-delivery.test.js`. The mark has no test.

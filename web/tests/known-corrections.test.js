@@ -1,0 +1,122 @@
+// Open bugs: what stays on a screen once a message no longer holds.
+
+import assert from "node:assert/strict";
+import { knownIssue } from "./harness/known.js";
+import { until } from "./harness/mesh.js";
+import { beside } from "./harness/scene.js";
+import { gets, revise } from "./harness/story.js";
+
+const ROUTED = { serviceWorkers: "block" };
+
+/** Base has sent one message, which the boat reads in its app. */
+async function sent(t, text, more) {
+  const { nodes, open } = await beside(t, 2);
+  const [base, boat] = nodes;
+  const group = await base.found("River", [boat]);
+  const message = await base.say(group, text, more);
+  const app = await open(boat, ROUTED);
+  await app.openGroup("River");
+  await app.reads(text);
+  async function change(kind, text) {
+    await revise(base, group, message, kind, text);
+    await app.reads(text);
+    await base.say(group, "That is all");
+    await app.reads("That is all");
+  }
+  return { base, app, open, change };
+}
+
+knownIssue("A16: an open sheet says that its message was corrected", async (t) => {
+  const { app, change } = await sent(t, "Give 50 mg");
+  await app.message("Give 50 mg").locator(".text").click();
+  await app.dialog.waitFor();
+  await change("correction", "Give 5 mg");
+  const words = String(await app.dialog.allInnerTexts());
+  return () => assert.ok(!/50 mg/.test(words) || /Correct/.test(words), words);
+});
+
+knownIssue("A16: an open search says that a result was corrected", async (t) => {
+  const { app, change } = await sent(t, "Give 50 mg");
+  await app.press("Search");
+  await app.type("Words or a name", "Give");
+  const result = app.page.locator(".panel li", { hasText: "50 mg" });
+  await result.waitFor();
+  await change("correction", "Give 5 mg");
+  const unmarked = await result.filter({ hasNotText: "Correct" }).allInnerTexts();
+  return () => assert.deepEqual(unmarked, []);
+});
+
+for (const [what, kind] of [
+  ["the withdrawal of its removal", "withdrawal"],
+  ["its correction", "correction"],
+]) {
+  knownIssue(
+    `A17: a marker that was taken off is back by ${what}, or that is refused`,
+    async (t) => {
+      const [base, boat] = (await beside(t, 2)).nodes;
+      const group = await base.found("River", [boat]);
+      const count = async () => (await base.api("GET", `/groups/${group}/map`)).markers.length;
+      const marker = await base.say(group, "Live wire", {
+        position: { lat_e7: 297_600_000, lon_e7: -953_700_000 },
+        extensions: [{ marker: { symbol: "hazard" } }],
+      });
+      await until("it is on the map", count);
+      const extensions = [{ unmark: { of: marker.id } }];
+      const removal = await base.say(group, "", { reply_to: marker.id, extensions });
+      await until("it is off the map", async () => !(await count()));
+      const target = kind === "withdrawal" ? removal : marker;
+      const isTaken = await revise(base, group, target, kind, "Still live").catch(() => false);
+      await base.say(group, "That is all");
+      await gets(boat, "That is all");
+      const markers = await count();
+      return () => assert.equal(markers, isTaken ? 1 : 0);
+    },
+  );
+}
+
+knownIssue("A26: a badge does not count a withdrawn message as urgent", async (t) => {
+  const { nodes, open } = await beside(t, 2);
+  const [base, boat] = nodes;
+  const group = await base.found("River", [boat]);
+  await revise(base, group, await base.say(group, "Fire", { urgent: true }), "withdrawal");
+  await base.say(group, "That is all");
+  await gets(boat, "That is all");
+  const app = await open(boat, ROUTED);
+  await app.sees("That is all");
+  const shown = (await boat.api("GET", "/events")).flatMap(({ what }) => what.shown ?? []);
+  // The withdrawal may be urgent itself.
+  const holding = shown.filter(({ content }) => content.urgent && content.text !== "Fire").length;
+  const badge = await app.page.getByRole("navigation").locator(".badge").textContent();
+  return () => assert.ok(Number(/(\d+) urgent/.exec(badge)?.[1] ?? 0) <= holding, badge);
+});
+
+for (const name of ["Correct", "Forward"]) {
+  knownIssue(`P8: an expired text leaves the dialog "${name}"`, async (t) => {
+    const { base, app: control, open } = await sent(t, "The patient is Rosa");
+    await base.api("POST", "/groups", { name: "Medical" });
+    const app = await open(base, ROUTED);
+    await app.openGroup("River");
+    for (const each of [app, control]) await each.message("Rosa").locator(".text").click();
+    await app.press(name);
+    await app.button("Cancel").waitFor();
+    await control.dialog.waitFor();
+    // A real expiry takes two minutes, so each page is told of one. The plain sheet shows that it works.
+    for (const each of [app, control]) {
+      await each.page.route("**/entries*", async (route) => {
+        const response = await route.fetch().catch(() => null);
+        const json = await response?.json().catch(() => null);
+        await route.fulfill({ json: { ...json, entries: [] } });
+      });
+      await each.page.evaluate(async () => {
+        const { change, state } = await import("/js/state.js");
+        change({ erasures: state.erasures + 1 });
+      });
+      await each.message("Rosa").waitFor({ state: "detached" });
+    }
+    await control.dialog.waitFor({ state: "detached" });
+    const words = await app.page
+      .locator("dialog, dialog textarea")
+      .evaluateAll((all) => all.map((it) => it.value ?? it.innerText).join());
+    return () => assert.doesNotMatch(words, /Rosa/);
+  });
+}
