@@ -134,6 +134,9 @@ knownIssue(
     for (let n = 1; n <= ALARMS; n++) await base.say(group, `Alarm ${n}`, { urgent: true });
     await answers(ana);
     await gets(ana, `Alarm ${ALARMS}`);
+    // Only what is from an earlier second counts as from before the loss.
+    const next = Date.now() + 1000;
+    await until("the second is over", () => Date.now() > next);
     await mesh.restore(ana);
     await mesh.restart(ana);
     const earlier = async () => (await ana.api("GET", "/app/conversations"))[0].earlier_count;
