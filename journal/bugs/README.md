@@ -134,6 +134,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
 | loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
+| loss | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | loss | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
@@ -157,6 +158,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
+| other | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 
 ## Fixed
 
@@ -259,7 +261,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [An acknowledgement was lost when its giver left and deleted the group](bug-an-acknowledgement-went-with-a-deleted-group.md) |
 | loss | [An upgrade within one disk format ended the event log](bug-upgrade-ended-the-event-log.md) |
 | loss | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
-| loss | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | loss | [Drafts, read marks, dismissals and `discovery off` were answered before a sync](bug-answered-before-a-sync.md) |
 | loss | [Holders erased saved messages that a member lacked, once any message of the group had expired](bug-a-write-off-hid-what-a-reader-lacked.md) |
 | loss | [Holders who left and deleted a group each relied on the others, and all erased it](bug-leavers-relied-on-each-other.md) |
@@ -507,7 +508,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 244 IDs, 86 are fixed, 15 partly fixed and 143 open. A few bugs were found twice, and have two.
+Of these 251 IDs, 91 are fixed, 14 partly fixed and 146 open. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -524,6 +525,7 @@ Of these 244 IDs, 86 are fixed, 15 partly fixed and 143 open. A few bugs were fo
 | N | an outside test of the core with admins, organisations and mail |
 | P | an outside test of the phones and the app |
 | B | an outside test of the operator's tools, mail and disks |
+| D | an outside test of the fixes to copies and files |
 
 | ID | state | bug |
 |---|---|---|
@@ -538,7 +540,7 @@ Of these 244 IDs, 86 are fixed, 15 partly fixed and 143 open. A few bugs were fo
 | K9 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | K10 | open | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
 | K11 | open | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
-| K12 | partly fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| K12 | open | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | K20 | open | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | K21 | open | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
@@ -771,3 +773,10 @@ Of these 244 IDs, 86 are fixed, 15 partly fixed and 143 open. A few bugs were fo
 | B9 | fixed | [Devices that had been off for a month wrote unreadable sticks](bug-shelved-devices-wrote-unreadable-sticks.md) |
 | B10 | fixed | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
 | B11 | open | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| D1 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| D2 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D3 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| D4 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D5 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D6 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D7 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
