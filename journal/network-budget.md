@@ -43,3 +43,16 @@ No fresh field was run, nor `main.toml`. To go on, trace `short-air` on seed 2 w
 | Binding after 20 s and 400 tries | Those two pass, but 8510018 collapses as before, with 20,232 unshown |
 
 Some kept seeds pass narrowly. Without any of these rules, `large-5` is late on 3 of 8 other seeds, and `large-19` on 2. So each rule is kept to networks that show its signs.
+
+## How little margin the tests have
+
+For a while keepsakes waited for any sync that had been asked for, though their answers had waited for their own already. That small delay alone turned three fault tests red, and a fourth together with [refusing the ledger to unknown peers](bugs/bug-a-stranger-could-fetch-the-ledger.md). One simulated run each:
+
+| | neither | the wait | the refusal | both |
+|---|---|---|---|---|
+| `row-of-sites` 1, p99 | 8.3 s | 11.5 | 8.3 | 11.5 |
+| the short queue's seed 2 | agrees after 188 s | not in 300 | 188 | not in 300 |
+| `short-air` 2, unshown | 0 | 175 | 32 | 211 |
+| `harsh` 3 | holds | holds | holds | late |
+
+So these tests pass by the course that their seeds take, and the jams behind them are not mended (K103). The needless wait is gone.
