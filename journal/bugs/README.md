@@ -16,44 +16,46 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
 | security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
 | security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
 | security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
+| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
-| loss | [A closed page loses large files](bug-a-closed-page-loses-large-files.md) |
-| loss | [A handover can't be passed on](bug-a-handover-cant-be-passed-on.md) |
-| loss | [A handover leaves out the newest messages](bug-a-handover-leaves-out-the-newest-messages.md) |
+| loss | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
+| loss | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
 | loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
+| loss | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
 | loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
-| loss | [A page that is killed at Send](bug-a-page-that-is-killed-at-send.md) |
-| loss | [A phone leaves out one that was enrolled later](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| loss | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | loss | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
-| loss | [One joiner costs all their handover](bug-one-joiner-costs-all-their-handover.md) |
+| loss | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| loss | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
+| loss | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
-| loss | [The last member's brief goes with them](bug-the-last-members-brief-goes-with-them.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
-| wrong answer | [A brief's text is lost when its sheet closes](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
 | wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
 | wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
-| wrong answer | [A handed-over reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
-| wrong answer | [A joiner is not told which order was cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
 | wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
 | wrong answer | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
-| wrong answer | [A marker that was taken off can't be brought back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
+| wrong answer | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | wrong answer | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
-| wrong answer | [A message that waited for its node has the wrong time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| wrong answer | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
 | wrong answer | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
@@ -63,29 +65,26 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
 | wrong answer | [A typed position is overridden](bug-a-typed-position-is-overridden.md) |
+| wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
 | wrong answer | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
 | wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
-| wrong answer | [An acknowledged message is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
-| wrong answer | [An acknowledgement waits unseen](bug-an-acknowledgement-waits-unseen.md) |
 | wrong answer | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
-| wrong answer | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
-| wrong answer | [An open sheet or search result keeps corrected words](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
-| wrong answer | [An unpaired phone keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
+| wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | wrong answer | [Half a position is taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
-| wrong answer | [Only 50 earlier alarms are listed](bug-only-50-earlier-alarms-are-listed.md) |
-| wrong answer | [Parts of the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
 | wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
-| wrong answer | [Some marks in the app are stale](bug-some-marks-in-the-app-are-stale.md) |
 | wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | wrong answer | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
 | wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
-| wrong answer | [The banner "No member has answered" is cut off on a phone](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
 | wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
 | wrong answer | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
 | wrong answer | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
@@ -118,6 +117,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The first message after a start can wait 10 to 20 s](bug-the-first-message-after-a-start-can-wait-10-to-20-s.md) |
 | lateness | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
 | lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
+| other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| other | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
 
 ## Partly fixed
 
@@ -126,7 +127,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
-| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
@@ -508,7 +508,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 251 IDs, 91 are fixed, 14 partly fixed and 146 open. A few bugs were found twice, and have two.
+Of these 251 IDs, 91 are fixed, 13 partly fixed and 147 open. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -714,31 +714,31 @@ Of these 251 IDs, 91 are fixed, 14 partly fixed and 146 open. A few bugs were fo
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
 | G6 | open | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
-| A2 | open | [A handover leaves out the newest messages](bug-a-handover-leaves-out-the-newest-messages.md) |
-| A3 | open | [A handover can't be passed on](bug-a-handover-cant-be-passed-on.md) |
-| A4 | open | [One joiner costs all their handover](bug-one-joiner-costs-all-their-handover.md) |
-| A5 | open | [A closed page loses large files](bug-a-closed-page-loses-large-files.md) |
-| A6 | open | [A page that is killed at Send](bug-a-page-that-is-killed-at-send.md) |
-| A7 | open | [An acknowledgement waits unseen](bug-an-acknowledgement-waits-unseen.md) |
-| A8 | open | [A phone leaves out one that was enrolled later](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| A2 | open | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
+| A3 | open | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
+| A4 | open | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
+| A5 | open | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
+| A6 | open | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
+| A7 | open | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
+| A8 | open | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
 | A9 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
-| A10 | open | [The last member's brief goes with them](bug-the-last-members-brief-goes-with-them.md) |
-| A11 | open | [A handed-over reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
-| A12 | open | [A joiner is not told which order was cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| A10 | open | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
+| A11 | open | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
+| A12 | open | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | A13 | open | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | A14 | open | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
-| A15 | open | [A message that waited for its node has the wrong time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
-| A16 | open | [An open sheet or search result keeps corrected words](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
-| A17 | open | [A marker that was taken off can't be brought back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
+| A15 | open | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| A16 | open | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| A17 | open | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | A18 | open | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | A19 | open | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | A20 | open | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
-| A21 | open | [An acknowledged message is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
-| A22 | open | [An unpaired phone keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
-| A23 | open | [A brief's text is lost when its sheet closes](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
-| A24 | open | [The banner "No member has answered" is cut off on a phone](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
-| A25 | open | [Parts of the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
-| A26 | open | [Some marks in the app are stale](bug-some-marks-in-the-app-are-stale.md) |
+| A21 | open | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
+| A22 | open | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
+| A23 | open | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| A24 | open | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| A25 | open | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| A26 | open | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
 | V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
 | V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
 | V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
@@ -757,7 +757,7 @@ Of these 251 IDs, 91 are fixed, 14 partly fixed and 146 open. A few bugs were fo
 | P1 | fixed | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
 | P2 | fixed | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
 | P3 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
-| P4 | open | [Only 50 earlier alarms are listed](bug-only-50-earlier-alarms-are-listed.md) |
+| P4 | open | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | P5 | fixed | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
 | P7 | open | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
