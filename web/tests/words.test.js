@@ -149,3 +149,9 @@ test("the page overlooks in a search what the node does", () => {
   ))
     assert.equal(folded(written) === folded(typed), isSame, `${written} and ${typed}`);
 });
+
+test("degrees are read as the command line reads them, and half a position is none", () => {
+  const table = JSON.parse(readFileSync(new URL("positions.json", import.meta.url)));
+  for (const [typed, place] of table)
+    assert.deepEqual(parsePosition(typed), place && { lat_e7: place[0], lon_e7: place[1] }, typed);
+});

@@ -18,7 +18,14 @@ import { faceOf, nameOf, who } from "../words/people.js";
 import { fromDegrees } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
 import { openMarker, openShift, openUnmark } from "./dialogs.js";
-import { locate, shareIn, sharing, stopSharing } from "./sharing.js";
+import {
+  isLocating,
+  locateByBrowser,
+  locateByHand,
+  shareIn,
+  sharing,
+  stopSharing,
+} from "./sharing.js";
 
 /** No event tells of a new location. */
 const LOOK_EVERY_MS = 3000;
@@ -154,9 +161,10 @@ function Sharing({ group }) {
     return html`<button onClick=${() => openShift(group)}>${t.map.share}</button>`;
   return html`
     <${SharingNote} group=${group} />
-    <${Problem} error=${error ?? (sharing.hasFailed && t.map.noLocation)} />
+    <${Problem} error=${error ?? (isLocating() && sharing.hasFailed && t.map.noLocation)} />
+    ${!isLocating() && html`<button onClick=${locateByBrowser}>${t.useGps}</button>`}
     <div class="buttons even">
-      <button onClick=${() => openTypedPosition(locate)}>${t.map.type}</button>
+      <button onClick=${() => openTypedPosition(locateByHand)}>${t.map.type}</button>
       <button disabled=${busy} onClick=${() => run(() => stopSharing(group))}>${t.map.stop}</button>
     </div>
   `;

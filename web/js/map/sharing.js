@@ -22,14 +22,31 @@ const note = (news) => (Object.assign(sharing, news), change({}));
 export const shareIn = ({ id }) => sharing.shares.find((it) => it.group === id);
 
 /** @type {(position: object, accuracy_m?: number) => Promise<void>} */
-export const locate = async (position, accuracy_m) =>
+const locate = async (position, accuracy_m) =>
   note({ shares: await api.put("/location", { position, accuracy_m }) });
+
+/** Whether the browser's own fixes are given to the node. */
+export const isLocating = () => localStorage.getItem(IS_THE_ONE) === "yes";
+
+/**
+ * What the user types stands, until they ask for the browser's fixes again.
+ * @param {object} position
+ */
+export function locateByHand(position) {
+  store(IS_THE_ONE, "typed");
+  return locate(position);
+}
+
+export function locateByBrowser() {
+  store(IS_THE_ONE, "yes");
+  look();
+}
 
 /** @type {(group: { id: string }, hours: number) => Promise<void>} */
 export async function startSharing({ id }, hours) {
   note({ shares: await api.put(`/groups/${id}/location`, { hours }) });
-  store(IS_THE_ONE, "yes");
-  look();
+  if (localStorage.getItem(IS_THE_ONE) !== "typed" || sharing.shares.length === 1)
+    locateByBrowser();
 }
 
 /** @param {{ id: string }} group */
@@ -42,9 +59,10 @@ async function look() {
   if (!shares) return;
   if (shares.length + sharing.shares.length > 0) note({ shares });
   if (shares.length === 0) localStorage.removeItem(IS_THE_ONE);
-  if (!localStorage.getItem(IS_THE_ONE)) return;
+  if (!isLocating()) return;
   navigator.geolocation.getCurrentPosition(
     ({ coords }) => {
+      if (!isLocating()) return;
       note({ hasFailed: false });
       // The next look tries again.
       locate(fromDegrees(coords.latitude, coords.longitude), Math.ceil(coords.accuracy)).catch(

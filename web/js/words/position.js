@@ -15,13 +15,14 @@ export const fromDegrees = (lat, lon) => ({
 });
 
 /** One angle: degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction. */
-const ANGLE = String.raw`(-?\d+(?:\.\d+|(?:[°\s]+\d+(?:['\s]+\d+)?(?:\.\d+)?))?)[°'"\s]*`;
+const ANGLE = String.raw`(-?\d{1,3}(?:\.\d+|(?:[°\s]+\d+(?:['\s]+\d+)?(?:\.\d+)?))?)[°'"\s]*`;
 /** The letters go after each angle, or before each, or there are none. Spanish has O for west. */
 const PAIRS = [
   String.raw`^${ANGLE}(?<ns>[NS])[,;\s]*${ANGLE}(?<ew>[EWO])$`,
   String.raw`^(?<ns>[NS])\s*${ANGLE}[,;\s]*(?<ew>[EWO])\s*${ANGLE}$`,
   String.raw`^(?!-?\d+(?:[°'\s]+\d+)*,\S)${ANGLE}[;,]\s*${ANGLE}$`,
-  String.raw`^(-?\d+(?:\.\d+)?)°?\s+(-?\d+(?:\.\d+)?)°?$`,
+  // Both need a fraction, since "29 45.6" is one angle.
+  String.raw`^(-?\d{1,3}\.\d+)°?\s+(-?\d{1,3}\.\d+)°?$`,
 ].map((source) => new RegExp(source));
 
 /** NaN if it has sixty minutes or seconds, or both a minus and a letter that contradicts it. */

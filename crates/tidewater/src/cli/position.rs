@@ -3,7 +3,7 @@
 use tidewater_core::api::Position;
 
 const ADVICE: &str = "give latitude and longitude in degrees, such as 29.95,-90.07 or \
-                      \"29,95; -90,07\". Whole degrees need a space after the comma";
+                      \"29,95; -90,07\". Whole degrees need a comma, and a space after the comma";
 
 pub fn parse(typed: &str) -> Result<Position, &'static str> {
     let text = typed.replace(['\u{2010}', '\u{2011}', '\u{2012}', '–', '—', '−'], "-");
@@ -26,7 +26,11 @@ fn halves(text: &str) -> Option<(&str, &str)> {
         _ => commas.iter().copied().find(|&at| !is_between_digits(at)),
     };
     let by_comma = || comma.map(|at| (&text[..at], &text[at + 1..]));
-    text.split_once(';').or_else(by_comma).or_else(|| text.split_once(char::is_whitespace))
+    // "29 45.6" is one angle in degrees and minutes, and "083 044" a short grid reference.
+    let has_fractions =
+        |(lat, lon): &(&str, &str)| [lat, lon].iter().all(|it| it.contains(['.', ',']));
+    let by_space = || text.split_once(char::is_whitespace).filter(has_fractions);
+    text.split_once(';').or_else(by_comma).or_else(by_space)
 }
 
 fn e7(degrees: &str, limit: f64) -> Option<i32> {
@@ -37,6 +41,15 @@ fn e7(degrees: &str, limit: f64) -> Option<i32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn degrees_are_read_as_the_app_reads_them() {
+        let table = include_str!("../../../../web/tests/positions.json");
+        let table: Vec<(String, Option<[i32; 2]>)> = serde_json::from_str(table).unwrap();
+        for (typed, place) in table {
+            assert_eq!(parse(&typed).ok().map(|it| [it.lat_e7, it.lon_e7]), place, "{typed}");
+        }
+    }
 
     #[test]
     fn a_position_is_two_angles_on_earth() {

@@ -67,7 +67,10 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
         // The node may be restarted meanwhile, on another port.
         let look = Client::of(folder).and_then(|client| {
             let read = |&it| map::read(it, map::unix_s(), &client).map(|it| it.1);
-            groups.iter().map(read).collect::<Result<Vec<_>>>()
+            // A group that has been deleted has an empty map.
+            let listed = lookup::groups(&client)?;
+            let left = groups.iter().filter(|&&id| listed.iter().any(|it| it.id == id));
+            left.map(read).collect::<Result<Vec<_>>>()
         });
         // After the look, so that nothing which is later than a renewal goes out under the old keys.
         ensure!(
