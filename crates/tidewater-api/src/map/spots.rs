@@ -113,7 +113,7 @@ impl Spot {
         let (uid, [lat, lon]) = (format!("tidewater-{}", self.id), self.degrees());
         let (kind, how) =
             if self.symbol.is_some() { ("b-m-p-s-m", "h-g-i-g-o") } else { ("a-f-G-U-C", "m-g") };
-        let [now, start, stale] =
+        let [now, as_of, stale] =
             [now_unix_s, self.unix_s, stale_unix_s.unwrap_or(now_unix_s + 60)].map(time);
         let (own_uid, own_kind) = match stale_unix_s {
             Some(_) => (uid.clone(), kind),
@@ -125,7 +125,8 @@ impl Spot {
             ("type", own_kind),
             ("how", how),
             ("time", &now),
-            ("start", &start),
+            // ATAK counts from here to `stale`, beginning when the event arrives.
+            ("start", &now),
             ("stale", &stale),
         ];
         let error = self.accuracy_m.map_or(UNKNOWN.to_owned(), |it| it.to_string());
@@ -134,7 +135,7 @@ impl Spot {
         let detail = |xml: &mut Writer| match stale_unix_s {
             Some(_) => {
                 empty(xml, "contact", &[("callsign", &self.name)])?;
-                text(xml, "remarks", &format!("{}, as of {start}", self.kind()))
+                text(xml, "remarks", &format!("{}, as of {as_of}", self.kind()))
             }
             None => {
                 empty(xml, "link", &[("uid", &uid), ("type", kind), ("relation", "none")])?;
@@ -169,6 +170,16 @@ impl Spot {
             element(xml, "Point", &[], |xml| text(xml, "coordinates", &format!("{lon},{lat}")))
         })
     }
+}
+
+/// A TAK server's answer to a ping, which shows nothing.
+pub fn pong(now_unix_s: u64) -> Vec<u8> {
+    let [now, stale] = [now_unix_s, now_unix_s + 60].map(time);
+    let kind =
+        [("version", "2.0"), ("uid", "takPong"), ("type", "t-x-c-t-r"), ("how", "h-g-i-g-o")];
+    let about = [&kind[..], &[("time", &now[..]), ("start", &now), ("stale", &stale)]].concat();
+    let point = [("lat", "0"), ("lon", "0"), ("hae", "0"), ("ce", UNKNOWN), ("le", UNKNOWN)];
+    document(|xml| element(xml, "event", &about, |xml| empty(xml, "point", &point)))
 }
 
 /// XML has no way to write most control characters, or the last two of the first plane.

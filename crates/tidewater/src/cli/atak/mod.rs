@@ -2,35 +2,25 @@
 //!
 //! Only whoever has its [`package`] can connect. What they send is read and dropped.
 
+mod feed;
 mod package;
 
-use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tokio::{
-    io::{self, AsyncWrite, AsyncWriteExt},
-    net::TcpListener,
-    sync::watch,
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{io, net::TcpListener, sync::watch, task::JoinSet, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
+use self::feed::{Picture, feed};
 use super::{lookup, map, output::Output};
-use crate::{api::map::spots::Spot, client::Client, folder::Folder, handout};
+use crate::{client::Client, folder::Folder, handout};
 
 /// TAK's own for TLS.
 const PORT: u16 = 8089;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// A client greys what it has not heard of for so long, and a member whose location is that old. All is
-/// said again in half that time.
-const STALE_S: u64 = 600;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 const MOST_CLIENTS: usize = 256;
-
-/// By ID.
-type Spots = BTreeMap<String, Spot>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,7 +49,7 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
         .with_context(|| format!("can't listen on {address}"))?;
     let address = listener.local_addr()?;
     let (tls, authority) = package::prepare(folder, address, args.package.as_deref(), args.renew)?;
-    let (spots, watcher) = watch::channel(Spots::new());
+    let (spots, watcher) = watch::channel(Picture::default());
     std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
     let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
     out.line(&if out.json { json!({ "address": address }).to_string() } else { words })?;
@@ -78,17 +68,14 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
             "this feed has ended, since its keys have been renewed or deleted; start it again"
         );
         match look.map(|it| it.concat()) {
-            Ok(mut all) => {
-                all.sort_by_key(|it| it.unix_s);
-                spots.send_replace(all.into_iter().map(|it| (it.id.clone(), it)).collect());
-            }
+            Ok(all) => spots.send_modify(|it| it.replace(all, map::unix_s())),
             Err(error) => out.note(&format!("The feed stands still: {error:#}")),
         }
         std::thread::sleep(LOOK_EVERY);
     }
 }
 
-async fn accept(listener: TcpListener, tls: TlsAcceptor, spots: watch::Receiver<Spots>) {
+async fn accept(listener: TcpListener, tls: TlsAcceptor, spots: watch::Receiver<Picture>) {
     let mut clients = JoinSet::<io::Result<()>>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else { continue };
@@ -104,33 +91,5 @@ async fn accept(listener: TcpListener, tls: TlsAcceptor, spots: watch::Receiver<
                 }
             });
         }
-    }
-}
-
-async fn feed(
-    mut to: impl AsyncWrite + Unpin,
-    mut spots: watch::Receiver<Spots>,
-) -> io::Result<()> {
-    let (mut told, mut told_all_at) = (Spots::new(), 0);
-    loop {
-        let (latest, now) = (spots.borrow_and_update().clone(), map::unix_s());
-        let is_due = now.abs_diff(told_all_at) >= STALE_S / 2;
-        for gone in told.values().filter(|it| !latest.contains_key(&it.id)) {
-            to.write_all(&gone.cursor_on_target(now, None)).await?;
-        }
-        for spot in latest.values() {
-            // An age is in whole seconds, so the time that follows from it wavers.
-            let is_same = |it: &Spot| {
-                it.unix_s.abs_diff(spot.unix_s) <= 1
-                    && *it == Spot { unix_s: it.unix_s, ..spot.clone() }
-            };
-            if is_due || !told.get(&spot.id).is_some_and(is_same) {
-                let stale = spot.symbol.map_or(spot.unix_s, |_| now) + STALE_S;
-                to.write_all(&spot.cursor_on_target(now, Some(stale))).await?;
-            }
-        }
-        to.flush().await?;
-        (told, told_all_at) = (latest, if is_due { now } else { told_all_at });
-        spots.changed().await.map_err(io::Error::other)?;
     }
 }
