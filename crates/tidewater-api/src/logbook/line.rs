@@ -5,7 +5,7 @@ use tidewater_core::{
     GroupId, MessageId, Node, Now, PersonId,
     api::{
         Acknowledger, Addressees, DeliveryState, Event, Extension, Fate, FateState, Happening,
-        Message, Position, SeatChange, SeatState, Standing,
+        Message, Position, SeatChange, SeatState, Standing, Symbol,
     },
 };
 use utoipa::ToSchema;
@@ -125,7 +125,11 @@ impl Style<'_> {
             name: self.name(person, Some(message.sent_at_unix_s)),
             at_unix_s,
         };
+        let partner = self.people.partners.get(sender);
         let to = match &content.mentions[..] {
+            _ if partner.is_some() => {
+                partner.map(|&it| self.name(it, Some(message.sent_at_unix_s)))
+            }
             _ if content.acknowledge == Some(Addressees::Everyone) => None,
             [] => answers.replies_to.map(|it| self.name(it, Some(message.sent_at_unix_s))),
             [one] => Some(self.name(*one, Some(message.sent_at_unix_s))),
@@ -146,7 +150,8 @@ impl Style<'_> {
 
     fn notes(&self, event: &Event, message: &Message, answers: &Answers) -> Vec<String> {
         let (words, content) = (self.language.words(), &message.content);
-        let is_for_everyone = content.acknowledge == Some(Addressees::Everyone);
+        let is_for_everyone = content.acknowledge == Some(Addressees::Everyone)
+            && !self.people.partners.contains_key(&message.sender);
         let is_done =
             !answers.acknowledgers.is_empty() && answers.awaited.as_ref().is_none_or(Vec::is_empty);
         let is_unsent =
@@ -155,6 +160,12 @@ impl Style<'_> {
         let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
         let is_void = answers.fate.as_ref().is_some_and(Fate::is_void);
         let can = message.answer().map(|it| it.can);
+        let marker = message.marker().map(|(symbol, _)| match symbol {
+            Symbol::Place => words.place_marker,
+            Symbol::Hazard => words.hazard_marker,
+            Symbol::Casualty => words.casualty_marker,
+            Symbol::Supply => words.supply_marker,
+        });
         let plain = [
             (can == Some(false), words.unable),
             (can == Some(true), words.able),
@@ -162,7 +173,7 @@ impl Style<'_> {
                 message.pin().is_some(),
                 if content.text.is_empty() { words.unpinned } else { words.pinned },
             ),
-            (message.marker().is_some(), words.marker),
+            (marker.is_some(), marker.unwrap_or_default()),
             (message.unmarks().is_some(), words.unmarks),
             (message.is_forwarded(), words.forwarded),
             (content.urgent, words.urgent),

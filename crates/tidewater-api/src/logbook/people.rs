@@ -10,7 +10,7 @@ use tidewater_core::{
 use super::Language;
 use crate::{
     Api, Problem,
-    names::{Lookalikes, isolated, one_line, unfenced},
+    names::{Lookalikes, is_direct, isolated, one_line, unfenced},
     people::{long_gone_from, renamed_in},
 };
 
@@ -21,6 +21,8 @@ pub struct People {
     pub group: String,
     pub(crate) present: HashMap<PersonId, String>,
     pub(crate) renamed: Vec<Renamed>,
+    /// In a private conversation, whom each key writes to.
+    pub(crate) partners: HashMap<PersonId, PersonId>,
 }
 
 impl People {
@@ -39,12 +41,12 @@ impl People {
     }
 
     async fn of(api: &Api, group: Group, all: &[Group]) -> Result<People, Problem> {
-        let id = group.id;
+        let (id, partners) = (group.id, partners(&group));
         let long_gone = long_gone_from(api, id, all).await?.into_iter().map(|it| (it.id, it.name));
         let listed = group.members.into_iter().chain(group.former).map(|it| (it.id, it.name));
         let (present, renamed) =
             (long_gone.chain(listed).collect(), renamed_in(api, id, all).await?);
-        Ok(People { group: plain(&group.name), present, renamed })
+        Ok(People { group: plain(&group.name), present, renamed, partners })
     }
 
     /// Someone's present name.
@@ -62,6 +64,17 @@ impl People {
             None => self.name(person),
         }
     }
+}
+
+fn partners(group: &Group) -> HashMap<PersonId, PersonId> {
+    if !is_direct(group, group.organisation) {
+        return HashMap::new();
+    }
+    let all = || group.members.iter().chain(&group.former);
+    let next = |&key: &PersonId| all().find(|it| it.replaces == Some(key)).map(|it| it.id);
+    let latest = |key| std::iter::successors(Some(key), next).take(all().count()).last();
+    let other = |key| all().filter_map(|it| latest(it.id)).find(|&it| Some(it) != latest(key));
+    all().filter_map(|it| Some((it.id, other(it.id)?))).collect()
 }
 
 /// The name that someone had at a time by their own clock, unless they have it still.
