@@ -1,15 +1,9 @@
-# A typed position is overridden
+# The browser's fix overrode a typed position
 
-**Open.** F1. Wrong answer. Found by an outside test of typed input, files and formats.
+**Fixed.** F1. Wrong answer. Found by an outside test of typed input.
 
-## How it shows
+The app gave the node the browser's fix every 15 s, and the node sends only the last, every 30 s at most. So a typed position never left.
 
-The app replaces it with the device's own.
+Typing now stops the browser's fixes, until "Use my GPS" is tapped or sharing is begun anew. The cost is that tap. The app still competes with `map here`.
 
-## Likely cause
-
-The device's location is still watched.
-
-## Test
-
-The case `map/typed_position_is_overridden`.
+Test: the case `map/typed_position_is_overridden`.

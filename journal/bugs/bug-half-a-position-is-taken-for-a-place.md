@@ -1,15 +1,9 @@
-# Half a position is taken for a place
+# Half a position was taken for a place
 
-**Open.** F4. Wrong answer. Found by an outside test of typed input, files and formats.
+**Fixed.** F4. Wrong answer. Found by an outside test of typed input.
 
-## How it shows
+`29 45.6`, a latitude in degrees and minutes, put a marker at 29 N, 45.6 E. The app and the command line both took any two numbers with a space between them for degrees.
 
-Check where it is on the map.
+Now both numbers need a fraction there, and the app takes at most three digits of degrees. The cost: whole degrees need a comma. The app does not yet show what it read before it sends.
 
-## Likely cause
-
-The parser splits one number in two.
-
-## Test
-
-The case `map/half_position_is_a_place`.
+Tests: `web/tests/positions.json`, to which both readers are held, and the case `map/half_position_is_a_place`.

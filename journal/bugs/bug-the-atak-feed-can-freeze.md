@@ -1,15 +1,9 @@
-# The ATAK feed can freeze
+# A deleted group froze the ATAK feed
 
-**Open.** C5, F7. Wrong answer. Found by an outside test of the clients.
+**Fixed.** F7, C5. Wrong answer. Found by outside tests of the clients and of outside formats.
 
-## How it shows
+Once one of a feed's groups was deleted, ATAK kept withdrawn markers and got no new ones, since that group's error discarded each whole look at the maps.
 
-Start it again.
+The feed now reads only the groups that the node still lists, so a deleted one's markers come off. It costs two more local requests every 2 s.
 
-## Likely cause
-
-The feed does not outlast a deleted group.
-
-## Test
-
-The case `atak/atak_feed_freezes`.
+Test: the case `atak/atak_feed_freezes`.

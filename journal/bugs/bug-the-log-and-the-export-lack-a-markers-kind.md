@@ -1,15 +1,7 @@
 # The log and the export lack a marker's kind
 
-**Open.** F12. Wrong answer. Found by an outside test of typed input, files and formats.
+**Fixed.** F12. Wrong answer. Found by an outside test of outside formats.
 
-## How it shows
+A casualty was logged only as "on the map", since `logbook/line.rs` had one note for every symbol. It now says "on the map: casualty", in the log's language.
 
-Put it in the label.
-
-## Likely cause
-
-`logbook/line.rs` does not name the symbol.
-
-## Test
-
-The case `log/log_lacks_marker_kind`.
+Test: the case `log/log_lacks_marker_kind`.
