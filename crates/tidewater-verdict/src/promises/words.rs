@@ -139,17 +139,10 @@ fn is_given_since(case: &Case, update: &UpdateFacts, person: Node, report: &Seat
 /// A restored starter may ask again for a join that it has forgotten. That takes no new epoch, and
 /// is applied if others took that seat from this starter, its own ledger has now made it again,
 /// and the group still lists the joiner.
-///
-/// Nobody reports a second join of a seat that another has given. That one is applied if others have
-/// taken anything of this starter's since.
 fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: u32) -> bool {
-    let is_taken = |it: &SeatReport| {
-        it.by == update.starter && it.reporter != update.starter && it.said > update.started
-    };
-    let was_heard = case.group.seat_reports.values().flatten().any(is_taken);
     let is_that_seat = |report: &SeatReport| {
-        (report.state, report.generation) == (SeatState::Standing, generation)
-            && (report.by == update.starter || was_heard)
+        (report.state, report.generation, report.by)
+            == (SeatState::Standing, generation, update.starter)
             && report.reporter != update.starter
             && report.said < update.started
     };
@@ -159,11 +152,10 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
     };
     let is_made = |own: &SeatReport| (own.state, own.by) == (SeatState::Standing, update.starter);
     let reports = case.group.reports_on(person);
-    let (before, after): (Vec<&SeatReport>, _) =
-        reports.iter().filter(is_own).partition(|own| own.said <= update.started);
+    let mut own = reports.iter().filter(is_own);
     reports.iter().any(is_that_seat)
-        && before.last().is_none_or(|own| was_heard && own.state == SeatState::Overturned)
-        && after.into_iter().any(is_made)
+        && own.clone().all(|own| own.said > update.started)
+        && own.any(is_made)
         && ends_listed(case, update.starter, person, ..)
 }
 

@@ -173,43 +173,6 @@ fn a_starter_whose_word_and_return_are_in_one_sync_speaks_of_the_groups_epochs()
     }
 }
 
-/// Node 3 has missed its own removal, and that node 1 has let node 4 in. Its word is untrue if nobody had, or
-/// if nothing of its own reaches the group.
-#[test]
-fn a_second_join_of_one_seat_needs_no_new_epoch_if_the_group_hears_its_starter() {
-    for (was_given, is_heard) in [(true, true), (true, false), (false, true)] {
-        let mut story = Story::new();
-        story.seat(&[3], (4, 0), SeatState::Overturned, 2);
-        let rest: &[_] = if was_given { &[1, 4] } else { &[1] };
-        if was_given {
-            story.join(1, (4, 0), &[0, 1, 2, 4]);
-        }
-        story.remove(0, 3, &[&[2], rest].concat());
-        story.wait(1);
-        let removal = story.start(3, Command::Remove(2));
-        story.seat(&[3], (2, 0), SeatState::Removed, 3);
-        if is_heard {
-            story.remove(0, 2, rest);
-        }
-        story.wait(1);
-        let second = story.start(3, Command::Join(4));
-        story.seat(&[3], (4, 0), SeatState::Standing, 3);
-        story.tell(3, Happening::Standing(Standing::Out));
-        if is_heard {
-            story.seat(&[0, 1], (2, 0), SeatState::Removed, 3);
-            story.say(removal, UpdateState::Applied);
-        } else {
-            story.say(removal, UpdateState::Refused(Refusal::StarterLostSeat));
-        }
-        story.say(second, UpdateState::Applied);
-        story.breaks(match (was_given, is_heard) {
-            (true, true) => &[],
-            (true, false) => &[Clause::UntrueWord],
-            (false, _) => &[Clause::WrongRoster, Clause::UntrueWord],
-        });
-    }
-}
-
 #[test]
 fn a_join_that_a_starter_has_forgotten_and_makes_again_needs_no_new_epoch() {
     for inviter in [3, 1] {
