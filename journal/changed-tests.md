@@ -1153,3 +1153,6 @@ In `orders::two_colleagues_share_one_direct_conversation…` the boat named some
 
 An outside reader agreed that the old tests demanded erasure with too few keepers. It found two of the new ones looser: `see_the_last_reader_out` accepts two of three leavers' copies where the rule keeps three,
 and in `a_file_expires_with_its_message` the added second also comes before two checks that needed none. Four tests of `leavers` now demand [D2](bugs/bug-what-the-rule-for-copies-missed.md).
+## A roster's group beside a namesake
+
+`seating::a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name` had `group admit` [found a second group of one name](bugs/bug-admit-went-by-a-groups-name.md#what-the-fix-broke). It now expects a refusal, renames the private group, and goes on as before.

@@ -21,3 +21,10 @@ A tap for each of them who is off. Up to 32 cards in the identity file. Groups b
 ## Tests
 
 `forgotten_notices::a_wiped_node_waits_for_the_colleagues_in_its_papers`, `keepsakes::a_wiped_node_that_has_moved_gets_back_every_group_in_its_papers`, and the cases `restores/restored_writes_to_revoked` and `restores/restored_node_misses_groups`.
+
+## What the fix broke
+
+Found by an outside test that compared the tools with those of 0.2.0. A restored node waited for a kit's spare that had never been started, since the papers are filled up from the kit.
+A node now notes which contacts it has heard, and its papers name the others. Those are awaited only if fewer than two colleagues would be, as with a backup from before the first start.
+So a revocation is missed if only devices hold it that the node first heard after the backup, and that share no group with it. Papers of 0.2.0 don't say who was heard, and all in them are awaited.
+The case is `restores/restored_waits_for_strangers`.

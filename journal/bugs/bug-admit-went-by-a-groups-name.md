@@ -12,7 +12,7 @@ A roster's new group of people who all had folders had no ID in `joins.csv`. The
 
 **Fix.** Such a group's nonce has a mark, the register keeps its founder, and the file names them. It is the group that they, or their replacement, founded with that mark and name. A retry key keeps one that was deleted from being founded again. A desk goes by its kit, and an officer's kit lists every group.
 
-**What is left.** Groups that earlier releases left without an ID have no mark, and go by founder and first name alone: another of that founder's with that name passes for it, on a node that is in only that one. A founder who has lost their disk, or been replaced, and has not got the group back, can found it again.
+**What is left.** A founder who has lost their disk, or been replaced, and has not got the group back, can found it again.
 
 **Tests.** `seating::a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name`, the two after it, and `desk::a_desk_takes_no_namesake_for_a_rosters_group_and_leaves_no_seat_for_a_lost_phone`.
 
@@ -20,3 +20,18 @@ A roster's new group of people who all had folders had no ID in `joins.csv`. The
 
 A desk whose user had founded the roster's groups by hand no longer seated phones in them, and the browser test of an officer's screen failed.
 A group now also counts if the roster has the desk's user in it, and that node has founded just one under its name.
+
+An outside test that compared the tools with those of 0.2.0 then found four more.
+
+| how it showed | cause | case |
+|---|---|---|
+| Leak: after an upgrade a newcomer landed in a private group, and not in the roster's | The founder was guessed from the register's order, where 0.2.0 had gone by the roster's | `upgrades/admit_guesses_founder` |
+| A desk left out a later kit's group that it was in, and a restored desk left out all | It knew only its own kit, and kits' groups had no mark | `tools/desk_leaves_own_group`, `tools/desk_restored`, `upgrades/restored_desk_seats_nobody` |
+| No node took a `joins.csv` of 0.2.0 | It names no founder | `upgrades/joins_file_opens` |
+| A second group was founded beside one made by hand | Only the desk looked for a namesake | `tools/admit_founds_a_second` |
+
+**Fix.** `Known::meant` answers for both tools. Of the groups that began under the name, it takes the only one that fits what the list shows: its founder and the mark; or its people, of whom one has founded it and most have had a seat; or else the mark alone. Kits now mark their groups. Nothing is founded beside a namesake.
+Taking any only group of that name was ruled out: on a node that has just a private one, that is O1.
+
+**What is left.** A file with no ID, no people and no register beside it shows nothing of an unmarked group, so its user writes the ID. So it is with an organisation's file of 0.2.0.
+Where a list has neither ID nor founder, a node that is not in the roster's group can take another that began under its name: one that a listed person made with most of the others, or for a desk's file another roster's.

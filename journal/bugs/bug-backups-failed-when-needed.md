@@ -16,3 +16,7 @@
 **Cost.** A stop waits up to a second for the cards. A script that relied on the configured file needs `--new-passphrase-file`.
 
 **Tests.** Those in `backups`, and `profiles::an_old_disk_in_no_group_gets_back_its_office`.
+
+## What the fix broke
+
+Found by an outside test that compared the tools with those of 0.2.0. A backup waited a minute for a paused node's papers. After five seconds it now takes the file's. The case is `tools/backup_of_paused_node`.

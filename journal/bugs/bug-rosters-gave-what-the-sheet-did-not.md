@@ -11,3 +11,8 @@ Hidden columns, the hidden rows of an .xls and struck-out rows were read. Ticks 
 **What is left.** Nothing tells a wholly new name, with no address, from a new person. A note names those who are no longer listed. Words that are struck out within a cell, or by a conditional format, are not seen.
 
 **Tests.** `what_could_be_meant_in_two_ways_is_refused_by_its_cell`, `each_format_is_read_as_its_author_sees_it`, `seating::someone_who_is_renamed_gets_no_second_identity_unnoticed`.
+
+## What the fix broke
+
+Found by an outside test that compared the tools with those of 0.2.0. A group `1) Boats` was refused, and so was an .xlsx with backslashes in its paths. Only an open bracket now shows a name that was cut, and a part is found however its path is written.
+A group `N`, a `1` under "Group (1-5)" and the row `Ana, Boats,Medics` stay refused, since each can be read in two ways.

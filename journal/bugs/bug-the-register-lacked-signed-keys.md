@@ -10,3 +10,11 @@ No officer's certificate takes another's office, and `charter certify` asks for 
 **What is left.** A folder that is there already may be a mount point, so it is filled entry by entry. A kill then leaves the rest in its `finished`, all of them in the register.
 
 **Tests.** Those in `register`.
+
+## What the fix broke
+
+Found by an outside test that compared the tools with those of 0.2.0. An interrupted kit that was deleted left everyone in the register, with no keys: a missing draft passed for one that was put in place.
+The note now says when the draft is whole. One that is gone before that is undone. It may have been moved, so its entries are kept in `abandoned.csv`, and the command says so.
+Looking for the kit at its target would have undone a finished one that had been handed out. A kit that is killed in its last renames, and then deleted, still counts as made.
+
+**Test.** The case `tools/interrupted_kit_deleted`.

@@ -11,3 +11,10 @@
 **Cost.** `group add` used to take a report back without a word. That now takes `tidewater found`, or the app's "Invite again", which warns.
 
 **Tests.** `seating::a_lost_device_gets_no_seat_by_any_route_until_it_is_found`, `seating::a_later_kit_knows_what_its_key_has_revoked`.
+
+## What the fix broke
+
+Found by an outside test that compared the tools with those of 0.2.0. A device that was found and added again stayed barred from `direct` and `group admit`, and so did a thief's victim who was brought back. A removal for cause counted until it was undone in every group, a private conversation too.
+`found`, adding by hand and bringing back now overrule the removals so far, each by its group and seat. A later one bars the device again.
+
+**Tests.** The cases `tools/found_device_gets_no_direct` and `tools/thiefs_victim_is_barred`.

@@ -24,7 +24,23 @@ pub(crate) fn acquaintances(records: &Records) -> Vec<Acquaintance> {
     records.get(&key()).unwrap_or_default()
 }
 
-/// Who of them was in this group.
+/// Who of them the node knew only from its kit, and had never heard.
+pub(crate) fn strangers(records: &Records) -> Vec<PersonId> {
+    records.get(&strangers_key()).unwrap_or_default()
+}
+
+/// Whether this contact has ever told the node of its notices.
+pub(crate) fn has_heard(records: &Records, contact: PersonId) -> bool {
+    records.get(&heard_key(contact)) == Some(true)
+}
+
+pub(crate) fn note_heard(records: &mut Records, contact: PersonId) {
+    if !has_heard(records, contact) {
+        records.put(&heard_key(contact), &true);
+    }
+}
+
+/// Which acquaintances were in this group.
 pub(crate) fn members_of(records: &Records, group: GroupId) -> Vec<PersonId> {
     let all = acquaintances(records).into_iter();
     all.filter(|(_, groups)| groups.contains(&group)).map(|(it, _)| it.person).collect()
@@ -32,4 +48,12 @@ pub(crate) fn members_of(records: &Records, group: GroupId) -> Vec<PersonId> {
 
 pub(crate) fn key() -> Key {
     Key::own(Table::Keepsake).and("papers")
+}
+
+pub(crate) fn strangers_key() -> Key {
+    Key::own(Table::Keepsake).and("strangers")
+}
+
+fn heard_key(contact: PersonId) -> Key {
+    Key::own(Table::Keepsake).and("heard contact").and(contact.0)
 }

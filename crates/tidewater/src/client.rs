@@ -54,6 +54,11 @@ impl Client {
         json(self.request("GET", path, Vec::new())?)
     }
 
+    /// The same for an answer that is not worth a long wait.
+    pub fn get_within<T: DeserializeOwned>(&self, path: &str, patience: Duration) -> Result<T> {
+        json(self.send(("GET", path), ("application/json", Vec::new()), Some(patience))?)
+    }
+
     /// `POST`s a JSON body.
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: impl Serialize) -> Result<T> {
         json(self.request("POST", path, serde_json::to_vec(&body)?)?)

@@ -6,23 +6,41 @@ use crate::{
     group::seats::{bar, reported},
     identity::Card,
     ids::{GroupId, PersonId},
+    records::{Key, Table},
     seam::Output,
     time::Now,
 };
 
+/// A group, and which of a person's seats there has ended.
+type Removal = (GroupId, Option<u32>);
+
 impl Node {
     /// Refuses a device that is lost or revoked, as every route to a seat does. It also refuses one that
     /// any of the user's groups has removed for cause, which is all that shows of another member's report.
+    /// That ends once the user has added it by hand, or said that it is found.
     pub fn may_seat(&self, person: PersonId) -> Result<(), Error> {
-        let Node { cx, groups, consent, .. } = self;
-        bar::check(cx, person)?;
-        // A stranger can make a request, and remove anyone from that.
-        match groups.iter().any(|it| {
-            it.distrusts(person) && !consent.hides(it) && !consent.is_request(cx, groups, it)
-        }) {
-            true => Err(Error::RemovedForCause),
-            false => Ok(()),
+        bar::check(&self.cx, person)?;
+        let overruled: Vec<Removal> =
+            self.cx.records.get(&overruled_key(person)).unwrap_or_default();
+        let is_trusted = self.removals_for_cause(person).iter().all(|it| overruled.contains(it));
+        is_trusted.then_some(()).ok_or(Error::RemovedForCause)
+    }
+
+    /// The user trusts this device in spite of its removals so far. A later one counts again.
+    pub(super) fn trust_again(&mut self, person: PersonId) {
+        let removals = self.removals_for_cause(person);
+        if !removals.is_empty() {
+            self.cx.records.put(&overruled_key(person), &removals);
         }
+    }
+
+    fn removals_for_cause(&self, person: PersonId) -> Vec<Removal> {
+        let Node { cx, groups, consent, .. } = self;
+        // A stranger can make a request, and remove anyone from that.
+        let wary = groups.iter().filter(|it| {
+            it.distrusts(person) && !consent.hides(it) && !consent.is_request(cx, groups, it)
+        });
+        wary.map(|it| (it.id(), it.seat_of(person).map(|seat| seat.generation))).collect()
     }
 
     /// Invites those of these people who have never had a seat in the group and whom it
@@ -46,6 +64,7 @@ impl Node {
     /// Takes back the user's [report](Node::note_lost) of a loss. It gives no seat, and ends no revocation.
     pub fn note_found(&mut self, person: PersonId) {
         reported::forget(&mut self.cx.records, person);
+        self.trust_again(person);
         self.cx.records.sync_soon();
     }
 
@@ -57,4 +76,8 @@ impl Node {
             || crate::papers::acquaintances(&self.cx.records).iter().any(|it| it.0.person == person)
             || self.colleagues().iter().any(|it| it.id == person)
     }
+}
+
+fn overruled_key(person: PersonId) -> Key {
+    Key::own(Table::Own).and("trusted again").and(person.0)
 }

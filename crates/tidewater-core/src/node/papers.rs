@@ -48,15 +48,21 @@ impl Node {
         let shared = |person: PersonId| {
             mine.iter().filter(move |it| it.seats(person)).copied().map(Group::id)
         };
-        let acquaintances =
+        let acquaintances: Vec<Acquaintance> =
             chosen.into_iter().map(|(person, it)| (it, shared(person).collect())).collect();
-        Some(cx.identity.seal_for_self("papers", &Papers { own, acquaintances }))
+        let strangers = acquaintances.iter().filter(|it| it.1.is_empty()).map(|it| it.0.person);
+        let strangers = Vec::from_iter(strangers.filter(|&it| !papers::has_heard(&cx.records, it)));
+        Some(cx.identity.seal_for_self("papers", &(Papers { own, acquaintances }, strangers)))
     }
 }
 
 /// An empty disk takes its name, its certificate and its acquaintances from its papers.
 pub fn take(cx: &mut Context, sealed: &[u8]) {
-    if let Some(Papers { own, acquaintances }) = cx.identity.open_own("papers", sealed) {
+    let opened: Option<(Papers, Vec<PersonId>)> = cx.identity.open_own("papers", sealed);
+    // Those of 0.2.0 end before the list of strangers.
+    let opened = opened.or_else(|| Some((cx.identity.open_own("papers", sealed)?, Vec::new())));
+    if let Some((Papers { own, acquaintances }, strangers)) = opened {
+        cx.records.put(&papers::strangers_key(), &strangers);
         cx.own.recall(&cx.identity, &mut cx.records, &own);
         cx.own.profile().organisation().inspect(|&id| _ = cx.organisation.join(id));
         cx.records.put(&papers::key(), &acquaintances);

@@ -1,6 +1,6 @@
 //! `tidewater identity`. None of it needs a running node, and none of it overwrites an identity.
 
-use std::{os::unix::fs::MetadataExt, path::Path};
+use std::{os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -17,6 +17,9 @@ use crate::{
     folder::{Folder, rename_durably},
     identity::{Damaged, Passphrase, Secret, is_locked, papers},
 };
+
+/// How long a backup waits for a node, which may be paused. Its file's papers are at most seconds older.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
     let IdentityArgs { identity, passphrase_file: given, new_passphrase_file: new, command } = args;
@@ -77,7 +80,8 @@ pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
 
 /// Those of the running node, which its file may not have yet.
 fn latest_papers(secret: &Secret, folder: &Folder) -> Option<Vec<u8>> {
-    let Papers { id, sealed } = Client::of(folder).ok()?.get("/v1/me/papers").ok()?;
+    let Papers { id, sealed } =
+        Client::of(folder).ok()?.get_within("/v1/me/papers", PATIENCE).ok()?;
     sealed.filter(|_| id == secret.identity().id())
 }
 

@@ -23,6 +23,7 @@ use crate::{
 const PEOPLE: &str = "register.csv";
 const GROUPS: &str = "groups.csv";
 const REVOKED: &str = "revoked";
+const ABANDONED: &str = "abandoned.csv";
 const UNDO: &str = "unfinished.json";
 
 /// Someone who has been given a kit, or a certificate.
@@ -64,12 +65,14 @@ pub struct Register {
 struct Undo {
     draft: PathBuf,
     register: Register,
+    /// Whether the draft was ready to be put in place. One that is gone before that has been deleted or moved.
+    is_whole: bool,
 }
 
 impl Undo {
     fn due_in(folder: &Path) -> Result<Option<Undo>> {
         let undo = serde_json::from_str::<Undo>(&read_if_there(&folder.join(UNDO))?);
-        Ok(undo.ok().filter(|it| it.draft.exists()))
+        Ok(undo.ok().filter(|it| it.draft.exists() || !it.is_whole))
     }
 }
 
@@ -122,17 +125,38 @@ impl Register {
     }
 
     /// Has whatever is saved next count only once this draft has been put in place.
-    pub fn hold_for(&self, folder: &Path, draft: &Path) -> Result<()> {
-        let undo = Undo { draft: draft.to_owned(), register: self.clone() };
+    pub fn hold_for(&self, folder: &Path, draft: &Path, is_whole: bool) -> Result<()> {
+        let undo = Undo { draft: draft.to_owned(), register: self.clone(), is_whole };
         write_private(&folder.join(UNDO), &serde_json::to_vec(&undo)?)
     }
 
-    /// Ends such a hold. The keys in a draft that is still there are erased before the register forgets them.
+    /// Keeps the entries that were saved after these, for keys that are out of reach and so can't be erased.
+    fn list_abandoned(&self, folder: &Path) -> Result<()> {
+        let path = folder.join(ABANDONED);
+        let mut all: Vec<Entry> = if path.exists() { read_csv(&path)? } else { Vec::new() };
+        all.extend(read_csv::<Entry>(&folder.join(PEOPLE))?.into_iter().skip(self.people.len()));
+        write_csv(&path, &all)?;
+        eprintln!(
+            "A kit that was never finished is gone, so its people count as new. If it was moved and \
+             not deleted, delete it, or revoke the IDs in {} with --unknown.",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// Ends a [hold](Register::hold_for). The keys in a draft that is still there are erased before the register forgets them.
     pub fn settle(folder: &Path) -> Result<()> {
-        if let Some(Undo { draft, register }) = Undo::due_in(folder)? {
-            draft::empty(&draft)?;
-            register.save(folder)?;
-            fs::remove_dir(draft)?;
+        match Undo::due_in(folder)? {
+            Some(Undo { draft, register, .. }) if draft.exists() => {
+                draft::empty(&draft)?;
+                register.save(folder)?;
+                fs::remove_dir(draft)?;
+            }
+            Some(Undo { register, .. }) => {
+                register.list_abandoned(folder)?;
+                register.save(folder)?;
+            }
+            None => {}
         }
         let undo = folder.join(UNDO);
         if undo.exists() {

@@ -3,14 +3,17 @@
 //!
 //! Each step is safe to repeat. The desk never has a phone's secret key.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Instant,
+};
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Problem, admission::Admission, rosters::Origins};
 use tidewater_core::{
     GroupId, Node, Now, PersonId,
-    api::{self, Error, Standing},
+    api::{self, Error},
     read_card,
 };
 use utoipa::ToSchema;
@@ -25,7 +28,7 @@ use crate::{
     },
     roster::{
         Roster,
-        joins::{Join, first_hand, founded_by},
+        joins::{Clue, Join, Known},
         key,
     },
 };
@@ -52,6 +55,9 @@ pub struct Recruit {
     /// Those of them in which a roster has the desk's own user too, who may have founded them by hand.
     #[serde(default)]
     pub shares: Vec<String>,
+    /// The IDs of those that the desk has told by whom the roster lists in them.
+    #[serde(default)]
+    pub ids: BTreeMap<String, GroupId>,
     /// Whether those names are a roster's. They then mean the roster's groups, whatever any is called now.
     #[serde(default)]
     pub is_from_roster: bool,
@@ -136,18 +142,31 @@ pub(super) struct Offer {
 
 impl Recruit {
     /// Those on a roster who have only a phone. No kit founds a group that has only such people.
-    pub(crate) fn all_on(roster: &Roster, desk: Option<&str>) -> Vec<Recruit> {
+    pub(crate) fn all_on(roster: &Roster, desk: Option<&str>, known: &Known) -> Vec<Recruit> {
         let desk = roster.people.iter().find(|it| Some(key(&it.name)) == desk.map(key));
         let is_shared = |group: &&String| desk.is_some_and(|it| it.groups.contains(*group));
-        let in_kits = roster.people.iter().filter(|it| !it.has_only_phone);
-        let in_kits = std::collections::BTreeSet::from_iter(in_kits.flat_map(|it| &it.groups));
+        let mut in_kits = BTreeMap::<_, Vec<_>>::new();
+        for person in roster.people.iter().filter(|it| !it.has_only_phone) {
+            person
+                .groups
+                .iter()
+                .for_each(|it| in_kits.entry(it).or_default().push(person.name.clone()));
+        }
+        let ids = in_kits
+            .iter()
+            .filter_map(|(&group, names)| Some((group, known.meant(group, Clue::Lists(names))?)));
+        // With no mark, a group that has the desk though the roster does not may be someone's private one.
+        let is_marked =
+            |id| known.origins.foundings.iter().any(|it| it.group == id && it.is_for_roster);
+        let ids = BTreeMap::from_iter(ids.filter(|(group, id)| is_shared(group) || is_marked(*id)));
         let people = roster.people.iter().filter(|it| it.has_only_phone);
         Vec::from_iter(people.map(|it| Recruit {
             name: it.name.clone(),
             role: it.role.clone(),
             groups: it.groups.iter().cloned().collect(),
-            founds: it.groups.iter().filter(|it| !in_kits.contains(it)).cloned().collect(),
+            founds: it.groups.iter().filter(|it| !in_kits.contains_key(it)).cloned().collect(),
             shares: it.groups.iter().filter(is_shared).cloned().collect(),
+            ids: it.groups.iter().filter_map(|it| Some((it.clone(), *ids.get(it)?))).collect(),
             is_from_roster: true,
             ..Recruit::default()
         }))
@@ -182,6 +201,11 @@ impl Gate {
 
     pub(crate) async fn user_name(&self) -> Result<Option<String>, Problem> {
         Ok(self.camp.node.read(|node, _| Ok(node.name().map(str::to_owned))).await?)
+    }
+
+    pub(crate) async fn known(&self) -> Result<Known, Problem> {
+        let kit = self.kit()?;
+        Ok(self.camp.node.read(move |node, now| Ok(known(node, now, kit))).await?)
     }
 
     fn kit(&self) -> Result<Vec<KitGroup>, Problem> {
@@ -326,6 +350,15 @@ fn check(node: &Node, recruit: &Recruit, enrolled: &[Enrolled]) -> Result<(), Pr
     }
 }
 
+fn known(node: &Node, now: Now, kit: Vec<KitGroup>) -> Known {
+    Known {
+        me: node.id(),
+        organisation: node.organisation().map(|it| it.id),
+        groups: node.groups().into_iter().filter_map(|id| node.group(now, id).ok()).collect(),
+        origins: Origins { kit, foundings: node.foundings() },
+    }
+}
+
 /// Finds a recruit's groups among the node's. A request is never meant, since anyone can give one any name.
 fn place(
     node: &Node,
@@ -334,18 +367,14 @@ fn place(
     enrolled: &[Enrolled],
     kit: Vec<KitGroup>,
 ) -> Result<Vec<Placing>, Problem> {
-    let own = node.groups().into_iter().filter_map(|id| node.group(now, id).ok());
-    let own = Vec::from_iter(own.filter(|it| !it.is_request && it.standing != Standing::Out));
-    let origins = Origins { kit, foundings: node.foundings() };
+    let known = known(node, now, kit);
     let find = |typed: &String| {
         // The desk may have deleted a group that it founded.
         let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
         let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
-        let by_hand = match founded_by(&origins, &[node.id()], typed)[..] {
-            [only] if recruit.shares.contains(typed) => Some(only.group),
-            _ => None,
-        };
-        let id = first_hand(&origins, node.id(), typed).or(earlier).or(by_hand);
+        let shared = known.meant(typed, Clue::HasUser).filter(|_| recruit.shares.contains(typed));
+        let first_hand = known.meant(typed, Clue::FoundedBy(&[node.id()]));
+        let id = first_hand.or(earlier).or(recruit.ids.get(typed).copied()).or(shared);
         let is_new = id.is_none() && recruit.founds.contains(typed);
         let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
         let is_meant = |it: &&api::Group| match recruit.is_from_roster {
@@ -358,7 +387,7 @@ fn place(
                 format!("this node is in {what}; rename one, or give its ID with --group"),
             ))
         };
-        match Vec::from_iter(own.iter().filter(is_meant))[..] {
+        match Vec::from_iter(known.own().filter(is_meant))[..] {
             [group] => {
                 let admins = &group.authority.admins;
                 let is_left = !admins.is_empty() && !admins.contains(&node.id());
@@ -366,7 +395,7 @@ fn place(
                 Ok(Placing { name: name.clone(), id: Some(group.id), is_left })
             }
             [] if typed.parse::<GroupId>().is_ok() => Err(Error::UnknownGroup.into()),
-            [] if is_new && own.iter().any(is_namesake) => {
+            [] if is_new && !known.namesakes(typed).is_empty() => {
                 unclear(format!("a group called {typed}, which may not be the roster's"))
             }
             [] => Ok(Placing { name: typed.clone(), id, is_left: !is_new }),

@@ -34,7 +34,7 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
     let groups =
         Vec::from_iter(cell.split([';', ',', '\n']).map(str::trim).filter(|it| !it.is_empty()));
     let parts = cell.split([';', '\n']).filter(|it| !it.trim().is_empty()).count();
-    let is_cut = |it: &&str| it.matches(['(', '[']).count() != it.matches([')', ']']).count();
+    let is_cut = |it: &&str| it.matches(['(', '[']).count() > it.matches([')', ']']).count();
     if (2..groups.len()).contains(&parts) || groups.iter().any(is_cut) {
         return Err(format!(
             "it is not clear where each group in {cell:?} ends; part them with semicolons, and have no comma or open bracket in a name"

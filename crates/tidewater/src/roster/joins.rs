@@ -2,8 +2,13 @@
 //!
 //! A group's present name never counts: anyone can give any group any name.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use tidewater_core::{GroupId, PersonId, api::Founding};
+use tidewater_core::{
+    GroupId, PersonId,
+    api::{Founding, Group, Standing},
+};
 
 use super::key;
 use crate::{api::rosters::Origins, tables::any_case};
@@ -22,25 +27,77 @@ pub struct Join {
     /// For a group with no ID: whom the roster has found it, if the list's maker knew that.
     #[serde(default)]
     pub founder_id: Option<PersonId>,
-    /// Whether that was under a release which did not mark a roster's groups.
-    #[serde(default, deserialize_with = "any_case")]
-    pub is_unmarked: bool,
+    /// For a group with neither, in one of its rows: whom earlier rosters have in it, parted by semicolons.
+    #[serde(default)]
+    pub listed: String,
 }
 
-/// The groups that one of these people founded under this name.
-pub fn founded_by<'a>(
-    origins: &'a Origins,
-    founders: &[PersonId],
-    name: &str,
-) -> Vec<&'a Founding> {
-    let fits = |it: &&Founding| founders.contains(&it.founder) && key(&it.name) == key(name);
-    origins.foundings.iter().filter(fits).collect()
+/// What a list shows of one of its groups, beside the name.
+pub enum Clue<'a> {
+    /// One of these devices has founded it for the roster.
+    FoundedBy(&'a [PersonId]),
+    /// These people have been put in it. So one of them has founded it, and most have had a seat.
+    Lists(&'a [String]),
+    /// The roster has this node's user in it, who may have founded it by hand.
+    HasUser,
+    /// Only that it is a roster's.
+    Nothing,
 }
 
-/// The group that a node knows first-hand as the roster's: its kit lists it, or it has founded it as that.
-pub fn first_hand(origins: &Origins, me: PersonId, name: &str) -> Option<GroupId> {
-    let listed = origins.kit.iter().filter(|it| key(&it.name) == key(name)).find_map(|it| it.id);
-    listed.or_else(|| {
-        Some(founded_by(origins, &[me], name).iter().find(|it| it.is_for_roster)?.group)
-    })
+/// A node's groups, and where they come from.
+pub struct Known {
+    pub me: PersonId,
+    pub organisation: Option<PersonId>,
+    pub groups: Vec<Group>,
+    pub origins: Origins,
+}
+
+impl Known {
+    /// The group that a roster means by this name, if only one can be meant.
+    pub fn meant(&self, name: &str, clue: Clue) -> Option<GroupId> {
+        let Origins { kit, foundings } = &self.origins;
+        if let Some(id) = kit.iter().filter(|it| key(&it.name) == key(name)).find_map(|it| it.id) {
+            return Some(id);
+        }
+        let begun = foundings.iter().filter(|it| key(&it.name) == key(name));
+        let begun = begun
+            .filter_map(|it| Some((it, self.groups.iter().find(|group| group.id == it.group)?)));
+        // Anyone can make a request, with any mark and any names in it.
+        let begun = Vec::from_iter(
+            begun.filter(|it| !it.1.is_request || matches!(clue, Clue::FoundedBy(_))),
+        );
+        let fits = |founding: &Founding, group: &Group| {
+            let is_a_rosters = founding.is_for_roster && group.organisation == self.organisation;
+            match clue {
+                Clue::FoundedBy(devices) => {
+                    founding.is_for_roster && devices.contains(&founding.founder)
+                }
+                Clue::Lists(names) => is_of(group, founding.founder, names),
+                Clue::HasUser => is_a_rosters || founding.founder == self.me && begun.len() == 1,
+                Clue::Nothing => is_a_rosters,
+            }
+        };
+        match Vec::from_iter(begun.iter().filter(|it| fits(it.0, it.1)))[..] {
+            [(_, only)] => Some(only.id),
+            _ => None,
+        }
+    }
+
+    /// The user's groups that have this name now. No other of that name is founded beside them.
+    pub fn namesakes(&self, name: &str) -> Vec<&Group> {
+        self.own().filter(|it| key(&it.name) == key(name)).collect()
+    }
+
+    /// The groups that the user is in.
+    pub fn own(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|it| !it.is_request && it.standing != Standing::Out)
+    }
+}
+
+fn is_of(group: &Group, founder: PersonId, names: &[String]) -> bool {
+    let listed = BTreeSet::from_iter(names.iter().map(|it| key(it)));
+    let seated =
+        || group.members.iter().chain(&group.former).filter(|it| listed.contains(&key(&it.name)));
+    seated().any(|it| it.id == founder)
+        && 2 * BTreeSet::from_iter(seated().map(|it| key(&it.name))).len() > listed.len()
 }

@@ -30,9 +30,15 @@ type Attribute<'a> = &'a dyn Fn(&str) -> String;
 pub fn of(bytes: &[u8]) -> Result<Vec<Looks>> {
     match ZipArchive::new(Cursor::new(bytes)) {
         _ if !bytes.starts_with(b"PK") => of_xls(bytes),
-        Ok(mut zip) if zip.index_for_name("xl/workbook.xml").is_some() => of_xlsx(&mut zip),
+        Ok(mut zip) if index_of(&zip, "xl/workbook.xml").is_some() => of_xlsx(&mut zip),
         zip => of_ods(&mut zip?),
     }
+}
+
+/// Some programs write a part's path with backslashes, or in another case.
+fn index_of(zip: &Zip, part: &str) -> Option<usize> {
+    zip.file_names()
+        .position(|it| it.is_ok_and(|it| it.replace('\\', "/").eq_ignore_ascii_case(part)))
 }
 
 fn span(first: u32, count: u32) -> Range<u32> {
@@ -86,7 +92,7 @@ fn column_of(cell: &str) -> Option<u32> {
 /// For each style of an .xlsx, whether it strikes its cell out.
 fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
     let (mut list, mut fonts, mut styles) = (String::new(), Vec::new(), Vec::new());
-    if zip.index_for_name("xl/styles.xml").is_some() {
+    if index_of(zip, "xl/styles.xml").is_some() {
         visit(zip, "xl/styles.xml", |tag, get| match (&*list, tag) {
             (_, "fonts" | "cellXfs" | "cellStyleXfs" | "dxfs") => list = tag.to_owned(),
             ("fonts", "font") => fonts.push(false),
@@ -183,7 +189,8 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
 
 /// Gives each element of a part, and its attributes, by their names without a prefix.
 fn visit(zip: &mut Zip, part: &str, mut take: impl FnMut(&str, Attribute)) -> Result<()> {
-    let (mut xml, mut buffer) = (Reader::from_reader(BufReader::new(zip.by_name(part)?)), vec![]);
+    let part = index_of(zip, part).with_context(|| format!("{part} is missing"))?;
+    let (mut xml, mut buffer) = (Reader::from_reader(BufReader::new(zip.by_index(part)?)), vec![]);
     loop {
         match xml.read_event_into(&mut buffer)? {
             Event::Start(tag) | Event::Empty(tag) => take(tag.local_name().as_ref(), &|name| {

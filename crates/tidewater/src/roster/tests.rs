@@ -208,6 +208,7 @@ fn what_could_be_meant_in_two_ways_is_refused_by_its_cell() {
         assert!(error.contains(&format!("row {row}:")) && error.contains(column), "{error}");
     }
     assert_eq!(listed(&read("Name,Group\nAna,1\nBen,#2")), ["Ana: 1", "Ben: #2"]);
+    assert_eq!(listed(&read("Name,Groups\nAna,1) Boats")), ["Ana: 1) Boats"]);
 }
 
 #[test]

@@ -46,6 +46,8 @@ fn a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name() {
     roster.made(&chartered("kit2"));
     let admit = ["group", "admit", &roster.joins("kit2")];
     refuses(&base, &admit, "none of those groups");
+    refuses(&ana, &admit, "none of those groups");
+    ana.cli(&["group", "rename", "Medics", "Patients"]);
     ana.cli(&admit);
     assert_eq!((sizes(&ana), sizes(&base)), (vec![1, 2, 3], vec![1, 3]));
 
@@ -163,6 +165,13 @@ fn a_lost_device_gets_no_seat_by_any_route_until_it_is_found() {
     base.cli(&["found", &id]);
     base.cli(&["group", "add", "ops", &card]);
     assert_eq!(sizes(&base), [1, 3]);
+
+    eventually("she is back", || sizes(&boat) == [1, 3]);
+    boat.cli(&["lost", &id]);
+    eventually("she is out again", || sizes(&base) == [1, 2]);
+    refuses(&base, &["direct", &id], "removed for cause");
+    base.cli(&["found", &id]);
+    base.cli(&["direct", &id]);
 }
 
 #[test]

@@ -21,16 +21,15 @@ use crate::{
         groups::{Cards, Created, Newcomers},
         node::{Me, Name},
         organisation::Membership,
-        rosters::Origins,
     },
     cli::{
         output::{Output, lines},
-        register::{Founded, Register},
+        register::{Entry, Founded, Register},
     },
     client::Client,
     names::one_line,
     roster::{
-        joins::{Join, first_hand, founded_by},
+        joins::{Clue, Join, Known},
         key, some_of,
     },
     tables::{read_csv, write_csv},
@@ -68,10 +67,9 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             known.insert(key(group), (None, founder_id));
         }
         let recorded = known.get(&key(group)).copied();
-        let (group_id, founder_id) = recorded.unwrap_or_else(|| {
-            let first = people.iter().find(|it| it.groups().any(|it| key(it) == key(group)));
-            (None, first.map(|it| it.id))
-        });
+        let (group_id, founder_id) = recorded.unwrap_or_default();
+        let added = Vec::from_iter(seats.to_add.iter().map(|&it| people[it].id));
+        let mut listed = recorded.is_none().then(|| listed_before(people, group, &added));
         joins.extend(seats.to_add.iter().enumerate().map(|(at, &place)| Join {
             group: group.clone(),
             group_id,
@@ -79,10 +77,16 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             name: people[place].name.clone(),
             card: people[place].card.clone(),
             founder_id,
-            is_unmarked: recorded.is_none(),
+            listed: listed.take().unwrap_or_default(),
         }));
     }
     if joins.is_empty() { Ok(()) } else { write_csv(&kit.join(FILE), joins) }
+}
+
+/// The names of those whom a register has in a group, but for these who are yet to be added.
+fn listed_before(people: &[Entry], group: &str, added: &[PersonId]) -> String {
+    let listed = people.iter().filter(|it| it.groups().any(|it| key(it) == key(group)));
+    Vec::from_iter(listed.filter(|it| !added.contains(&it.id)).map(|it| &*it.name)).join(";")
 }
 
 pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
@@ -94,8 +98,21 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
         let id = card.with_context(|| format!("{}, in {}", join.name, file.display()))?.id;
         by_group.entry(join.group.clone()).or_default().push((id, join));
     }
-    let (Me { id: me, .. }, groups) = (client.get("/v1/me")?, client.get("/v1/groups")?);
-    let here = Here { client, me, groups };
+    // A file of 0.2.0 lists nobody, but its kit may have the register.
+    if let Some(kit) = file.parent().filter(|it| Register::is_in(it)) {
+        let Register { people, .. } = Register::read(kit)?;
+        for (group, joins) in by_group.iter_mut().filter(|it| it.1[0].1.listed.is_empty()) {
+            let added = Vec::from_iter(joins.iter().map(|it| it.0));
+            joins[0].1.listed = listed_before(&people, group, &added);
+        }
+    }
+    let known = Known {
+        me: client.get::<Me>("/v1/me")?.id,
+        organisation: client.get::<Membership>("/v1/organisation")?.organisation.map(|it| it.id),
+        groups: client.get("/v1/groups")?,
+        origins: client.get("/v1/roster-groups")?,
+    };
+    let here = Here { client, known };
     let admit = |(group, joins): (String, Vec<_>)| {
         let outcome = here.admit(&joins);
         let left = |error| Admitted { left: Some(format!("{error:#}")), ..Admitted::default() };
@@ -110,8 +127,7 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
 
 struct Here<'a> {
     client: &'a Client,
-    me: PersonId,
-    groups: Vec<Group>,
+    known: Known,
 }
 
 impl Here<'_> {
@@ -139,7 +155,7 @@ impl Here<'_> {
             ids.all(|it| it == id),
             "its rows have different IDs; give each group a name of its own there"
         );
-        let groups: Vec<Group> = match self.groups.iter().find(|it| it.id == id) {
+        let groups: Vec<Group> = match self.known.groups.iter().find(|it| it.id == id) {
             Some(group) => return Ok(group.clone()),
             None if joins.iter().any(|it| it.1.founds) => self.client.get("/v1/groups")?,
             None => Vec::new(),
@@ -149,32 +165,52 @@ impl Here<'_> {
 
     /// Finds the group by this node's kit or by how it began, or founds it.
     fn without_id(&self, joins: &[(PersonId, Join)]) -> Result<GroupId> {
-        let origins: Origins = self.client.get("/v1/roster-groups")?;
-        let Join { group: name, founder_id, is_unmarked, .. } = &joins[0].1;
+        let Join { group: name, founder_id, .. } = &joins[0].1;
         let first = joins.iter().find(|it| it.1.founds);
         let Some(founder) = founder_id.or(first.map(|it| it.0)) else {
-            return first_hand(&origins, self.me, name).with_context(|| self.doubt(name));
+            let listed = joins.iter().flat_map(|it| it.1.listed.split_terminator(';'));
+            let listed = Vec::from_iter(listed.map(str::to_owned));
+            let clue = if listed.is_empty() { Clue::Nothing } else { Clue::Lists(&listed) };
+            return self.known.meant(name, clue).with_context(|| self.doubt(name));
         };
         let founders = self.with_replacements(founder)?;
-        let mut found = founded_by(&origins, &founders, name);
-        // An earlier release's file names no founder, and that release may have founded its group unmarked.
-        let may_be_founded = founder_id.is_none() && !found.is_empty();
-        found.retain(|it| it.is_for_roster || *is_unmarked);
-        match (&found[..], first.filter(|_| !may_be_founded)) {
-            ([only], _) => Ok(only.group),
-            ([], Some(_)) if founders.contains(&self.me) => self.found(name),
-            ([], Some((_, first))) => bail!(
+        let marked = self.known.meant(name, Clue::FoundedBy(&founders));
+        match (marked.or_else(|| self.with_all(joins)), first) {
+            (Some(id), _) => Ok(id),
+            (None, Some((_, first))) if !founders.contains(&self.known.me) => bail!(
                 "it is new; run this on the node of {}, who founds it. If that is gone, create the \
                  group, and write its ID in the file's column group_id",
                 first.name
             ),
+            (None, Some(_)) if self.is_unfounded(name, &founders, founder_id.is_some()) => {
+                self.found(name)
+            }
             _ => bail!(self.doubt(name)),
         }
     }
 
+    /// The group in which all of a new group's people have had a seat, so that it gains nobody.
+    fn with_all(&self, joins: &[(PersonId, Join)]) -> Option<GroupId> {
+        let names = Vec::from_iter(joins.iter().map(|it| it.1.name.clone()));
+        let id = self.known.meant(&joins[0].1.group, Clue::Lists(&names))?;
+        let Group { members, former, .. } = self.known.own().find(|it| it.id == id)?;
+        let is_done =
+            joins.iter().all(|join| members.iter().chain(former).any(|it| it.id == join.0));
+        (is_done && joins[0].1.founder_id.is_none()).then_some(id)
+    }
+
+    /// Whether none of this node's groups may be the new one. A file of 0.2.0 may have founded it with no mark.
+    fn is_unfounded(&self, name: &str, founders: &[PersonId], would_be_marked: bool) -> bool {
+        let begun = self.known.origins.foundings.iter();
+        let mut begun =
+            begun.filter(|it| founders.contains(&it.founder) && key(&it.name) == key(name));
+        begun.all(|it| would_be_marked && !it.is_for_roster)
+            && self.known.namesakes(name).is_empty()
+    }
+
     fn found(&self, name: &str) -> Result<GroupId> {
         ensure!(
-            !self.groups.iter().any(|it| it.is_in_doubt),
+            !self.known.groups.iter().any(|it| it.is_in_doubt),
             "this node has lost data, and may have founded it before; run this again once its groups \
              wait for nobody"
         );
@@ -201,16 +237,22 @@ impl Here<'_> {
 
     /// Why nothing is done, with the groups that the user may take for the one.
     fn doubt(&self, name: &str) -> String {
-        let namesakes = Vec::from_iter(self.groups.iter().filter(|it| key(&it.name) == key(name)));
-        if namesakes.is_empty() {
+        let begun = self.known.origins.foundings.iter().filter(|it| key(&it.name) == key(name));
+        let begun = Vec::from_iter(begun.map(|it| it.group));
+        let alike =
+            self.known.own().filter(|it| key(&it.name) == key(name) || begun.contains(&it.id));
+        let alike = Vec::from_iter(alike);
+        if alike.is_empty() {
             return NOT_IN_IT.to_owned();
         }
-        let listed = lines(&namesakes, |it| {
-            format!("  {}  {}", it.id, some_of(it.members.iter().map(|it| one_line(&it.name))))
+        let listed = lines(&alike, |it| {
+            let members = some_of(it.members.iter().map(|it| one_line(&it.name)));
+            format!("  {}  {}: {members}", it.id, one_line(&it.name))
         });
         format!(
-            "nothing shows that a group of this node's is the roster's. Run this on its founder's \
-             node, or if it is one of these, write that ID in the file's column group_id:\n{listed}"
+            "nothing shows which group is the roster's. If it is one of these, write that ID in the \
+             file's column group_id. If not, run this on a member's node, or for a new group first \
+             rename the one that has its name:\n{listed}"
         )
     }
 }

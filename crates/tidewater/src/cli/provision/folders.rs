@@ -169,7 +169,7 @@ fn found_groups<'a>(
     let found = |(founder, groups): (usize, Vec<(&String, &[usize])>)| {
         with_node(recipe(founder), |node, now| {
             let found = |(name, others): (&String, &[usize])| {
-                let id = node.create_group(now, name)?;
+                let id = node.create_group_for_roster(now, name)?;
                 node.add(
                     now,
                     id,

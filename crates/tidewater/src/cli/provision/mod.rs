@@ -139,9 +139,12 @@ fn make(
         let paths = Vec::from_iter(folders.iter().map(|it| kit.join(&it.name)));
         crate::tiles::install_in_all(map, &Vec::from_iter(paths.iter().map(PathBuf::as_path)))?;
     }
-    args.charter.iter().try_for_each(|it| earlier.hold_for(it, kit))?;
+    let hold =
+        |is_whole| args.charter.iter().try_for_each(|it| earlier.hold_for(it, kit, is_whole));
+    hold(false)?;
     register.save(args.charter.as_deref().unwrap_or(kit))?;
     folders::give_keys(&folders, kit)?;
+    hold(true)?;
     draft.finish()?;
     Ok((people, founded))
 }
