@@ -66,22 +66,16 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
 | wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
-| wrong answer | [A typed position is overridden](bug-a-typed-position-is-overridden.md) |
 | wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
-| wrong answer | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
 | wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
 | wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
-| wrong answer | [Half a position is taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
 | wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
 | wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
 | wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
-| wrong answer | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
 | wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
-| wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
-| wrong answer | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
 | wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
@@ -95,7 +89,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | hang | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
-| hang | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
 | hang | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
 | hang | [Five fault tests fail with changes that are not merged](bug-five-fault-tests-fail-with-changes-that-are-not-merged.md) |
 | hang | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
@@ -118,6 +111,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
 | lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
 | other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | other | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
 
 ## Partly fixed
@@ -284,6 +278,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A backup turned "unable" into "acknowledged"](bug-a-backup-turned-unable-into-acknowledged.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
+| wrong answer | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
 | wrong answer | [A deleted group's markers and files came back](bug-a-deleted-groups-markers-and-files-came-back.md) |
 | wrong answer | [A dozen wrong answers about members and updates](bug-wrong-answers-about-members.md) |
 | wrong answer | [A draft from a backup was shown after what its sender had since written on another disk](bug-a-draft-from-a-backup-was-shown-last.md) |
@@ -332,6 +327,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A wiped sender's new messages did not follow the old ones that it had got back behind a gap](bug-a-sender-did-not-follow-its-own-messages-behind-a-gap.md) |
 | wrong answer | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
 | wrong answer | [A withdrawal or an "unable" expired before its order](bug-a-withdrawal-expired-before-its-order.md) |
+| wrong answer | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
+| wrong answer | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
 | wrong answer | [After a lost disk, a node that was short of room named every member as unheard](bug-a-short-disk-blamed-members-who-had-answered.md) |
 | wrong answer | [After a lost disk, a retry key took another text and refused its own](bug-a-retry-key-was-forgotten-with-the-disk.md) |
 | wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
@@ -366,6 +363,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [Four small untruths in the clients](bug-four-small-untruths-in-the-clients.md) |
 | wrong answer | [Four wrong answers after a device was lost](bug-four-wrong-answers-after-a-loss.md) |
 | wrong answer | [Giving up an expired message kept earlier ones, which were there, out of the inbox](bug-a-later-gap-hid-earlier-messages.md) |
+| wrong answer | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
 | wrong answer | [In an old group, a wiped member marked all messages of someone who had left long ago, and had no name for them](bug-a-wiped-member-marked-an-old-leaver.md) |
 | wrong answer | [No tap cleared an order](bug-an-order-could-not-be-cleared.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
@@ -379,9 +377,12 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The app gave a member's old name in every group that was not open](bug-the-app-kept-an-old-name.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
 | wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
+| wrong answer | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
 | wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
+| wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
 | wrong answer | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
 | wrong answer | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md) |
+| wrong answer | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
 | wrong answer | [The page did not notice a paused node, and what was sent vanished from it](bug-the-page-missed-a-paused-node.md) |
 | wrong answer | [The page failed in silence](bug-page-failed-in-silence.md) |
@@ -469,7 +470,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
 | wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
 | wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
-| other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
 | wrong answer, of the checker | [The verdict called a true word untrue, when its starter was back in the group within the same sync](bug-verdict-misread-a-word-beside-a-return.md) |
 | wrong answer, of the checker | [The verdict calls a group calm in the middle of a split](bug-verdict-calls-a-split-group-calm.md) |
@@ -508,7 +508,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 251 IDs, 91 are fixed, 13 partly fixed and 147 open. A few bugs were found twice, and have two.
+Of these 251 IDs, 98 are fixed, 14 partly fixed and 139 open. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -655,7 +655,7 @@ Of these 251 IDs, 91 are fixed, 13 partly fixed and 147 open. A few bugs were fo
 | C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
 | C4 | open | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
-| C5 | open | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
+| C5 | fixed | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
 | C6 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C7 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
 | C8 | fixed | [An ordinary removal lost an acknowledgement](bug-a-removal-lost-an-acknowledgement.md) |
@@ -692,18 +692,18 @@ Of these 251 IDs, 91 are fixed, 13 partly fixed and 147 open. A few bugs were fo
 | O16 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O17 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O18 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
-| F1 | open | [A typed position is overridden](bug-a-typed-position-is-overridden.md) |
-| F2 | open | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
-| F3 | open | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
-| F4 | open | [Half a position is taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
+| F1 | fixed | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
+| F2 | fixed | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
+| F3 | partly fixed | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
+| F4 | fixed | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
 | F5 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | F6 | open | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
-| F7 | open | [The ATAK feed can freeze](bug-the-atak-feed-can-freeze.md) |
+| F7 | fixed | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
 | F8 | open | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
 | F9 | open | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
 | F10 | open | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
 | F11 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
-| F12 | open | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
+| F12 | fixed | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
 | F13 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
 | F14 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | F15 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
@@ -725,7 +725,7 @@ Of these 251 IDs, 91 are fixed, 13 partly fixed and 147 open. A few bugs were fo
 | A10 | open | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
 | A11 | open | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
 | A12 | open | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
-| A13 | open | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
+| A13 | fixed | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | A14 | open | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | A15 | open | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | A16 | open | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |

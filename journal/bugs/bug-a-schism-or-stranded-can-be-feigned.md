@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A tampered device that knows the group can have a node report either. Ask a member in person before you leave.
+Anyone with the group's ID and a tampered device can have a node report either. Ask a member in person before you leave.
 
 ## Likely cause
 

@@ -12,4 +12,4 @@ Not traced.
 
 ## Test
 
-None.
+`web/tests/known-map-and-log.test.js`.
