@@ -508,7 +508,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 251 IDs, 98 are fixed, 14 partly fixed and 139 open. A few bugs were found twice, and have two.
+Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -674,7 +674,7 @@ Of these 251 IDs, 98 are fixed, 14 partly fixed and 139 open. A few bugs were fo
 | C21 | fixed | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
 | C22 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | C23 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
-| O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| O1 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
 | O4 | fixed | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
@@ -692,10 +692,10 @@ Of these 251 IDs, 98 are fixed, 14 partly fixed and 139 open. A few bugs were fo
 | O16 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O17 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O18 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
-| F1 | fixed | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
+| F1 | partly fixed | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
 | F2 | fixed | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
 | F3 | partly fixed | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
-| F4 | fixed | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
+| F4 | partly fixed | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
 | F5 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | F6 | open | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
 | F7 | fixed | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
@@ -762,7 +762,7 @@ Of these 251 IDs, 98 are fixed, 14 partly fixed and 139 open. A few bugs were fo
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
 | P7 | open | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | P8 | open | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
-| B1 | fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
+| B1 | partly fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B2 | fixed | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | B3 | fixed | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |
 | B4 | fixed | [A box confirmed mail before it had synced it](bug-a-box-confirmed-mail-before-its-sync.md) |
