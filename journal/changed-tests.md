@@ -1156,3 +1156,7 @@ and in `a_file_expires_with_its_message` the added second also comes before two 
 ## A roster's group beside a namesake
 
 `seating::a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name` had `group admit` [found a second group of one name](bugs/bug-admit-went-by-a-groups-name.md#what-the-fix-broke). It now expects a refusal, renames the private group, and goes on as before.
+
+## Two tests of witnesses, put back
+
+`witnesses::a_node_that_kept_its_disk_and_deleted_the_group…` and `one_that_did_not_delete…` are as in 0.2.0 again. An outside reader found that they had been right: [a leaver stays out](bugs/bug-an-outweighed-invitation-stayed-applied.md) until someone who knows of the leave invites them.

@@ -1,6 +1,6 @@
 # A waking node wrote to someone whose removal lay in the box
 
-**Fixed.** N6. Security. Found by an outside test of the core with admins, organisations and mail.
+**Fixed.** N6, M1. Security. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 
@@ -21,3 +21,11 @@ Up to four seconds after each sleep while any of them is out of reach, also one 
 ## Tests
 
 `carriers::a_node_that_wakes_beside_a_box_reads_there_first_though_its_last_visit_had_failed`, and the case `mail/waking_node_skips_the_box`.
+
+## What the fix broke
+
+M1. Late. Found by an outside test of it. The wait began anew at each wake, so with its box out of reach a node sent nothing in wakes under 4 s.
+`Visitor::patience` now gives a carrier that was silent 2 s to answer, and 1 s once a sleep has cut that short. One that answers has the whole 4 s. The case is `mail/short_wakes_send_nothing`.
+
+To let members' answers end the wait would bring N6 back: the member in reach there knows of no removal. To carry the rest of one wait over could leave no time in the wake that is beside the box.
+A box that takes longer for its first answer is missed, and wakes that are all under a second still send nothing.

@@ -1,6 +1,6 @@
 # Two yeses after a split left a group dead
 
-**Fixed.** K86. Put out. Found by a review of the tests that had been changed.
+**Fixed.** K86, M3. Put out. Found by a review of the tests that had been changed.
 
 ## How it showed
 
@@ -21,3 +21,12 @@ One tap for each member. Someone whom one side removed in earnest, during the sp
 ## Tests
 
 `cures::two_sides_that_have_removed_each_other_become_one_group_again`, `cures::a_group_where_nobody_stands_is_offered_only_to_those_whom_the_split_put_out`.
+
+## What the fix broke
+
+Both were found by an outside test of it.
+
+M3. Security. Fixed. Someone who was removed in earnest let everyone in, and so moved to the one-tap list of a member who had applied that removal. `is_asked_singly` heeded another's crossed removal only while the seat was `Removed`.
+It now heeds every removal that no sound join answers, once anyone has tapped with no seat. In other groups a crossed removal by someone else still does not single out its person. The case is `seats/removed_member_revives_group`.
+
+M4. Wrong answer. Open. A tap that names nobody seats only its author, after which `crossed_out` is empty there. Two such taps make two groups of one. No fix has been tried. The case is `seats/plain_let_in_makes_groups_of_one`.

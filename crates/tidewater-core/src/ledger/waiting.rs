@@ -131,17 +131,6 @@ impl Ledger {
             || self.seats.standing().is_empty() && self.waiting(me).iter().any(|it| it.0 == me)
     }
 
-    /// Whether all that keeps a guest out is that they had left an earlier seat, unseen by their inviter.
-    pub(super) fn has_only_left(&self, me: PersonId, guest: PersonId) -> bool {
-        let is_leave = |removal: &Removal| {
-            let update = &self.graph.entries[removal.at].update;
-            update.author == guest && update.cause() == Some(Cause::Ordinary)
-        };
-        self.seats.is_kept_out(guest)
-            && self.seats.unanswered(guest).all(is_leave)
-            && self.seats.unsoundly_answered(me, guest).iter().all(is_leave)
-    }
-
     /// Whether this person has been removed for cause, and has not been let in since.
     pub fn is_distrusted(&self, person: PersonId) -> bool {
         self.seats.unanswered_cause(person) == Some(Cause::Distrust) || self.is_revoked(person)
@@ -161,9 +150,15 @@ impl Ledger {
         me: PersonId,
         seat @ (person, _): (PersonId, u32),
     ) -> bool {
+        // Where all were out, every removal was crossed, also one that was made in earnest.
+        let is_revived = person != me && self.seats.is_revived();
         let is_to_be_heeded = |removal: &Removal| {
             let update = &self.graph.entries[removal.at].update;
-            removal.at == 0 || is_grave(update) || update.author == me || self.is_sound(update)
+            is_revived
+                || removal.at == 0
+                || is_grave(update)
+                || update.author == me
+                || self.is_sound(update)
         };
         let mut last = self.removals_before(seat).peekable();
         seat.1 > 0 && last.peek().is_none()

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use tidewater_core::{GroupId, api::Standing};
+use tidewater_core::{
+    GroupId,
+    api::{Error, Standing},
+};
 use tidewater_drill::{
     NodeIndex,
     scenario::{Between, LinkKeys, NodeFault, NodeSet, Scenario},
@@ -249,6 +252,20 @@ fn a_further_restart_does_not_end_the_wait() {
     come_back_without_the_witness(5, 0, &[NodeFault::Wipe, NodeFault::PowerLoss]);
 }
 
+/// The invitation that brought node 0 back had not seen it leave, so it takes one that has.
+fn invite_again_and_judge(mesh: &mut Script, group: GroupId) {
+    let content = tidewater_core::api::Content { text: SECRET.into(), ..Default::default() };
+    let refusal = crate::refusal(mesh, 0, |node, now| node.send(now, group, content, None));
+    let is_hidden = mesh.group(0, group).is_none();
+    assert_eq!(refusal, if is_hidden { Error::UnknownGroup } else { Error::NotAMember });
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(3, group).contains(0));
+    mesh.run_for(secs(10));
+    mesh.add(3, group, 0);
+    write(mesh, group);
+    judge(mesh, group, WITNESS);
+}
+
 #[test]
 fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_thief() {
     let (mut mesh, group) = settled(4, 4);
@@ -261,9 +278,8 @@ fn a_node_that_kept_its_disk_and_deleted_the_group_still_seals_nothing_for_the_t
     mesh.run_for(secs(60));
     cut_off(&mut mesh, &[WITNESS]);
     mesh.add(3, group, 0);
-    write(&mut mesh, group);
     mesh.run_for(secs(30));
-    judge(&mut mesh, group, WITNESS);
+    invite_again_and_judge(&mut mesh, group);
 }
 
 #[test]
@@ -275,9 +291,8 @@ fn one_that_did_not_delete_the_group_seals_nothing_for_the_thief_either() {
     mesh.run_for(secs(65));
     cut_off(&mut mesh, &[WITNESS]);
     mesh.add(3, group, 0);
-    write(&mut mesh, group);
     mesh.run_for(secs(30));
-    judge(&mut mesh, group, WITNESS);
+    invite_again_and_judge(&mut mesh, group);
 }
 
 #[test]

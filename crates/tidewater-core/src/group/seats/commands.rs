@@ -214,7 +214,7 @@ pub fn unsign_stale_joins(cx: &mut Context, book: &Ledger, reports: &mut Reports
 }
 
 /// Starts the join of a former member, and says what carries it.
-pub fn invite_again(
+fn invite_again(
     cx: &mut Context,
     common: &mut Common,
     reports: &mut Reports,

@@ -7,7 +7,6 @@ use crate::{
     group::{
         commands,
         common::Common,
-        reported,
         reports::{Carrier, Reports},
     },
     identity::Card,
@@ -79,20 +78,9 @@ pub fn follow_guests(cx: &mut Context, common: &mut Common, reports: &mut Report
 }
 
 /// Takes up the invitations whose guests have been held. A tap that only a bystander's removal has made stale
-/// is signed again, since its user would have said the same. So is an invitation that had missed only its guest's
-/// leave. The rest wait for some user's word, and this node's is asked.
+/// is signed again, since its user would have said the same. The rest wait for some user's word, and this
+/// node's is asked.
 pub fn follow_holds(cx: &mut Context, common: &mut Common, reports: &mut Reports) {
-    for (at, guest, _) in reports.held(&common.keys.book) {
-        let is_unwanted = reports.unsigned().iter().any(|it| it.person == guest)
-            || reported::has(&cx.records, guest);
-        if !is_unwanted
-            && common.quota.may_start(cx)
-            && common.keys.book.may_invite_unasked(cx.me, guest)
-        {
-            let carrier = commands::invite_again(cx, common, reports, guest);
-            reports.carry_instead(&mut cx.records, at, carrier);
-        }
-    }
     let mut held = reports.held(&common.keys.book);
     held.retain(|it| !common.asked.guests.contains(&it.1));
     for batch in held.chunk_by(|a, b| a.2 == b.2) {

@@ -77,14 +77,6 @@ impl Book {
         guests.filter(|it| !suspects.contains(it)).collect()
     }
 
-    /// Whether an invitation by `me` that has come to nothing can be made again without undoing anyone's removal
-    /// of its guest, be it one that this node has dropped.
-    pub fn may_invite_unasked(&self, me: PersonId, guest: PersonId) -> bool {
-        self.seats.clears(me)
-            && self.has_only_left(me, guest)
-            && !self.aside.unrepeated.contains_key(&guest)
-    }
-
     /// Whether nothing is sealed until the user has answered about some member.
     pub fn awaits_user(&self) -> bool {
         self.questions().next().is_some()

@@ -159,6 +159,11 @@ impl Seats {
         self.taps.stale.contains(&at)
     }
 
+    /// Whether anyone has tapped with no seat, as they may where nobody stands.
+    pub(in crate::ledger) fn is_revived(&self) -> bool {
+        self.grants.iter().any(|it| it.from.is_none() && self.is_tap(it))
+    }
+
     pub(super) fn is_sound(&self, grant: usize) -> bool {
         self.trust.sound.get(grant).copied().unwrap_or(self.grants[grant].holds)
     }

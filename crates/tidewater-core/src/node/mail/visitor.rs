@@ -3,6 +3,8 @@
 //! One member of a camp is enough, since the rest get all from it. That is the most senior in reach, and
 //! anyone who is nearly alone or whose user has named this carrier. A few more go now and then.
 
+use std::time::Duration;
+
 use super::{
     desk::Desk,
     visit::{Dealings, Visit},
@@ -35,6 +37,10 @@ pub struct Visitor {
     has_slept: bool,
     /// and until when its messages wait for that.
     awaited_until: Option<Instant>,
+    /// What that becomes once the carrier answers.
+    read_by: Instant,
+    /// How many such waits in a row a sleep has cut short.
+    cut_short: u8,
 }
 
 impl Visitor {
@@ -50,6 +56,8 @@ impl Visitor {
             is_insisted_on: false,
             has_slept: false,
             awaited_until: None,
+            read_by: cx.now,
+            cut_short: 0,
         }
     }
 
@@ -58,7 +66,7 @@ impl Visitor {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.visit.as_ref()?.deadline()
+        self.visit.as_ref()?.deadline().into_iter().chain(self.awaited_until).min()
     }
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Carrier {
@@ -101,14 +109,20 @@ impl Visitor {
     }
 
     pub fn on_woken(&mut self) {
+        if !self.has_slept {
+            self.cut_short =
+                self.awaited_until.take().map_or(0, |_| self.cut_short.saturating_add(1));
+        }
         (self.visit, self.has_slept) = (None, true);
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
+        (self.awaited_until, self.cut_short) = (self.awaited_until.and(Some(self.read_by)), 0);
         self.visit.iter_mut().for_each(|it| it.on_answer(now, id, reply));
     }
 
     pub fn poll(&mut self, desk: &mut Desk) {
+        self.awaited_until.take_if(|until| *until <= desk.cx.now);
         if self.visit.is_none() {
             self.visit = self.begin(desk);
         }
@@ -127,6 +141,16 @@ impl Visitor {
             (false, _) => tuning::SELDOM_VISIT_INTERVAL,
         };
         (self.due_at, self.seldom_due_at) = (now + wait, now);
+    }
+
+    /// How long a waking node waits for the first answer. Each miss shortens that, or short wakes would
+    /// send nothing.
+    fn patience(&self) -> Duration {
+        match (self.is_near(), self.cut_short) {
+            (true, 0 | 1) => tuning::WAKING_READ,
+            (true, 2) | (false, 0) => tuning::WAKING_READ / 2,
+            _ => tuning::WAKING_READ / 4,
+        }
     }
 
     /// The visit that is due, if any is.
@@ -154,9 +178,10 @@ impl Visitor {
             self.seldom_due_at = cx.now + tuning::SELDOM_VISIT_INTERVAL;
             self.dealings.read_again();
         }
-        // It may have been carried anywhere in its sleep, so the last visit says nothing.
+        // It may have been carried anywhere in its sleep, so it waits even if the last visit failed.
         let is_awaited = std::mem::take(&mut self.has_slept);
-        self.awaited_until = is_awaited.then(|| cx.now + tuning::WAKING_READ);
+        self.awaited_until = is_awaited.then(|| cx.now + self.patience());
+        self.read_by = cx.now + tuning::WAKING_READ;
         cx.emit(Output::Profile(&self.known.profile));
         Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
     }
