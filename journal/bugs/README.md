@@ -780,3 +780,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | D5 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D6 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D7 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| M1 | partly fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
+| M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| M4 | open | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
