@@ -37,6 +37,16 @@ const FILE: &str = "desk";
 /// The codes that are good at one time: a queue of people, each of whom takes some minutes.
 const MOST_OFFERS: usize = 64;
 
+/// The group that a roster's name stands for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RosterGroup {
+    /// As the roster has it.
+    pub name: String,
+    /// The group.
+    pub id: GroupId,
+}
+
 /// Someone to enrol.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -57,7 +67,7 @@ pub struct Recruit {
     pub shares: Vec<String>,
     /// The IDs of those that the desk has told by whom the roster lists in them.
     #[serde(default)]
-    pub ids: BTreeMap<String, GroupId>,
+    pub ids: Vec<RosterGroup>,
     /// Whether those names are a roster's. They then mean the roster's groups, whatever any is called now.
     #[serde(default)]
     pub is_from_roster: bool,
@@ -160,15 +170,21 @@ impl Recruit {
             |id| known.origins.foundings.iter().any(|it| it.group == id && it.is_for_roster);
         let ids = BTreeMap::from_iter(ids.filter(|(group, id)| is_shared(group) || is_marked(*id)));
         let people = roster.people.iter().filter(|it| it.has_only_phone);
-        Vec::from_iter(people.map(|it| Recruit {
-            name: it.name.clone(),
-            role: it.role.clone(),
-            groups: it.groups.iter().cloned().collect(),
-            founds: it.groups.iter().filter(|it| !in_kits.contains_key(it)).cloned().collect(),
-            shares: it.groups.iter().filter(is_shared).cloned().collect(),
-            ids: it.groups.iter().filter_map(|it| Some((it.clone(), *ids.get(it)?))).collect(),
-            is_from_roster: true,
-            ..Recruit::default()
+        Vec::from_iter(people.map(|it| {
+            Recruit {
+                name: it.name.clone(),
+                role: it.role.clone(),
+                groups: it.groups.iter().cloned().collect(),
+                founds: it.groups.iter().filter(|it| !in_kits.contains_key(it)).cloned().collect(),
+                shares: it.groups.iter().filter(is_shared).cloned().collect(),
+                ids: it
+                    .groups
+                    .iter()
+                    .filter_map(|it| Some(RosterGroup { name: it.clone(), id: *ids.get(it)? }))
+                    .collect(),
+                is_from_roster: true,
+                ..Recruit::default()
+            }
         }))
     }
 }
@@ -374,7 +390,8 @@ fn place(
         let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
         let shared = known.meant(typed, Clue::HasUser).filter(|_| recruit.shares.contains(typed));
         let first_hand = known.meant(typed, Clue::FoundedBy(&[node.id()]));
-        let id = first_hand.or(earlier).or(recruit.ids.get(typed).copied()).or(shared);
+        let told = recruit.ids.iter().find(|it| it.name == *typed).map(|it| it.id);
+        let id = first_hand.or(earlier).or(told).or(shared);
         let is_new = id.is_none() && recruit.founds.contains(typed);
         let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
         let is_meant = |it: &&api::Group| match recruit.is_from_roster {
