@@ -51,6 +51,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
 | | [network budget](network-budget.md) | What stops a jam in which no answer comes? |
+| | [cost of the fixes](cost-of-the-fixes.md) | What have the fixes since 0.2.0 cost in speed? |
 | | [network combined](network-combined.md) | Why are four changes that each gained not all merged? |
 | | [steady tail](steady-tail.md) | What shortens the slowest percent of steady chat? |
 | | [twelve thousand](twelve-thousand.md) | Do 12,000 real processes keep the promises, and the p99? |

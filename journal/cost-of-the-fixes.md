@@ -1,0 +1,41 @@
+# What the fixes since 0.2.0 cost
+
+eaf4b825 and ade9858a ran alternately on an otherwise idle machine of 32 cores, on seeds that nothing was tuned on. These are all the runs.
+ade9858a still had [two changes that were taken back](network-budget.md#how-little-margin-the-tests-have), and lacks the fixes of what its testers found.
+
+    target/release/tidewater-drill scenarios/main.toml --seed SEED --out run
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air, MB | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1109001 | before | 95 | 239 | 1,998 | 216 | 487.7 | 36.3 | 9.9 | 12 |
+| | after | 92 | 221 | 1,752 | 195 | 487.6 | 37.8 | 9.4 | 52 |
+| 1109002 | before | 97 | 242 | 2,238 | 217 | 545.1 | 38.2 | 11.4 | 21 |
+| | after | 106 | 272 | 1,725 | 264 | 546.8 | 39.7 | 11.9 | 95 |
+| 1109003 | before | 90 | 208 | 1,563 | 168 | 445.8 | 35.8 | 9.5 | 8 |
+| | after | 88 | 209 | 2,475 | 167 | 444.8 | 37.4 | 8.9 | 37 |
+
+Every promise held on those 1,000 real processes. The p99 has not changed measurably, and a node takes 1.5 MB more.
+The waits for the host include the simulations below. They were four times as long in each later run, and why is not known.
+
+After each run, 30 fields of 80 to 300 nodes were simulated, from 61090000, 61090100 and 61090200.
+
+| | held | broke `saved` | left readings unshown | median run's p99, s |
+|---|--:|--:|--:|---|
+| before | 80 of 90 | 2 | 1 | 1.6, 1.3, 1.6 |
+| after | 82 of 90 | 1 | 1 | 1.6, 1.1, 1.5 |
+
+61090217 left 8,941 readings unshown before, and 9,001 after: [the collapse](network-budget.md) is not mended.
+
+## Earlier figures
+
+`main.toml` on 1,000 real processes, which share 32 cores and one virtual disk, run alternately with the first design, 35454d65. Each had its own drill, and nothing was tuned on these seeds.
+These are all six runs. Everything was shown, and every promise held. They are of 0a866d3e.
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air × floor | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 937001 | first design | 93 | 284 | 3,273 | 198 | 2.20 | 26.5 | 9.3 | 3 |
+| | 0a866d3e | 93 | **232** | 1,509 | 201 | 1.78 | 36.1 | 11.3 | 38 |
+| 937002 | first design | 98 | 298 | 2,558 | 208 | 2.21 | 27.2 | 10.3 | 2 |
+| | 0a866d3e | 94 | **230** | 2,387 | 208 | 1.74 | 35.7 | 11.1 | 3 |
+| 937003 | first design | 97 | 278 | 3,323 | 203 | 1.94 | 25.5 | 9.6 | 8 |
+| | 0a866d3e | 92 | **217** | 2,773 | 189 | 1.73 | 35.8 | 10.8 | 3 |
