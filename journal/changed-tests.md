@@ -1160,3 +1160,8 @@ and in `a_file_expires_with_its_message` the added second also comes before two 
 ## Two tests of witnesses, put back
 
 `witnesses::a_node_that_kept_its_disk_and_deleted_the_group…` and `one_that_did_not_delete…` are as in 0.2.0 again. An outside reader found that they had been right: [a leaver stays out](bugs/bug-an-outweighed-invitation-stayed-applied.md) until someone who knows of the leave invites them.
+
+## A second reading of the tests of ages and jams
+
+An outside reader found two a little looser. In the test of a bundle's fortnight the last node now runs for all 14 days, so a wrong first age of a bundle that it is given would pass.
+And the expected failure among four places names the two clauses of the ten seconds, where it took any; all others must be mended within 300 s. The rest are as strict.

@@ -118,6 +118,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
@@ -780,6 +781,10 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | D5 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D6 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D7 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| E1 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E3 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E4 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | M1 | partly fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
