@@ -1120,7 +1120,7 @@ It needs a message to come back `ahead` after a wipe. In 2 of 5 runs none did, o
 |---|---|
 | `camps::someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone` | No longer expected to fail |
 | `witnesses::a_node_that_kept_its_disk_and_deleted_the_group…`, `one_that_did_not_delete…` | They asserted [that the guest stays out](bugs/bug-an-outweighed-invitation-stayed-applied.md). They are as in 0.1.0 again: one invitation, and the first message is read |
-| `outsider::a_stranger_who_knows_a_groups_id_gets_no_ledger_key_or_message` | It asserted [that the stranger gets the ledger](bugs/bug-a-stranger-could-fetch-the-ledger.md). It now asserts the opposite, of its past too |
+| `outsider::a_stranger_who_knows_a_groups_id_gets_no_ledger_key_or_message` | It asserted [that the stranger gets the ledger](bugs/bug-a-stranger-could-fetch-the-ledger.md). Since that fix was taken back, an expected failure demands the opposite, of its past too, and a plain test the rest |
 | `removed::a_removed_member_removes_nobody_by_showing_a_reinstatement_from_another_group` | The culprit fetches the other group's ledger under its own key, before it takes the fresh one. What it offers, and the assertions, are the same |
 | The model's `commit` | A new root waited for a parted member's state, which no node does: `cures::a_side_that_has_lost_its_keys_does_not_wait…` shows that. No state reached it until [an inviting side stayed in](bugs/bug-the-cure-for-a-schism-put-out-a-side.md). The properties and limits are the same |
 
@@ -1165,3 +1165,4 @@ and in `a_file_expires_with_its_message` the added second also comes before two 
 
 An outside reader found two a little looser. In the test of a bundle's fortnight the last node now runs for all 14 days, so a wrong first age of a bundle that it is given would pass.
 And the expected failure among four places names the two clauses of the ten seconds, where it took any; all others must be mended within 300 s. The rest are as strict.
+Another found that the plain tests of K37 no longer check that the attack has landed, and that their expected failure does for only one of three sizes.

@@ -7,6 +7,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | security | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
@@ -785,6 +786,11 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | E2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E3 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E4 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| H1 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H2 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H3 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H4 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | M1 | partly fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
