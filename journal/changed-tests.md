@@ -1153,6 +1153,17 @@ In `orders::two_colleagues_share_one_direct_conversation…` the boat named some
 
 An outside reader agreed that the old tests demanded erasure with too few keepers. It found two of the new ones looser: `see_the_last_reader_out` accepts two of three leavers' copies where the rule keeps three,
 and in `a_file_expires_with_its_message` the added second also comes before two checks that needed none. Four tests of `leavers` now demand [D2](bugs/bug-what-the-rule-for-copies-missed.md).
+
+They have been made strict again, with the same limits:
+
+| test | now |
+|---|---|
+| Those four, `leavers::a_deleted_group_is_kept_for_a_removed_reader_too…` and `shifts::leavers_keep_a_file_for_a_removed_reader…` | The erasure is awaited only once the last reader has deleted the group. All but the one of ten minutes first demand all three copies, long after that reader is out |
+| `shift_swarm` | Its judge excused an erasure if a former reader had the thing. Only their deletion does |
+| `a_file_expires_with_its_message` | Only the blob is looked for a second later |
+| The test of a bundle's fortnight | The last node is off for the first 13 days. The blobs must be gone after 1 s, not 5 |
+| The helper of `latest_answers` | A member must be `awaited`, and someone who is out must be `gone` |
+
 ## A roster's group beside a namesake
 
 `seating::a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name` had `group admit` [found a second group of one name](bugs/bug-admit-went-by-a-groups-name.md#what-the-fix-broke). It now expects a refusal, renames the private group, and goes on as before.

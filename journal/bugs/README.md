@@ -776,18 +776,18 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | B10 | fixed | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
 | B11 | open | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | D1 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
-| D2 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D2 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D3 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | D4 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D5 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
-| D6 | open | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| D6 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D7 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
-| E1 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E1 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
-| E3 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
-| E4 | open | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E3 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| E4 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | H1 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| H2 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H2 | fixed | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
 | H3 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H4 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |

@@ -11,7 +11,9 @@ pub enum Stake {
     Keeps,
     /// They have a seat, or are out and still owed it, or it was handed over to them.
     MayRead,
-    /// They are revoked. Or they are out, and have it or have deleted the group.
+    /// They are out, and have it. They may read it again after a lost disk, and may be about to delete it.
+    Holds,
+    /// They are revoked, or are out and have deleted the group.
     Settled,
 }
 
@@ -25,14 +27,14 @@ pub struct Permit(());
 /// - or nobody may read it any more;
 /// - or three other devices keep it.
 ///
-/// What was only ever between two was never saved, and is left to the other once they keep it.
+/// What was only ever between two was never saved, and is left to the other once they have it.
 pub fn may_go(is_expired: bool, others: impl IntoIterator<Item = Stake>) -> Option<Permit> {
     let others = Vec::from_iter(others);
     let count = |stake| others.iter().filter(|&&it| it == stake).count();
     (is_expired
         || count(Stake::Settled) == others.len()
         || count(Stake::Keeps) >= tuning::KEEPERS
-        || others == [Stake::Keeps])
+        || matches!(others[..], [Stake::Keeps | Stake::Holds]))
     .then_some(Permit(()))
 }
 
@@ -52,5 +54,6 @@ mod tests {
         assert!(goes(&[Keeps, MayRead, Keeps, Keeps]) && may_go(true, [MayRead]).is_some());
         assert!(!goes(&[MayRead]) && !goes(&[Settled, MayRead]));
         assert!(!goes(&[Keeps, Settled]) && !goes(&[Keeps, Keeps]));
+        assert!(goes(&[Holds]) && !goes(&[Holds, Settled]) && !goes(&[Holds, Keeps, Keeps]));
     }
 }

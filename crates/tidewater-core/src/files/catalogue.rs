@@ -89,6 +89,7 @@ impl Entry {
         }
         if self.messages.is_empty() {
             records.erase_all(&self.key());
+            records.erase_all(&deleted_key(&self.label));
             records.erase_all(&group_key(self.label.id()));
         } else if !gone.is_empty() {
             self.save(records);
@@ -137,6 +138,11 @@ pub fn named_by(records: &Records, group: GroupId, message: MessageId) -> Option
 /// Where it is noted that a reader has the file of this node's message. It is erased with the message's own row.
 pub fn holder_key(group: GroupId, message: MessageId, reader: PersonId) -> Key {
     message_key(group, message).and("at").and(reader.0)
+}
+
+/// Where it is noted that the user has deleted a file with its group.
+pub fn deleted_key(label: &Label) -> Key {
+    Key::of(Table::DeletedFile, label.group).and(label.id().0)
 }
 
 /// The label of a file of any group.

@@ -59,8 +59,10 @@ pub enum Holding {
     Refused,
     /// "I know of no such file for you."
     Unknown,
-    /// "I am out, and have it or have deleted the group. I know of no handover of it that you can't read."
+    /// "I am out, and have deleted the group. I know of no handover of it that you can't read."
     Done,
+    /// "I am out, and have filed it. I may still want to read it."
+    Held,
 }
 
 impl FileTalk {

@@ -4,7 +4,7 @@
 //! believed until a piece fails its check. Nothing is cut off then, since a read may fail only once:
 //! the piece is fetched again, and those after it are checked in turn.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry::Vacant};
+use std::collections::{BTreeMap, btree_map::Entry::Vacant};
 
 use super::{Label, Piece, catalogue};
 use crate::{
@@ -27,8 +27,6 @@ pub struct Vault {
     opened_at: Instant,
     /// What the blobs take, or will when they are whole: by sender, and under none for all.
     taken: BTreeMap<Option<PersonId>, u64>,
-    /// The groups that the user has deleted. What stays of those is in no sender's share, since nobody can free it.
-    deleted: BTreeSet<GroupId>,
     /// The last file for which there was no room.
     refused: Option<Label>,
     /// The same of those that the user has asked for, or tried to send.
@@ -50,6 +48,8 @@ struct Blob {
     offered_at: Option<Instant>,
     /// Whether this node may be one of the first three holders.
     is_keeper: bool,
+    /// Whether the user has deleted it with its group. It is then in no sender's share, since nobody can free it.
+    is_deleted: bool,
 }
 
 impl Blob {
@@ -88,13 +88,14 @@ impl Vault {
             strays,
             opened_at: now,
             taken,
-            deleted: BTreeSet::new(),
             refused,
             awaited: None,
             tidy_at,
             given,
         };
         labels.iter().for_each(|label| vault.adopt(now, label));
+        let deleted = labels.iter().filter(|it| records.has(&catalogue::deleted_key(it)));
+        deleted.for_each(|it| vault.leave_share(it.id()));
         vault
     }
 
@@ -214,11 +215,17 @@ impl Vault {
     fn remove(&mut self, id: FileId) {
         self.store.iter_mut().for_each(|it| it.remove(id));
         self.strays.remove(&id);
+        self.leave_share(id);
         if let Some(Blob { label, .. }) = self.blobs.remove(&id) {
-            for payer in [None, Some(label.sender)] {
-                self.taken.entry(payer).and_modify(|it| *it -= price(&label));
-            }
+            self.taken.entry(None).and_modify(|it| *it -= price(&label));
             self.taken.retain(|_, bytes| *bytes > 0);
+        }
+    }
+
+    fn leave_share(&mut self, id: FileId) {
+        if let Some(blob) = self.blobs.get_mut(&id).filter(|it| !it.is_deleted) {
+            blob.is_deleted = true;
+            self.taken.entry(Some(blob.label.sender)).and_modify(|it| *it -= price(&blob.label));
         }
     }
 
@@ -252,10 +259,19 @@ impl Vault {
 
     fn enter(&mut self, now: Instant, &label: &Label, bytes: usize) {
         if let Vacant(entry) = self.blobs.entry(label.id()) {
-            let (checked, is_damaged, flushed, offered_at) = Default::default();
+            let (checked, is_damaged, flushed, offered_at, is_deleted) = Default::default();
             let (used_at, is_keeper) = (now, !is_small(&label));
-            let blob =
-                Blob { label, bytes, checked, is_damaged, flushed, used_at, offered_at, is_keeper };
+            let blob = Blob {
+                label,
+                bytes,
+                checked,
+                is_damaged,
+                flushed,
+                used_at,
+                offered_at,
+                is_keeper,
+                is_deleted,
+            };
             entry.insert(blob);
             for payer in [None, Some(label.sender)] {
                 *self.taken.entry(payer).or_default() += price(&label);
@@ -271,9 +287,13 @@ impl Vault {
         self.cap_bytes = bytes;
     }
 
-    pub fn set_deleted(&mut self, group: GroupId, is_deleted: bool) {
-        self.deleted.remove(&group);
-        self.deleted.extend(is_deleted.then_some(group));
+    /// The user has deleted a group. Its files stay hidden, whatever invitation may follow.
+    pub fn on_deleted(&mut self, records: &mut Records, group: GroupId) {
+        let blobs = self.blobs.values().filter(|it| it.label.group == group && !it.is_deleted);
+        for label in Vec::from_iter(blobs.map(|it| it.label)) {
+            records.put(&catalogue::deleted_key(&label), &());
+            self.leave_share(label.id());
+        }
     }
 
     /// What files take, and what they may.
@@ -386,12 +406,7 @@ impl Vault {
 
     fn taken_by(&self, payer: Option<PersonId>) -> u64 {
         let strays: usize = if payer.is_none() { self.strays.values().sum() } else { 0 };
-        let labels =
-            self.deleted.first().into_iter().flat_map(|_| self.blobs.values()).map(|it| &it.label);
-        let deleted =
-            labels.filter(|it| payer == Some(it.sender) && self.deleted.contains(&it.group));
         self.taken.get(&payer).copied().unwrap_or_default() + strays as u64
-            - deleted.map(price).sum::<u64>()
     }
 }
 

@@ -4,14 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{common::Common, post, pushes::Pushes};
 use crate::{
-    api::{Content, Error, Extension, OrderAnswer},
+    api::{Content, DeliveryState, Error, Extension, OrderAnswer},
     context::Context,
     ids::{MessageId, PersonId},
     ledger::update::Cause,
     messages::{
         answers::{Row, Word, is_later},
         debts::{Debt, Life, Words},
-        roll_call,
+        pending::Written,
+        roll_call, unsent,
     },
     records::Key,
     seam::{Output, Reach, View},
@@ -59,20 +60,103 @@ pub fn acknowledge(cx: &mut Context, common: &mut Common, order: MessageId) -> R
         common.mail.roll_calls.debts.on_unsaid(&mut cx.records, sender, order);
     }
     let word = date(cx, common, true);
+    drop_pending(cx, common, |it| it.order == order);
     give(cx, common, (order, word), Told::Nothing);
     Ok(())
 }
 
-/// The user has written a message that answers an order. That counts at once, whatever becomes of the message.
-pub fn on_written(cx: &mut Context, common: &mut Common, order: MessageId, word: Word) {
-    if let Some(sender) = give(cx, common, (order, word), Told::TheSame) {
+/// The user has written a message that answers an order. An acknowledgement counts at once, like a tap,
+/// unless it `may_be_retry`. The rest are [pending](crate::messages::pending).
+pub fn on_written(
+    cx: &mut Context,
+    common: &mut Common,
+    (message, may_be_retry): (MessageId, bool),
+    (order, word): (MessageId, Word),
+) {
+    let written = Written { message, order, word, life: life(cx), has_counted: false };
+    common.mail.roll_calls.pending.change(&mut cx.records, |all| all.push(written));
+    if word.can && !may_be_retry {
+        count(cx, common, written);
+    }
+}
+
+/// Acts on what has become of the pending answers' messages.
+pub fn follow_pending(cx: &mut Context, common: &mut Common) {
+    for it in common.mail.roll_calls.pending.all() {
+        let state = common.mail.outbox.delivery(&cx.records, it.message).map(|it| it.state);
+        let has_returned = common.mail.roll_calls.epoch_of(&cx.records, it.message).is_some();
+        let is_offered = unsent::find(&cx.records, common.id, unsent::tag(it.message)).is_some();
+        match state {
+            Some(DeliveryState::Waiting(_)) => {}
+            Some(DeliveryState::Unsent) if is_offered => on_unsent(cx, common, it),
+            Some(DeliveryState::Sent | DeliveryState::Saved) if !has_returned => {
+                count(cx, common, it)
+            }
+            _ => drop_pending(cx, common, |other| other.message == it.message),
+        }
+    }
+}
+
+/// The user has discarded an unsent message. If that has undone an acknowledgement, this holds again.
+pub fn on_discarded(cx: &mut Context, common: &mut Common, message: MessageId) {
+    let mut all = common.mail.roll_calls.pending.all().into_iter();
+    if let Some(it) = all.find(|it| it.message == message && it.has_counted)
+        && own_word(cx, common, it.order) == Some(it.word)
+    {
+        let word = date(cx, common, true);
+        give(cx, common, (it.order, word), Told::Nothing);
+    }
+}
+
+/// Its user may never come back to it, and the order's sender must not go on counting on them.
+fn on_unsent(cx: &mut Context, common: &mut Common, it: Written) {
+    let last = own_word(cx, common, it.order);
+    if last.is_some_and(|last| last.can) && !it.word.can && !it.has_counted {
+        let word = if it.life == life(cx) { it.word.after(last) } else { it.word };
+        count(cx, common, it);
+        let counted = Written { word, has_counted: true, ..it };
+        common.mail.roll_calls.pending.change(&mut cx.records, |all| all.insert(0, counted));
+    }
+}
+
+/// Has a pending answer count, in the place of all that were written before it. One that was found on an old disk
+/// goes by its own clocks, since its user may have taken it back.
+fn count(cx: &mut Context, common: &mut Common, it: Written) {
+    let Written { order, word, .. } = it;
+    let mut is_past = false;
+    drop_pending(cx, common, |other| {
+        let goes = !is_past && other.order == order;
+        is_past |= other.message == it.message;
+        goes
+    });
+    let sender = if it.life == life(cx) {
+        give(cx, common, (order, word), Told::TheSame)
+    } else {
+        Row { group: common.id, order, by: cx.me }.take(&mut cx.records, word, false);
+        owe(cx, common, order)
+    };
+    if let Some(sender) = sender {
         common.mail.roll_calls.debts.on_said(&mut cx.records, sender, order);
     }
 }
 
+fn drop_pending(cx: &mut Context, common: &mut Common, mut goes: impl FnMut(&Written) -> bool) {
+    common.mail.roll_calls.pending.change(&mut cx.records, |all| all.retain(|it| !goes(it)));
+}
+
+/// Whether an order's sender may be told this word. Not while the user has written the opposite.
+fn may_say(common: &Common, order: MessageId, word: Word) -> bool {
+    common.mail.roll_calls.pending.answer_to(order).is_none_or(|can| can == word.can)
+}
+
 /// The disk has turned out to be old, and the user's last answer to this order was given since it was put back.
 pub fn on_given_since_loss(cx: &mut Context, common: &mut Common, order: MessageId) {
-    if let Some(tap) = cx.records.get::<Tap>(&tap_key(common, order)) {
+    if common.mail.roll_calls.pending.answer_to(order).is_some() {
+        let life = life(cx);
+        common.mail.roll_calls.pending.change(&mut cx.records, |all| {
+            all.iter_mut().rfind(|it| it.order == order).into_iter().for_each(|it| it.life = life);
+        });
+    } else if let Some(tap) = cx.records.get::<Tap>(&tap_key(common, order)) {
         cx.records.put(&tap_key(common, order), &Tap { life: life(cx), ..tap });
         owe(cx, common, order);
     }
@@ -101,6 +185,7 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
                 insist(cx, common, order, can);
             }
             let word = row_between(cx, common, partner, order).and_then(|it| it.word(&cx.records));
+            let word = word.filter(|&it| may_say(common, order, it));
             words.words.extend(word.map(|it| (order, Some(it))));
         }
         // Gossip needs no way to a partner, so nothing else may look for one.
@@ -133,7 +218,8 @@ pub fn on_words(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: W
             debts.share(&mut cx.records, peer, order);
         }
         let later = row.word(&cx.records).filter(|&it| word.is_none_or(|word| is_later(it, word)));
-        reply.words.extend(later.or(word).map(|it| (order, Some(it))));
+        let said = later.filter(|&it| may_say(common, order, it)).or(word);
+        reply.words.extend(said.map(|it| (order, Some(it))));
         if gainsaid_tap(cx, common, order).is_some() {
             // A reply finds it owed, and to have it due again at once would begin a rally.
             (!theirs.is_reply).then(|| owe(cx, common, order));
@@ -163,6 +249,9 @@ pub fn is_believed(cx: &Context, common: &Common, person: PersonId) -> bool {
 /// Makes a message of each acknowledgement that this sender has yet to note, once.
 pub fn acknowledge_by_message(cx: &mut Context, common: &mut Common, sender: PersonId) {
     for of in common.mail.roll_calls.debts.unsaid(&cx.records, sender) {
+        if common.mail.roll_calls.pending.answer_to(of).is_some() {
+            continue;
+        }
         let answer = Extension::Answer(OrderAnswer { of, can: true }).part();
         if own_word(cx, common, of).is_none_or(|it| !it.can)
             || post::accept(cx, common, (Content::default(), vec![answer]), None).is_ok()
@@ -222,7 +311,8 @@ fn owe(cx: &mut Context, common: &mut Common, order: MessageId) -> Option<Person
 fn gainsaid_tap(cx: &Context, common: &Common, order: MessageId) -> Option<bool> {
     let (life, tap) = (life(cx)?, cx.records.get::<Tap>(&tap_key(common, order))?);
     let is_gainsaid = tap.told == Told::TheOpposite || own_word(cx, common, order)?.can != tap.can;
-    (tap.life == Some(life) && is_gainsaid).then_some(tap.can)
+    let is_last = common.mail.roll_calls.pending.answer_to(order).is_none();
+    (tap.life == Some(life) && is_gainsaid && is_last).then_some(tap.can)
 }
 
 /// Gives that answer again. The order's sender gets it even if the group can't be written to.

@@ -34,7 +34,9 @@ impl Node {
 
     /// The user's latest answer to an order: true for an acknowledgement, and false for "unable".
     pub fn own_answer(&self, group: GroupId, order: MessageId) -> Option<bool> {
-        answers::Row { group, order, by: self.cx.me }.word(&self.cx.records).map(|it| it.can)
+        let pending = self.groups.get(group).ok().and_then(|it| it.pending_answer(order));
+        let row = answers::Row { group, order, by: self.cx.me };
+        pending.or_else(|| row.word(&self.cx.records).map(|it| it.can))
     }
 
     /// What its sender has made of a message since, if anything. A correction counts once it is sealed.

@@ -52,6 +52,7 @@ impl Node {
             return Err(Error::NotUnsent);
         }
         unsent::discard(&mut self.cx.records, group, unsent::tag(id));
+        self.groups.with(&mut self.cx, group, |it, cx| it.on_discarded(cx, id));
         Ok(())
     }
 

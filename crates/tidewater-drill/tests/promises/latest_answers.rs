@@ -50,12 +50,14 @@ impl Order {
         mesh.heal();
         mesh.run_for(secs(60));
         let roll = mesh.command(0, |node, now| node.roll_call(now, group, id));
-        let lists = [
-            (roll.acknowledged, Some(true)),
-            (roll.unable, Some(false)),
-            ([roll.awaited, roll.gone].concat(), None),
-        ];
+        let lists =
+            [(roll.acknowledged, Some(true)), (roll.unable, Some(false)), (roll.awaited, None)];
+        let members = mesh.roster(0, group);
         [1, 2, 3].map(|node| {
+            if !members.contains(node) {
+                assert!(!lists[2].0.contains(&mesh.person(node)), "someone who is out is awaited");
+                (!roll.gone.contains(&mesh.person(node))).then_some(())?;
+            }
             lists.iter().find(|it| it.0.contains(&mesh.person(node))).expect("it is listed").1
         })
     }
@@ -188,6 +190,55 @@ fn an_answer_after_a_restore_beats_one_whose_holders_were_passed_over_whatever_t
         it.answer(1, can);
         it.mesh.restart(1, NodeFault::Kill);
         assert_eq!(it.outcome()[0], Some(can), "with a clock that is off by {clock_s}");
+    }
+}
+
+#[test]
+fn a_retry_of_an_old_unable_after_a_lost_disk_undoes_no_later_acknowledgement() {
+    for is_image in [false, true] {
+        let mut it = Order::new();
+        let order = (it.group, it.id);
+        let decline = |mesh: &mut Script| {
+            mesh.command(1, |node, now| node.decline_order(now, order, "no fuel".into(), Some("1")))
+        };
+        it.mesh.inflict(1, NodeFault::Backup);
+        let first = decline(&mut it.mesh);
+        it.mesh.run_for(secs(3));
+        it.answer(1, true);
+        if is_image {
+            it.mesh.restore_image(1);
+            it.mesh.inflict(1, NodeFault::Start);
+        } else {
+            it.mesh.restart(1, NodeFault::Restore);
+        }
+        assert_eq!(decline(&mut it.mesh), first);
+        assert_eq!(it.outcome()[0], Some(true));
+        assert_eq!(it.mesh.node(1).unwrap().0.own_answer(it.group, it.id), Some(true));
+    }
+}
+
+#[test]
+fn an_unsent_unable_leaves_no_acknowledgement_standing_and_counts_for_nothing_once_discarded() {
+    for (before, is_discarded) in
+        [Some(true), None].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut it = Order::new();
+        let group = it.group;
+        before.inspect(|&can| it.answer(1, can));
+        it.cut_off(1);
+        it.mesh.restart(1, NodeFault::Kill);
+        it.answer(1, false);
+        it.mesh.remove(0, group, 1);
+        assert_eq!(it.outcome()[0], before.map(|_| false));
+        it.mesh.add(0, group, 1);
+        it.mesh.converge(group, 0..4);
+        it.mesh.command(1, |node, now| match node.unsent(group)?[0].id {
+            id if is_discarded => node.discard(now, group, id),
+            id => node.send_anew(now, group, id).map(drop),
+        });
+        let last = if is_discarded { before } else { Some(false) };
+        assert_eq!(it.outcome()[0], last);
+        assert_eq!(it.mesh.node(1).unwrap().0.own_answer(group, it.id), last);
     }
 }
 

@@ -159,11 +159,13 @@ fn leave_and_delete(mesh: &mut Script, node: NodeIndex, group: GroupId) {
     mesh.command(node, |node, now| node.delete(now, group));
 }
 
-/// Node 3 has the message, and the leavers keep theirs for as long as it has its seat.
+/// Node 3 has the message, and the leavers keep theirs until it has deleted the group too.
 fn see_the_last_reader_out(mesh: &mut Script, group: GroupId) {
     mesh.run_for(secs(700));
-    assert!((0..3).filter(|&node| held(mesh, node, group) > 0).count() >= 2);
     mesh.remove(3, group, 3);
+    mesh.run_for(secs(700));
+    assert!((0..3).all(|node| held(mesh, node, group) > 0), "a copy has been erased");
+    mesh.command(3, |node, now| node.delete(now, group));
 }
 
 fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
@@ -171,7 +173,7 @@ fn is_erased(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
 }
 
 #[test]
-fn a_deleted_group_is_kept_for_a_removed_reader_too_and_erased_once_all_have_their_messages() {
+fn a_deleted_group_is_kept_for_a_removed_reader_too_and_erased_once_that_has_deleted_it() {
     let (mut mesh, group) = settled(5, 4);
     mesh.inflict(3, NodeFault::Kill);
     save(&mut mesh, 0, group, "handover notes");
@@ -188,7 +190,9 @@ fn a_deleted_group_is_kept_for_a_removed_reader_too_and_erased_once_all_have_the
     mesh.inflict(3, NodeFault::Start);
     mesh.run_for(secs(1200));
     assert_eq!(mesh.inbox(3, group), ["handover notes"]);
-    assert!((0..3).all(|node| is_erased(&mesh, node, group)));
+    assert!((0..3).all(|node| held(&mesh, node, group) == 1), "a copy has been erased");
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(60), |mesh| (0..4).all(|node| is_erased(mesh, node, group)));
 }
 
 /// Each of the stranger's groups has a message for a member who never comes.
@@ -426,7 +430,7 @@ fn a_deleted_group_is_erased_ten_minutes_after_its_holders_were_started_again() 
     mesh.run_for(secs(5));
     mesh.inflict(3, NodeFault::Start);
     let waited = mesh.wait_for(secs(630), |mesh| has(mesh, 3, group, "handover notes"));
-    mesh.remove(3, group, 3);
+    leave_and_delete(&mut mesh, 3, group);
     let is_erased = |mesh: &Script| (0..3).all(|it| mesh.events(it, group) == [Happening::Deleted]);
     mesh.wait_for(secs(630) - waited, is_erased);
 }

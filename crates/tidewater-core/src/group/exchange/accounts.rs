@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, seq::IteratorRandom};
 
+use super::deletions;
 use crate::{
     context::Context,
     copies::{self, Permit, Stake},
@@ -45,6 +46,15 @@ pub fn recall(cx: &mut Context, common: &mut Common) {
 
 /// Asks the rule about every shelf.
 pub fn permit(cx: &Context, common: &Common) -> Option<Permit> {
+    permit_if(cx, common, |it| deletions::has_deleted(cx, common, it))
+}
+
+/// The same, given which of those who are out and hold the same as this node have deleted the group.
+pub fn permit_if(
+    cx: &Context,
+    common: &Common,
+    mut has_deleted: impl FnMut(PersonId) -> bool,
+) -> Option<Permit> {
     let Common { id, keys, mail, mesh, sync, .. } = common;
     let (records, keyring) = (&cx.records, &keys.keyring);
     // A holder may have left too, and be relying on this node.
@@ -56,11 +66,13 @@ pub fn permit(cx: &Context, common: &Common) -> Option<Permit> {
     };
     let is_aside =
         |it: PersonId| keys.book.profile(it).is_none() && records.has(&all_aside(*id).and(it.0));
-    let stake = |it| match common.seats(it) {
+    let mut stake = |it| match common.seats(it) {
         _ if common.is_revoked(cx, it) => Stake::Settled,
         true if is_keeper(it) => Stake::Keeps,
-        false if !is_aside(it) && is_settled(cx, common, it) => Stake::Settled,
-        _ => Stake::MayRead,
+        true => Stake::MayRead,
+        false if is_aside(it) || !is_settled(cx, common, it) => Stake::MayRead,
+        false if has_deleted(it) => Stake::Settled,
+        false => Stake::Holds,
     };
     let mut stakes = BTreeMap::new();
     let shelves = mail.archive.shelves_for((records, keyring), cx.me, None);

@@ -191,6 +191,7 @@ impl Hellos {
             common.emit(cx, GroupOutput::Greet(peer, hello));
         } else if seat.is_some() && common.is_dismissed {
             accounts::on_erased(cx, common, peer);
+            super::deletions::on_word(cx, common, peer, (generation, false));
         }
         self.hearing.on_erased(cx.now, common, peer, echo);
     }

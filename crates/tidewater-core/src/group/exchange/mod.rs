@@ -10,6 +10,7 @@
 //! | [`accounts`] | Who may still be owed messages that this node holds. |
 
 pub(super) mod accounts;
+pub mod deletions;
 pub(super) mod fetch;
 pub(super) mod hellos;
 pub(super) mod pushes;

@@ -75,6 +75,7 @@ enum Standing {
     Unasked,
     Silent,
     Unable,
+    Held,
     Done,
 }
 
@@ -241,14 +242,19 @@ impl Canvass {
     ) -> Option<()> {
         let is_filed = |it| self.standing(cx, it) == Standing::Filed;
         // Until their messages are the same, they may have a handover that this node lacks.
-        let is_done =
-            |it| self.standing(cx, it) == Standing::Done && accounts::is_settled(cx, common, it);
-        if let Some(permit) = claims.permit(cx, common, is_filed, is_done) {
+        let is_level = |it| accounts::is_settled(cx, common, it);
+        let said = |it| match self.standing(cx, it) {
+            Standing::Done if is_level(it) => Stake::Settled,
+            Standing::Held if is_level(it) => Stake::Holds,
+            _ => Stake::MayRead,
+        };
+        if let Some(permit) = claims.permit(cx, common, is_filed, said) {
             cx.vault.erase(entry.label.id(), permit);
             self.has_released = true;
             return None;
         }
-        claims.permit(cx, common, is_filed, |it| accounts::is_settled(cx, common, it))?;
+        let at_best = |it| if is_level(it) { Stake::Settled } else { Stake::MayRead };
+        claims.permit(cx, common, is_filed, at_best)?;
         let mut formers = claims.people(cx, common).1;
         formers.retain(|&it| self.standing(cx, it) != Standing::Done);
         formers.truncate(tuning::SOURCES_TRIED);
@@ -316,6 +322,7 @@ impl Canvass {
         let is_down = cx.view().reach(peer) == Reach::Down && silence >= tuning::FILE_REPEAT / 4;
         match question.word.map(|(word, _)| word) {
             _ if question.is_filed(cx.now) => Standing::Filed,
+            Some(Holding::Held) => Standing::Held,
             Some(Holding::Done) => Standing::Done,
             Some(Holding::Refused) => Standing::Unable,
             _ if is_down || silence >= tuning::FILE_PATIENCE => Standing::Silent,
@@ -343,7 +350,7 @@ impl Question {
         let pieces = |word| match word {
             Holding::Filed => u32::MAX,
             Holding::Fetching(pieces) => u32::from(pieces),
-            Holding::Refused | Holding::Unknown | Holding::Done => 0,
+            Holding::Refused | Holding::Unknown | Holding::Done | Holding::Held => 0,
         };
         let last = self.word.replace((word, self.drawn_at));
         let has_gained = pieces(word) > last.map_or(0, |it| pieces(it.0));

@@ -42,23 +42,23 @@ impl Claims {
         all.partition(|&it| common.seats(it))
     }
 
-    /// Asks the rule, given who has filed it and who needs it no more.
+    /// Asks the rule, given who has filed it, and the stakes of those who are out.
     pub fn permit(
         &self,
         cx: &Context,
         common: &Common,
         is_filed: impl Fn(PersonId) -> bool,
-        is_done: impl Fn(PersonId) -> bool,
+        of_former: impl Fn(PersonId) -> Stake,
     ) -> Option<Permit> {
-        let is_settled = |it| common.is_revoked(cx, it) || !common.seats(it) && is_done(it);
-        let owed =
-            Vec::from_iter(self.all.iter().filter(|&&it| !common.seats(it) && !is_settled(it)));
+        let mut owed = self.people(cx, common).1;
+        owed.retain(|&it| of_former(it) != Stake::Settled);
         // Whoever has it by a handover knows nothing of those who had left before that.
-        let serves_all = |it: &&Handed| owed.iter().all(|&&person| it.roster.lists(person));
+        let serves_all = |it: &&Handed| owed.iter().all(|&person| it.roster.lists(person));
         let reliefs =
             BTreeSet::from_iter(self.handed.iter().filter(serves_all).flat_map(|it| &it.to));
         let stake = |&it: &PersonId| match it {
-            _ if is_settled(it) => Stake::Settled,
+            _ if common.is_revoked(cx, it) => Stake::Settled,
+            _ if !common.seats(it) => of_former(it),
             _ if is_filed(it) && (self.own.contains(&it) || reliefs.contains(&it)) => Stake::Keeps,
             _ => Stake::MayRead,
         };

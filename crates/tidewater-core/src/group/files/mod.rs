@@ -222,18 +222,20 @@ impl Files {
     }
 }
 
-/// The file of a message, or of the one that it corrects.
-fn named_by(cx: &Context, group: GroupId, message: MessageId) -> Result<(Entry, File), Error> {
-    let of_original = || {
-        let found = catalogue::named_by(
-            &cx.records,
-            group,
-            versions::original(&cx.records, group, message)?,
-        )?;
-        versions::is_correction_by(&cx.records, group, found.0.label.sender, message)
-            .then_some(found)
+/// The message that has the file which this one shows: itself, or the one that it corrects.
+fn bearer(cx: &Context, group: GroupId, message: MessageId) -> MessageId {
+    let sender = |it| Entry::of_message(&cx.records, group, it).map(|it| it.label.sender);
+    let is_corrected = |&original: &MessageId| {
+        sender(message).is_none()
+            && sender(original)
+                .is_some_and(|it| versions::is_correction_by(&cx.records, group, it, message))
     };
-    let found = catalogue::named_by(&cx.records, group, message).or_else(of_original);
+    versions::original(&cx.records, group, message).filter(is_corrected).unwrap_or(message)
+}
+
+/// That file.
+fn named_by(cx: &Context, group: GroupId, message: MessageId) -> Result<(Entry, File), Error> {
+    let found = catalogue::named_by(&cx.records, group, bearer(cx, group, message));
     let (entry, file) = found.ok_or(Error::UnknownFile)?;
     debug_assert_eq!(Label::of(group, entry.label.sender, &file), entry.label);
     Ok((entry, file))

@@ -1,6 +1,6 @@
 //! Which readers have the file of one of this node's messages. It has reached nobody else.
 
-use super::{ranks, serving::say};
+use super::{bearer, ranks, serving::say};
 use crate::{
     api::RollCall,
     context::Context,
@@ -14,7 +14,7 @@ use crate::{
 
 /// Moves those who are not known to have a message's file among the missing.
 pub fn narrow(cx: &Context, common: &Common, message: MessageId, mut call: RollCall) -> RollCall {
-    let (records, mail) = (&cx.records, &common.mail);
+    let (records, mail, message) = (&cx.records, &common.mail, bearer(cx, common.id, message));
     let Some(entry) = Entry::of_message(records, common.id, message) else { return call };
     let holders = mail.outbox.delivery(records, message).map(|it| it.holders).unwrap_or_default();
     (call.reached, call.without_file) = call.reached.iter().partition(|&&it| {
@@ -29,7 +29,7 @@ pub fn narrow(cx: &Context, common: &Common, message: MessageId, mut call: RollC
 
 /// Asks a reader, if the message has a file.
 pub fn ask(cx: &mut Context, common: &Common, message: MessageId, reader: PersonId) {
-    if let Some(id) = catalogue::file_of(&cx.records, common.id, message) {
+    if let Some(id) = catalogue::file_of(&cx.records, common.id, bearer(cx, common.id, message)) {
         say(cx, reader, common.id, id, FileTalk::IsItThere);
     }
 }

@@ -165,7 +165,7 @@ impl Debts {
                     promised.push(id);
                     Holding::Filed
                 } else if Entry::load(&cx.records, common.id, id).is_some_and(is_done) {
-                    Holding::Done
+                    if common.is_dismissed { Holding::Done } else { Holding::Held }
                 } else {
                     Holding::Fetching(label.pieces())
                 };

@@ -113,6 +113,15 @@ impl Group {
         for sender in Vec::from_iter(self.common.mail.roll_calls.debts.creditors()) {
             super::orders::acknowledge_by_message(cx, &mut self.common, sender);
         }
+        // Each time to keep that a draft was written with may take a commit.
+        while self.common.mail.outbox.is_waiting() {
+            let next = self.common.mail.outbox.next_id();
+            self.common.keys.hurry();
+            self.settle(cx);
+            if self.common.mail.outbox.next_id() == next {
+                break;
+            }
+        }
     }
 
     /// What to write then. It is for all members, since a node may not have noticed who is cut off.

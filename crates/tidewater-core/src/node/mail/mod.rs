@@ -118,6 +118,7 @@ impl Node {
         } else if let Some(mut carrier) = post.carrier.take_if(|_| !is_carrying) {
             carrier.bag.drop_older(&mut cx.records, 0);
             cx.records.delete(&carrying_key());
+            cx.records.sync_soon();
         }
         Ok(())
     }

@@ -164,13 +164,14 @@ fn a_file_expires_with_its_message() {
     assert!(fleeting.is_at(&mesh, 0..4));
     mesh.restart(3, NodeFault::Kill);
     mesh.wait_for(secs(300), |mesh| (0..4).all(|node| crate::held(mesh, node, group) == 1));
+    for node in 0..4 {
+        assert_eq!(forensics::file_labels(mesh.disk(node), group).len(), 1);
+        assert_eq!(fleeting.read(&mut mesh, node), Err(Error::UnknownFile));
+    }
+    // A blob goes with the sync that frees it.
     mesh.run_for(secs(1));
     for node in 0..4 {
-        assert_eq!(
-            (blobs(&mesh, node), forensics::file_labels(mesh.disk(node), group).len()),
-            (1, 1)
-        );
-        assert_eq!(fleeting.read(&mut mesh, node), Err(Error::UnknownFile));
+        assert_eq!(blobs(&mesh, node), 1);
         lasting.open(&mut mesh, node);
     }
 }

@@ -211,9 +211,7 @@ impl Day {
                 let [had, have] = [&before, &after].map(|all| {
                     Nodes::from_iter((0..NODES).filter(|&it| all[it as usize].contains(thing)))
                 });
-                let may_read = |it| {
-                    self.members.contains(it) || !have.contains(it) && !self.deleted.contains(it)
-                };
+                let may_read = |it| !self.deleted.contains(it);
                 self.erasures += (&had - &have).len();
                 if !had.is_subset(&have) && have.len() < 3 && readers.iter().any(may_read) {
                     self.breaches

@@ -90,7 +90,7 @@ fn holders_who_left_before_a_handover_keep_its_file_though_the_sharer_never_had_
 }
 
 #[test]
-fn leavers_keep_a_file_for_a_removed_reader_until_it_has_that_too() {
+fn leavers_keep_a_file_for_a_removed_reader_until_that_has_deleted_the_group_too() {
     let (mut mesh, group) = accepted(5, 4);
     mesh.inflict(3, NodeFault::Kill);
     let sent = save(&mut mesh, 0, group, PLAN);
@@ -100,7 +100,24 @@ fn leavers_keep_a_file_for_a_removed_reader_until_it_has_that_too() {
     mesh.inflict(3, NodeFault::Start);
     mesh.run_for(secs(1500));
     sent.open(&mut mesh, 3);
-    mesh.wait_for(secs(1500), |mesh| are_erased(mesh, 0..3, group));
+    mesh.run_for(secs(1500));
+    assert!((0..3).all(|it| blobs(&mesh, it) == 1), "a copy has been erased");
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.wait_for(secs(1500), |mesh| are_erased(mesh, 0..4, group));
+}
+
+#[test]
+fn a_deleted_groups_files_stay_out_of_their_senders_share_after_a_new_invitation_and_a_restart() {
+    let (mut mesh, group) = accepted(3, 3);
+    save(&mut mesh, 0, group, PHOTO);
+    leave_and_delete(&mut mesh, 0..1, group);
+    join(&mut mesh, 1, group, &[0]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.call(0, |node, _| node.set_file_cap(12 * PHOTO as u64));
+    let sent = [1, 2].map(|salt| {
+        mesh.call(0, |node, now| offer(node, now, group, &noise(salt, PHOTO), None).err()).unwrap()
+    });
+    assert_eq!(sent, [None, Some(Error::FilesFull)]);
 }
 
 #[test]
@@ -137,6 +154,19 @@ fn corrected_caption() -> (Script, GroupId, Sent) {
         node.send_with(now, group, content, &[Extension::Revise(revision)], None)
     });
     (mesh, group, Sent { id, ..sent })
+}
+
+#[test]
+fn a_correction_has_reached_only_those_who_have_its_file() {
+    let (mut mesh, group, corrected) = corrected_caption();
+    for _ in 0..6 {
+        mesh.run_for(secs(2));
+        mesh.command(1, |node, now| node.call_roll(now, group, corrected.id));
+    }
+    let call = mesh.command(1, |node, now| node.roll_call(now, group, corrected.id));
+    let others = corrected.holders(&mesh).len() - 1;
+    assert!(others < 5);
+    assert_eq!((call.reached.len(), call.without_file.len()), (others, 5 - others));
 }
 
 #[test]

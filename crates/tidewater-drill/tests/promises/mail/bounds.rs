@@ -107,7 +107,10 @@ fn a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on() {
     mesh.run_for(secs(10));
     mesh.inflict(0, NodeFault::Kill);
 
-    super::suspend(&mut mesh, 2..4, 13);
+    // Node 3 is off meanwhile, so only the stick can tell it of those days.
+    mesh.inflict(3, NodeFault::Kill);
+    super::suspend(&mut mesh, 2..3, 13);
+    mesh.inflict(3, NodeFault::Start);
     assert!(cross(&mut mesh, 2, 3).carried > 0);
     mesh.inflict(2, NodeFault::Kill);
     super::suspend(&mut mesh, 3..4, 1);
@@ -115,7 +118,7 @@ fn a_bundle_is_carried_for_a_fortnight_however_many_sticks_it_is_put_on() {
     mesh.run_for(secs(20));
     assert!(carried(&mesh, 3).is_empty() && !carried(&mesh, 2).is_empty());
     mesh.command(2, |node, now| node.set_carrying(now, false));
-    mesh.run_for(secs(5));
+    mesh.run_for(secs(1));
     assert!(carried(&mesh, 2).is_empty());
 }
 

@@ -49,6 +49,18 @@ fn an_acknowledgement_is_on_a_stick_that_is_written_straight_after_it() {
 }
 
 #[test]
+fn an_acknowledgement_is_on_the_first_stick_though_its_message_needs_a_commit() {
+    let (mut mesh, group) = team(start(3), 3);
+    let id = order(&mut mesh, 0, group, "leave the valley");
+    crate::expiry::keep(&mut mesh, 0, group, Some(86_400));
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..3]);
+    mesh.command(2, |node, now| node.acknowledge(now, group, id));
+    cross(&mut mesh, 2, 0);
+    assert_eq!(roll_call(&mut mesh, 0, group, id).acknowledged, [mesh.person(2)]);
+}
+
+#[test]
 fn an_acknowledgement_that_was_taken_back_does_not_become_a_message() {
     let (mut mesh, group) = team(start(2), 2);
     let id = order(&mut mesh, 0, group, "cross the river");

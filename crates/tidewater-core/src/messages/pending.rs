@@ -1,0 +1,57 @@
+//! The user's answers whose messages have yet to go out.
+//!
+//! An "unable" is a message, and a draft may prove to be a retry of what a lost life has sent, or be discarded.
+//! A word to the order's sender can't be taken back, so until the draft is sealed they are told nothing of that order.
+
+use serde::{Deserialize, Serialize};
+
+use super::{answers::Word, debts::Life};
+use crate::{
+    ids::{GroupId, MessageId},
+    records::{Key, Records, Table},
+};
+
+/// One of them.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Written {
+    pub message: MessageId,
+    pub order: MessageId,
+    pub word: Word,
+    /// That in which it was written.
+    pub life: Life,
+    /// Whether it is unsent, and has been let undo an acknowledgement. That can be given again.
+    pub has_counted: bool,
+}
+
+/// One group's, oldest first.
+pub(crate) struct Pending {
+    key: Key,
+    all: Vec<Written>,
+}
+
+impl Pending {
+    pub fn load(group: GroupId, records: &Records) -> Pending {
+        let key = Key::of(Table::PendingAnswers, group);
+        Pending { all: records.get(&key).unwrap_or_default(), key }
+    }
+
+    pub fn all(&self) -> Vec<Written> {
+        self.all.clone()
+    }
+
+    /// What the latest says to this order, unless it has counted.
+    pub fn answer_to(&self, order: MessageId) -> Option<bool> {
+        let last = self.all.iter().rfind(|it| it.order == order);
+        last.filter(|it| !it.has_counted).map(|it| it.word.can)
+    }
+
+    pub fn change(&mut self, records: &mut Records, change: impl FnOnce(&mut Vec<Written>)) {
+        let before = self.all();
+        change(&mut self.all);
+        match &self.all {
+            all if *all == before => {}
+            all if all.is_empty() => records.delete(&self.key),
+            all => records.put(&self.key, all),
+        }
+    }
+}
