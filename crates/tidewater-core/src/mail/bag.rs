@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    bundle::{Bundle, Cover, Label, MAX_COVER_BYTES, id_of},
+    bundle::{Bundle, Cover, Label, MAX_BUNDLE_BYTES, MAX_COVER_BYTES, MAX_SLOTS_END, id_of},
     talk::Order,
 };
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     codec,
     disk::Blobs,
     ids::{FileId, PersonId},
+    organisation::Organisation,
     records::{Key, Records, Table},
     time::Now,
     tuning,
@@ -129,14 +130,32 @@ impl Bag {
     pub fn list(&self, label: Label, after: Order) -> impl Iterator<Item = (Order, u32, Cover)> {
         let later = self.entries.range((label, after.saturating_add(1))..=(label, Order::MAX));
         later.filter_map(move |(_, it)| {
-            let start = self.get(label, it.order, 0, MAX_COVER_BYTES)?;
+            let start = self.read((label, it.order), 0, MAX_COVER_BYTES)?;
             Some((it.order, it.bytes, codec::decode_start(&start)?.0))
         })
     }
 
-    /// At `most` so many bytes of one, from an offset on.
-    pub fn get(&self, label: Label, order: Order, offset: usize, most: usize) -> Option<Vec<u8>> {
-        let entry = self.entries.get(&(label, order)).filter(|it| offset < it.bytes as usize)?;
+    /// At `most` so many bytes of one, from an offset on. This is its only way out, and no revoked
+    /// device's slot leaves by it.
+    pub fn get(
+        &self,
+        organisation: &Organisation,
+        which: (Label, Order),
+        offset: usize,
+        most: usize,
+    ) -> Option<Vec<u8>> {
+        let mut revoked = organisation.revocations().map(|it| it.notice.lost).peekable();
+        match organisation.id().filter(|_| offset < MAX_SLOTS_END && revoked.peek().is_some()) {
+            None => self.read(which, offset, most),
+            Some(id) => {
+                let whole = Bundle::shut_out(&self.read(which, 0, MAX_BUNDLE_BYTES)?, id, revoked)?;
+                Some(whole.get(offset..)?.chunks(most).next()?.to_vec())
+            }
+        }
+    }
+
+    fn read(&self, which: (Label, Order), offset: usize, most: usize) -> Option<Vec<u8>> {
+        let entry = self.entries.get(&which).filter(|it| offset < it.bytes as usize)?;
         self.blobs.read(entry.id, offset..(offset + most).min(entry.bytes as usize))
     }
 

@@ -1,4 +1,8 @@
 //! A bundle: a letter under a fresh key, and a *slot* with that key for each reader.
+//!
+//! In an organisation a *tab* for each slot follows it, by which a carrier finds those of a revoked device.
+
+use std::collections::BTreeSet;
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use rand::CryptoRng;
@@ -21,6 +25,10 @@ pub const MAX_BUNDLE_BYTES: usize = 4 << 20;
 const MAX_SLOTS: usize = MAX_MEMBERS + 1;
 /// A bundle's [`Cover`] lies within so many of its first bytes.
 pub(crate) const MAX_COVER_BYTES: usize = 16 + 16 + 2 + 4 * MAX_SLOTS;
+/// And its slots within so many.
+pub(crate) const MAX_SLOTS_END: usize = MAX_COVER_BYTES + 2 + 81 * MAX_SLOTS;
+
+type Tab = [u8; 4];
 
 /// What a carrier files a bundle under.
 pub type Label = [u8; 16];
@@ -32,6 +40,8 @@ pub enum Addressee {
     Group(GroupId),
     /// Someone who may not know of the group yet.
     Newcomer(PersonId),
+    /// Everyone in an organisation.
+    Organisation(PersonId),
 }
 
 impl Addressee {
@@ -61,6 +71,11 @@ impl Cover {
     pub fn slot_for(&self, addressee: Addressee, key: [u8; 32]) -> Option<usize> {
         let print = addressee.print(self.salt, key);
         self.prints.iter().position(|&it| it == print)
+    }
+
+    /// Only someone who knows both IDs can tell whose it is.
+    fn tab(&self, organisation: PersonId, reader: PersonId) -> Tab {
+        codec::hash("tab", &(organisation, self.salt, reader))
     }
 
     fn hash(&self) -> [u8; 32] {
@@ -104,9 +119,44 @@ impl Bundle {
 
     /// Reads one that is within bounds.
     pub fn decode(bytes: &[u8]) -> Option<Bundle> {
+        Some(Bundle::decode_with_tabs(bytes)?.0)
+    }
+
+    fn decode_with_tabs(bytes: &[u8]) -> Option<(Bundle, &[Tab])> {
         (bytes.len() <= MAX_BUNDLE_BYTES).then_some(())?;
-        let is_sound = |it: &Bundle| it.slots() == it.cover.prints.len() && it.slots() <= MAX_SLOTS;
-        codec::decode(bytes).filter(is_sound)
+        let (bundle, rest): (Bundle, _) = codec::decode_start(bytes)?;
+        let (tabs, []) = rest.as_chunks() else { return None };
+        let slots = bundle.slots();
+        let is_sound = slots == bundle.cover.prints.len() && slots <= MAX_SLOTS;
+        (is_sound && [0, slots].contains(&tabs.len())).then_some((bundle, tabs))
+    }
+
+    /// What follows its bytes. These are the people to whom it was sealed, each with that key.
+    pub(crate) fn tabs(
+        &self,
+        organisation: PersonId,
+        (addressee, readers): (Addressee, &[(PersonId, [u8; 32])]),
+    ) -> Vec<u8> {
+        let (cover, mut prints) = (&self.cover, self.cover.prints.iter().peekable());
+        let with_slots =
+            readers.iter().filter(|it| prints.next_if_eq(&&addressee.print(cover.salt, it.1)).is_some());
+        let tabs = Vec::from_iter(with_slots.map(|it| cover.tab(organisation, it.0)));
+        debug_assert_eq!(tabs.len(), self.slots(), "each slot has a tab");
+        tabs.into_flattened()
+    }
+
+    /// The same bytes with the slots of these people blanked. No signature covers a slot, so the rest still open it.
+    pub(crate) fn shut_out(
+        bytes: &[u8],
+        organisation: PersonId,
+        people: impl Iterator<Item = PersonId>,
+    ) -> Option<Vec<u8>> {
+        let (mut bundle, tabs) = Bundle::decode_with_tabs(bytes)?;
+        let theirs = BTreeSet::from_iter(people.map(|it| bundle.cover.tab(organisation, it)));
+        for (slot, _) in bundle.slots.iter_mut().zip(tabs).filter(|it| theirs.contains(it.1)) {
+            *slot = WrappedKey { encapsulated: [0; 32], ciphertext: [0; 48].into() };
+        }
+        Some([&codec::encode(&bundle), tabs.as_flattened()].concat())
     }
 
     /// How many slots it has.

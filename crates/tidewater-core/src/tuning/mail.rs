@@ -80,6 +80,8 @@ pub const MAIL_LOOK: Duration = s(1);
 pub const MAIL_SLEEP: Duration = s(10);
 /// It then seals nothing until it has read the mail in reach, or for this long.
 pub const WAKING_READ: Duration = s(4);
+/// Meanwhile it calls a carrier who has yet to answer this often, since its own radio may be slow to come up.
+pub const WAKING_CALL: Duration = ms(500);
 /// Between two visits by the member who sees to a camp's mail, and between a carrier's offers.
 pub const VISIT_INTERVAL: Duration = s(60);
 /// So many stand in for that member,

@@ -101,6 +101,12 @@ impl Group {
         self.seats(cx.me) && (!self.may_write(cx) || self.common.mail.outbox.is_waiting())
     }
 
+    /// Whether a message waits, and not for the members.
+    pub fn would_seal(&self, cx: &Context) -> bool {
+        self.common.mail.outbox.is_waiting()
+            && super::post::wait_reason(&self.common, self.is_listening(cx)).is_none()
+    }
+
     /// What to add to a bag in which so much has been `left`, for the members who are out of reach.
     pub fn consign_to_bag(&mut self, cx: &mut Context, left: &mut Left) -> Option<Consignment> {
         self.may_write(cx).then_some(())?;
@@ -182,12 +188,12 @@ fn sleeps(common: &Common, member: PersonId) -> bool {
     common.keys.book.profile(member).is_some_and(|it| it.whereabouts.sleeps)
 }
 
-/// The key that news for someone is sealed to.
-fn identity_keys(people: impl IntoIterator<Item = PersonId>) -> Vec<[u8; 32]> {
-    people.into_iter().filter_map(identity::link_key).collect()
+/// Each with the key that news for them is sealed to.
+fn identity_keys(people: impl IntoIterator<Item = PersonId>) -> Vec<(PersonId, [u8; 32])> {
+    people.into_iter().filter_map(|it| Some((it, identity::link_key(it)?))).collect()
 }
 
-/// The same for goods: that of their newest leaf.
+/// The key for goods: that of their newest leaf.
 fn mail_key(common: &Common, person: PersonId) -> Option<[u8; 32]> {
     common.keys.leaves.get(person)?.mail_key
 }

@@ -25,7 +25,6 @@ use crate::{
         letter::{Enclosure, Letter, Letterhead},
     },
     messages::{Arrival, Mail, Origin, sealed::Sealed, twins::Place},
-    organisation::notice::Notice,
     rations::Source,
     seam::{GroupOutput, Output},
     time::Instant,
@@ -147,7 +146,7 @@ impl Group {
         let (was_prospect, had) = (common.is_prospect(), it.messages + it.updates);
         common.remember(cx, head.writer);
         let taken = match enclosure {
-            Enclosure::Notices(notices) => take_notices(cx, &notices),
+            Enclosure::Notices(notices) => Taken::news_if(cx.organisation.take_page(&mut cx.records, cx.unix_s, &notices)),
             _ if common.is_revoked(cx, head.writer) => Taken::Nothing,
             _ if head.writer == cx.me => look_for_lost_life(cx, common, &head),
             Enclosure::Ledger(page) => take_page(cx, common, it, &page),
@@ -199,18 +198,6 @@ impl Group {
             left.lying.extend(&read.places);
         }
     }
-}
-
-/// One bad notice ends them, as in a bulletin.
-fn take_notices(cx: &mut Context, notices: &[Notice]) -> Taken {
-    let before = cx.organisation.digest();
-    for notice in notices.iter().take(tuning::NOTICE_PAGE) {
-        let taken = cx.organisation.take(&mut cx.records, cx.unix_s, notice);
-        if taken.is_err_and(|it| it != crate::api::Error::TooManyNotices) {
-            break;
-        }
-    }
-    Taken::news_if(cx.organisation.digest() != before)
 }
 
 /// A letter of this node's own, of a run or with a serial that its disk lacks, shows that to be an image.

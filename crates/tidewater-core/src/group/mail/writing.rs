@@ -69,7 +69,7 @@ impl Group {
             (Addressee::Group(common.id), Vec::new(), false);
         // Half a ledger is of no use, so one that has been begun is finished.
         it.news.retain(|news| it.room > 0 || news.has_begun);
-        let keys = if let Some(newcomer) = it.newcomers.pop() {
+        let readers = if let Some(newcomer) = it.newcomers.pop() {
             addressee = Addressee::Newcomer(newcomer);
             identity_keys([newcomer])
         } else if let Some(mut news) = it.news.pop_front() {
@@ -83,7 +83,7 @@ impl Group {
             && let Some(readers) = it.goods.fill(cx, common, &mut letter)
         {
             given_to = readers;
-            given_to.iter().filter_map(|&it| mail_key(common, it)).collect()
+            given_to.iter().filter_map(|&it| Some((it, mail_key(common, it)?))).collect()
         } else {
             let (to, inventory) = it.inventory.take()?;
             letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
@@ -91,8 +91,10 @@ impl Group {
             // The writer's own slot is for an old image of its disk.
             identity_keys(to.into_iter().filter(|&it| is_reader(cx, common, it)).chain([cx.me]))
         };
+        let keys = Vec::from_iter(readers.iter().map(|it| it.1));
         let bundle = Bundle::seal(&cx.identity, &letter, (addressee, &keys), &mut cx.rng);
-        let bytes = codec::encode(&bundle);
+        let tabs = cx.organisation.id().map(|it| bundle.tabs(it, (addressee, &readers)));
+        let bytes = [codec::encode(&bundle), tabs.unwrap_or_default()].concat();
         it.room = it.room.saturating_sub(bytes.len());
         let has_files = it.goods.is_at_files && !given_to.is_empty();
         Some(Written { bytes, is_standing, has_files, given_to })

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::circular;
 use crate::{
     api::Loaded,
     context::Context,
@@ -41,6 +42,11 @@ impl Desk<'_> {
             loaded.damaged += 1;
             return None;
         };
+        let is_circular = |&it: &_| Addressee::Organisation(it).label() == bundle.cover.label;
+        if let Some(organisation) = self.cx.organisation.id().filter(is_circular) {
+            circular::read(self.cx, organisation, &bundle, loaded);
+            return None;
+        }
         let groups = self.groups().into_iter().map(Addressee::Group);
         let mut all = groups.chain([Addressee::Newcomer(self.cx.me)]);
         let addressee = all.find(|it| it.label() == bundle.cover.label);
@@ -51,7 +57,7 @@ impl Desk<'_> {
         let letter = match (self.own_slot(addressee, &bundle.cover), addressee) {
             (Some(slot), _) => bundle.open_as(slot, &self.cx.identity),
             (None, Addressee::Group(id)) => self.groups.get(id).ok()?.open_goods(&bundle),
-            (None, Addressee::Newcomer(_)) => None,
+            (None, _) => None,
         };
         match (letter, addressee) {
             (Some(letter), Addressee::Group(id)) if letter.head.group == id => {

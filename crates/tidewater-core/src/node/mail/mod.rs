@@ -6,10 +6,12 @@
 //! | [`visitor`] | Says when to go to another's, and a [`visit`] reads and writes there |
 //! | [`desk`] | Finds the group that a bundle is for, and has it read |
 //! | [`stick`] | Does the same with a file |
+//! | [`circular`] | Puts the organisation's notices in that |
 //!
 //! A node that neither carries nor knows a carrier says nothing, draws no randomness and has no deadline.
 
 mod carrier;
+mod circular;
 mod desk;
 mod stick;
 mod visit;

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::desk::Desk;
+use super::{circular, desk::Desk};
 use crate::{
     api::{Error, Loaded},
     group::{
@@ -67,11 +67,12 @@ impl Node {
             stick.groups = self.groups.ids();
             stick.groups.retain(|&id| self.groups.writes_mail(&self.cx, &self.consent, id));
             bytes.extend(stick::HEADER);
+            bytes.extend(circular::write(&mut self.cx).iter().flat_map(|it| stick::record(it, 0)));
         }
         while bytes.len() < tuning::MAIL_PIECE_BYTES && !stick.has_ended {
             if let Some((order, label)) = stick.carried.pop_first() {
                 let record = self.post.carrier.as_ref().and_then(|it| {
-                    let bundle = it.bag.get(label, order, 0, MAX_BUNDLE_BYTES)?;
+                    let bundle = it.bag.get(&self.cx.organisation, (label, order), 0, MAX_BUNDLE_BYTES)?;
                     Some(stick::record(&bundle, it.bag.age_s(label, order, self.cx.records.ran())?))
                 });
                 bytes.extend(record.unwrap_or_default());
@@ -101,6 +102,12 @@ impl Node {
 
     /// Takes in some of what has been pushed. Says how long to wait before the next call, unless it has done.
     pub fn load_mail(&mut self, now: Now, loading: &mut Loading) -> Option<Duration> {
+        let wait = self.load_some(now, loading);
+        self.spread_news();
+        wait
+    }
+
+    fn load_some(&mut self, now: Now, loading: &mut Loading) -> Option<Duration> {
         let (
             Node { cx, groups, consent, post, .. },
             Loading { unpacker, reading, loaded, lacking },

@@ -20,7 +20,7 @@ use crate::{
         talk::{Errand, Listing, MailTalk, Order, Piece, Reply},
     },
     records::{Key, Table},
-    seam::View,
+    seam::{Output, View},
     time::Instant,
     tuning,
 };
@@ -118,6 +118,14 @@ impl Visit {
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
         if self.asked.take_if(|it| it.id == id).is_some() {
             (self.reply, self.go_on_at, self.is_shown) = (Some(reply.clone()), now, true);
+        }
+    }
+
+    /// Repeats the open request, whatever the network has come to think of the carrier.
+    pub fn call_again(&self, cx: &mut Context) {
+        if let Some(Asked { id, errand, .. }) = &self.asked {
+            cx.emit(Output::MayBeBack(self.carrier));
+            say(cx, self.carrier, MailTalk::Ask(*id, errand.clone()));
         }
     }
 

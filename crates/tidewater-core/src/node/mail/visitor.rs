@@ -37,10 +37,16 @@ pub struct Visitor {
     has_slept: bool,
     /// and until when its messages wait for that.
     awaited_until: Option<Instant>,
-    /// What that becomes once the carrier answers.
+    /// When the carrier is next called in that time, unless it has answered.
+    call_at: Option<Instant>,
+    /// What the wait becomes once the carrier answers.
     read_by: Instant,
-    /// How many such waits in a row a sleep has cut short.
-    cut_short: u8,
+    /// Whether a message has been held back by that wait,
+    has_held_back: bool,
+    /// and how many such waits in a row a sleep has cut short.
+    cut_short: u32,
+    /// Whether one has run out since the carrier last answered.
+    was_silent: bool,
 }
 
 impl Visitor {
@@ -56,8 +62,11 @@ impl Visitor {
             is_insisted_on: false,
             has_slept: false,
             awaited_until: None,
+            call_at: None,
             read_by: cx.now,
+            has_held_back: false,
             cut_short: 0,
+            was_silent: false,
         }
     }
 
@@ -66,7 +75,7 @@ impl Visitor {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.visit.as_ref()?.deadline().into_iter().chain(self.awaited_until).min()
+        self.visit.as_ref()?.deadline().into_iter().chain(self.awaited_until).chain(self.call_at).min()
     }
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Carrier {
@@ -110,21 +119,30 @@ impl Visitor {
 
     pub fn on_woken(&mut self) {
         if !self.has_slept {
-            self.cut_short =
-                self.awaited_until.take().map_or(0, |_| self.cut_short.saturating_add(1));
+            let is_cut_short = self.awaited_until.take().is_some() && self.has_held_back;
+            self.cut_short = if is_cut_short { self.cut_short.saturating_add(1) } else { 0 };
         }
         (self.visit, self.has_slept) = (None, true);
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
         (self.awaited_until, self.cut_short) = (self.awaited_until.and(Some(self.read_by)), 0);
+        (self.was_silent, self.call_at) = (false, None);
         self.visit.iter_mut().for_each(|it| it.on_answer(now, id, reply));
     }
 
     pub fn poll(&mut self, desk: &mut Desk) {
-        self.awaited_until.take_if(|until| *until <= desk.cx.now);
+        if self.awaited_until.take_if(|until| *until <= desk.cx.now).is_some() {
+            self.was_silent = self.call_at.take().is_some();
+        }
         if self.visit.is_none() {
             self.visit = self.begin(desk);
+        }
+        let Desk { cx, groups, .. } = desk;
+        self.has_held_back = self.is_awaited(cx.now) && groups.iter().any(|it| it.would_seal(cx));
+        if let Some(visit) = self.visit.as_ref().filter(|_| self.call_at.is_some_and(|at| at <= cx.now)) {
+            self.call_at = Some(cx.now + tuning::WAKING_CALL);
+            visit.call_again(cx);
         }
         let ended = self.visit.as_mut().and_then(|it| it.go_on(desk, &mut self.dealings));
         let (Some(state), now) = (ended, desk.cx.now) else { return };
@@ -143,14 +161,11 @@ impl Visitor {
         (self.due_at, self.seldom_due_at) = (now + wait, now);
     }
 
-    /// How long a waking node waits for the first answer. Each miss shortens that, or short wakes would
-    /// send nothing.
+    /// How long a waking node waits for the first answer. Each wake that a message has waited through halves
+    /// that, or short wakes would send nothing. One in which nothing waited has cost nothing, and changes nothing.
     fn patience(&self) -> Duration {
-        match (self.is_near(), self.cut_short) {
-            (true, 0 | 1) => tuning::WAKING_READ,
-            (true, 2) | (false, 0) => tuning::WAKING_READ / 2,
-            _ => tuning::WAKING_READ / 4,
-        }
+        let is_missed = self.was_silent || !self.is_near();
+        tuning::WAKING_READ / 2u32.saturating_pow(self.cut_short.saturating_add(is_missed.into()))
     }
 
     /// The visit that is due, if any is.
@@ -181,6 +196,7 @@ impl Visitor {
         // It may have been carried anywhere in its sleep, so it waits even if the last visit failed.
         let is_awaited = std::mem::take(&mut self.has_slept);
         self.awaited_until = is_awaited.then(|| cx.now + self.patience());
+        self.call_at = is_awaited.then(|| cx.now + tuning::WAKING_CALL);
         self.read_by = cx.now + tuning::WAKING_READ;
         cx.emit(Output::Profile(&self.known.profile));
         Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))

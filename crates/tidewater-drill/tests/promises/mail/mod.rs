@@ -5,9 +5,11 @@ mod bounds;
 mod carriers;
 mod orders;
 mod replays;
+mod revocations;
 mod secrecy;
 mod sticks;
 mod syncs;
+mod wakes;
 
 use tidewater_core::{
     GroupId, Loading, MessageId, Stick,

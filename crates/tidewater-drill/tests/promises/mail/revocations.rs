@@ -1,0 +1,38 @@
+//! What a carrier does with a revocation.
+
+use tidewater_core::forensics::bundles_in;
+
+use super::{appoint, cross, load, start, write};
+use crate::{has, organised, secs};
+
+#[test]
+fn a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since() {
+    for came_by_stick in [false, true] {
+        let ((mut mesh, group), [writer, lost, far, carrier]) = (organised(4, 3), [0, 1, 2, 3]);
+        appoint(&mut mesh, carrier, 0..(!came_by_stick).into());
+        mesh.partition([vec![writer, carrier], vec![lost], vec![far]].map(super::NodeSet::from_iter));
+        mesh.send(writer, group, "secret");
+        mesh.run_for(secs(90));
+        came_by_stick.then(|| cross(&mut mesh, writer, carrier));
+        let person = mesh.person(carrier);
+        mesh.call(writer, |node, _| node.forget_carrier(person));
+        mesh.revoke(carrier, lost, 100);
+        mesh.run_for(secs(5));
+        let file = write(&mut mesh, carrier);
+        load(&mut mesh, far, &file);
+        assert!(has(&mesh, far, group, "secret"));
+        let opened = super::opened_by(&mesh, lost, group, &bundles_in(&file));
+        assert_eq!(super::goods_in(&opened), (0, 0));
+    }
+}
+
+#[test]
+fn a_stick_tells_a_colleague_of_a_revocation_though_they_share_no_group() {
+    let mut mesh = start(3);
+    mesh.enrol(0..3, [0]);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..3]);
+    mesh.revoke(0, 2, 0);
+    assert_eq!(cross(&mut mesh, 0, 1).taken, 1);
+    assert_eq!(mesh.node(1).unwrap().0.revocations().len(), 1);
+}
