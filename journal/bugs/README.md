@@ -664,11 +664,11 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | C9 | open | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
 | C10 | open | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
 | C11 | fixed | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
-| C12 | open | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
+| C12 | fixed | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
 | C13 | fixed | [A handover's small files never came by mail](bug-a-handovers-files-never-came-by-mail.md) |
 | C14 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
-| C15 | open | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
-| C16 | open | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| C15 | fixed | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| C16 | fixed | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | C17 | fixed | [No tap cleared an order](bug-an-order-could-not-be-cleared.md) |
 | C18 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
 | C19 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
@@ -694,16 +694,16 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | O16 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O17 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | O18 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
-| F1 | partly fixed | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
+| F1 | fixed | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
 | F2 | fixed | [ATAK shows a member who is off as fresh](bug-atak-shows-a-member-who-is-off-as-fresh.md) |
-| F3 | partly fixed | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
-| F4 | partly fixed | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
+| F3 | fixed | [ATAK drops a quiet feed](bug-atak-drops-a-quiet-feed.md) |
+| F4 | fixed | [Half a position was taken for a place](bug-half-a-position-is-taken-for-a-place.md) |
 | F5 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
-| F6 | open | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
+| F6 | fixed | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
 | F7 | fixed | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
-| F8 | open | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
-| F9 | open | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
-| F10 | open | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
+| F8 | fixed | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
+| F9 | fixed | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
+| F10 | fixed | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
 | F11 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | F12 | fixed | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
 | F13 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
@@ -714,7 +714,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
 | G4 | open | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
-| G6 | open | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| G6 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
 | A2 | open | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
 | A3 | open | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
@@ -732,9 +732,9 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | A15 | open | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | A16 | open | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | A17 | open | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
-| A18 | open | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
-| A19 | open | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
-| A20 | open | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| A18 | fixed | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| A19 | fixed | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
+| A20 | fixed | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
 | A21 | open | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | A22 | open | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | A23 | open | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
@@ -770,7 +770,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | B4 | fixed | [A box confirmed mail before it had synced it](bug-a-box-confirmed-mail-before-its-sync.md) |
 | B5 | open | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
 | B6 | fixed | [A deleted group's leave and last messages never went by mail](bug-a-deleted-group-wrote-no-mail.md) |
-| B7 | partly fixed | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md); [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
+| B7 | fixed | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md); [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
 | B8 | fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B9 | fixed | [Devices that had been off for a month wrote unreadable sticks](bug-shelved-devices-wrote-unreadable-sticks.md) |
 | B10 | fixed | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
@@ -786,12 +786,12 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | E2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E3 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E4 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
-| H1 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H1 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H2 | fixed | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
 | H3 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| H4 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| M1 | partly fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | M4 | open | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |

@@ -16,7 +16,7 @@ A carrier and its visitor compare them too.
 
 ## Cost
 
-A digest each way in half an hour. [Sticks](bug-a-stick-lacks-revocations.md) are not mended.
+A digest each way in half an hour. [Sticks](bug-a-stick-lacks-revocations.md) were mended later.
 
 ## Tests
 

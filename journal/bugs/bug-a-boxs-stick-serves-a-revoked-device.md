@@ -1,9 +1,13 @@
 # A box's stick has mail that a revoked device can read
 
-**Open.** G6. Leak. Found by an outside test of lost devices.
+**Fixed.** G6. Leak. Found by an outside test of lost devices.
 
 A box writes its whole bag to a stick, with bundles that were sealed for a device before its revocation. The thief needs the stick too.
 
-No fix was built. A box can't tell whose slots a bundle has, and the cover is signed. Leaving out every bundle that is older than a revocation would also hold back the mail of all other groups whose writers have left. So writers would have to replace their earlier bundles first.
+At first no fix was built. A box could not tell whose slots a bundle has, and the cover is signed. Leaving out every bundle that is older than a revocation would also hold back the mail of all other groups whose writers have left. So writers would have to replace their earlier bundles first.
 
-**Case.** `readers/box_stick_serves_lost_device`.
+**Fix.** In an organisation a bundle is followed by a tab for each slot: a hash of the organisation, the salt and the reader. `Bag::get`, the only way out of a bag, blanks the slots of revoked devices. No signature covers a slot, so all other readers still open the bundle.
+
+**Cost.** Four bytes a reader. Whoever has a bundle and someone's card can tell that they are among its readers. A copy that was made before the revocation, and a bundle of 0.2.0, which has no tabs, open as before.
+
+**Tests.** `revocations::a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since`, and the case `readers/box_stick_serves_lost_device`.

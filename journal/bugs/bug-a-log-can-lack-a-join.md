@@ -1,15 +1,19 @@
 # A log can lack a join
 
-**Open.** C12. Wrong answer. Found by an outside test of the clients.
+**Fixed.** C12. Wrong answer. Found by an outside test of the clients.
 
 ## How it shows
 
 A station that was cut off while someone came and went logs only the departure. Use another station's log.
 
-## Likely cause
+## Cause
 
-`ledger/book/news.rs` reports joins from the final seats, and removals from each update.
+`ledger/book/news.rs` reported joins from the final seats, and removals from each update.
 
-## Test
+## Fix
 
-The case `log/log_lacks_joins`.
+It also reports a join that held, and whose seat has ended in the same change. A station that catches up by a summary has neither update, and logs neither.
+
+## Tests
+
+`seats::a_member_who_was_cut_off_while_someone_came_and_went_is_told_of_both`, and the case `log/log_lacks_joins`.

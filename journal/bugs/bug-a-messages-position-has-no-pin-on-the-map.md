@@ -1,15 +1,19 @@
 # A message's position has no pin on the map
 
-**Open.** A19. Wrong answer. Found by an outside test of the app.
+**Fixed.** A19. Wrong answer. Found by an outside test of the app.
 
 ## How it shows
 
 Nor has a forwarded marker.
 
-## Likely cause
+## Cause
 
-Not traced.
+"Show on the map" only aimed the chart, and a forward dropped the marker.
 
-## Test
+## Fix
 
-`web/tests/known-map-and-log.test.js`.
+The position that was asked for has a pin, and [a forwarded marker stays one](bug-a-forward-can-say-the-opposite.md).
+
+## Tests
+
+In `web/tests/map.test.js`.

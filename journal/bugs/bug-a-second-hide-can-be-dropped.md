@@ -1,15 +1,19 @@
 # A second "hide" can be dropped
 
-**Open.** C15. Wrong answer. Found by an outside test of the clients.
+**Fixed.** C15. Wrong answer. Found by an outside test of the clients.
 
 ## How it shows
 
 Others then still see your last position. Ask a member whether you are off their map.
 
-## Likely cause
+## Cause
 
-Word that someone has hidden is sent like a position, and is owed to nobody.
+A reader who had the first took the second for a flood, and did not pass it on.
 
-## Test
+## Fix
 
-The case `map/second_hide_is_dropped`.
+Hides are paced by time, as locations are.
+
+## Tests
+
+`map::whoever_has_hidden_comes_off_the_maps_of_those_who_were_off_though_they_share_again_and_restart`, and the case `map/second_hide_is_dropped`.

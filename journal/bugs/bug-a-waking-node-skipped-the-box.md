@@ -29,3 +29,11 @@ M1. Late. Found by an outside test of it. The wait began anew at each wake, so w
 
 To let members' answers end the wait would bring N6 back: the member in reach there knows of no removal. To carry the rest of one wait over could leave no time in the wake that is beside the box.
 A box that takes longer for its first answer is missed, and wakes that are all under a second still send nothing.
+
+## The second fix
+
+H4, and the rest of M1. Three short wakes with nothing to send left a second for the wake beside the box, and the network had by then stopped calling it.
+Now only a wake that a message has waited through shortens the wait, by half each time and with no floor. The next message has the whole wait again, or half if the box has been silent. Meanwhile the box is called every half second.
+
+The cost is up to eight calls to each carrier after a sleep, and that with wakes under 2 s each message takes several of them. A message that has waited through wakes still goes with little wait for the box: no node can tell that from a split.
+The tests are the two in `wakes`, and the case `mail/short_wakes_cut_the_wait_for_the_box`.

@@ -1,15 +1,19 @@
 # The map's ages stand still while the node is stopped
 
-**Open.** A20. Wrong answer. Found by an outside test of the app.
+**Fixed.** A20. Wrong answer. Found by an outside test of the app.
 
 ## How it shows
 
 With nobody in reach it also says that the group sees where you are.
 
-## Likely cause
+## Cause
 
-Not traced.
+The panel showed the ages of its last answer, and its note went only by the sharing's end.
 
-## Test
+## Fix
 
-`web/tests/known-map-and-log.test.js`.
+It adds the time since that answer. The note says when nobody is getting the position.
+
+## Tests
+
+In `web/tests/map.test.js`.

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { PHONE } from "./harness/responder.js";
@@ -78,4 +79,70 @@ testInEachBrowser("offline maps of vectors and of pictures are drawn", async (t)
     await boat.sees("© Made up for a test");
     await boat.press("Back to the conversation");
   }
+});
+
+test("a message's position has a pin on the map", async (t) => {
+  const { nodes, open } = await beside(t, 1);
+  const group = await nodes[0].found("River", []);
+  nodes[0].cli("map", "mark", "River", "29.76,-95.37", "Ramp");
+  await nodes[0].say(group, "Come here", { position: { lat_e7: 297601000, lon_e7: -953701000 } });
+  const app = await open(nodes[0]);
+  await app.openGroup("River");
+  await app.message("Come here").locator(".text").click();
+  await app.confirm("Show on the map");
+  await app.page.locator(".spot", { hasText: "Ramp" }).waitFor({ state: "attached" });
+  const pins = await app.page.locator(".spot").count();
+  assert.equal(pins, 2, "only the marker has a pin");
+});
+
+test("the map's ages go on while the node does not answer", async (t) => {
+  const { nodes, open } = await beside(t, 2);
+  const group = await nodes[0].found("River", [nodes[1]]);
+  const app = await open(nodes[0], { serviceWorkers: "block" });
+  await app.openGroup("River");
+  await app.press("Map");
+  nodes[0].cli("map", "share", "River");
+  await until("it is on its own map", async () => {
+    nodes[0].cli("map", "here", "29.76,-95.37");
+    return (await nodes[0].api("GET", `/groups/${group}/map`)).members.length > 0;
+  });
+  await app.lists("Members", ["You"]);
+  await app.page.route("**/map", (route) => route.abort());
+  // By the third, no earlier answer is still on its way.
+  for (let look = 0; look < 3; look++)
+    await app.page.waitForEvent("requestfailed", (it) => it.url().endsWith("/map"));
+  const row = app.page.getByRole("group", { name: "Members" }).locator("small");
+  const before = await row.innerText();
+  await sleep(7000);
+  const after = await row.innerText();
+  assert.notEqual(after, before, `it still says ${after}`);
+});
+
+test("a typed position is shown as it is read, before it is sent", async (t) => {
+  const { nodes, open } = await beside(t, 1);
+  await nodes[0].found("River", []);
+  const app = await open(nodes[0]);
+  await app.openGroup("River");
+  await app.press("Map", "Mark the middle");
+  await app.type("Coordinates or grid reference", "29 45.6, 95 22.2");
+  await app.sees("Read as 29.76000° N, 95.37000° E");
+});
+
+test("the browser's fixes give way to a receiver's, and nobody is said to see what nobody gets", async (t) => {
+  const { nodes, open } = await beside(t, 1);
+  await nodes[0].found("River", []);
+  const geolocation = { latitude: 10, longitude: 10, accuracy: 25_000 };
+  const app = await open(nodes[0], { geolocation, permissions: ["geolocation"] });
+  await app.openGroup("River");
+  await app.press("Map", "Share where I am");
+  await app.confirm("Share");
+  const latitude = async () =>
+    (await nodes[0].api("GET", "/location"))[0].location?.position.lat_e7;
+  await until("the node has the browser's", async () => (await latitude()) === 10e7);
+  await app.page.getByText("nobody is getting your position").first().waitFor();
+  nodes[0].cli("map", "here", "29.76,-95.37");
+  await until("the app has given way", () =>
+    app.page.getByRole("button", { name: "Use my GPS" }).isVisible(),
+  );
+  assert.equal(await latitude(), 297600000);
 });

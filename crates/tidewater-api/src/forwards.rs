@@ -4,12 +4,13 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, Extension, Forwarded, is_blank},
+    api::{Content, Extension, Forwarded, Marker, is_blank},
 };
 use utoipa::ToSchema;
 
 use crate::{
-    Api, Json, Path, Problem, Reply, Routes, files, logbook,
+    Api, Json, Path, Problem, Reply, Routes, files,
+    logbook::{self, Act, Language},
     messages::{self, Accepted},
     retry::{Derived, Earlier},
 };
@@ -27,17 +28,21 @@ pub struct Forward {
     /// Makes this safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// That of the words which go before the text of an "unable", a withdrawal and their like.
+    #[serde(default)]
+    pub language: Language,
 }
 
 /// Sends a message's text, position and file as this node's own, marked as forwarded. The copy names
-/// nobody, and neither rings nor asks. A file has to be whole.
+/// nobody, and neither rings nor asks. A file has to be whole. A marker stays one, and a message that
+/// answers or ends something says so before its text.
 #[utoipa::path(post, path = "/v1/groups/{group}/messages/{id}/forward", tag = "messages",
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = Accepted)))]
 async fn forward(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
-    Json(Forward { to, retry_key }): Json<Forward>,
+    Json(Forward { to, retry_key, language }): Json<Forward>,
 ) -> Reply<Accepted> {
     let asked = Derived { to, key: retry_key.clone(), request: ("forward", group, id) };
     let earlier = asked.clone().look_up(&api).await?;
@@ -56,6 +61,17 @@ async fn forward(
     }
     let copy = message.clone();
     let is_void = api.node.read(move |node, _| Ok(node.is_void(group, &copy))).await?;
+    let (mut extensions, mut words) = (vec![Extension::Forwarded(Forwarded {})], String::new());
+    for act in Act::all(&message) {
+        match act {
+            Act::Marks(symbol) => extensions.push(Extension::Marker(Marker { symbol })),
+            // The other group has a brief of its own.
+            Act::Pins => {}
+            Act::Unable | Act::Able | Act::Withdraws | Act::Unpins | Act::Unmarks => {
+                words += &format!("[{}] ", act.words(language));
+            }
+        }
+    }
     let Content { text, position, .. } = message.content;
     let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
     if is_void && earlier == Earlier::Nothing {
@@ -67,7 +83,7 @@ async fn forward(
     } else if is_blank(&text) && position.is_none() && file.is_none() {
         return refuse("that message has no text, position or file; choose another");
     }
-    let content = Content { text, position, ..Content::default() };
+    let content = Content { text: words + &text, position, ..Content::default() };
     let mut sealed = None;
     if let Some((id, file)) = file {
         let (bytes, key) = (files::read(&api, group, id).await?, retry_key.clone());
@@ -75,10 +91,9 @@ async fn forward(
         sealed = Some(api.aside(move || sealer.seal(&file.name, &file.preview, &bytes)).await??);
     }
     messages::accept(api, (to, retry_key), move |node, now, key| {
-        let mark = &[Extension::Forwarded(Forwarded {})];
         match sealed {
-            Some(file) => node.send_file(now, file, content, mark, key),
-            None => node.send_with(now, to, content, mark, key),
+            Some(file) => node.send_file(now, file, content, &extensions, key),
+            None => node.send_with(now, to, content, &extensions, key),
         }
         .inspect(|&id| asked.on_sent(node, id))
     })

@@ -7,10 +7,26 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use flate2::read::GzDecoder;
+use serde::Deserialize;
 
 use crate::folder::rename_durably;
 
 const HEADER_BYTES: u64 = 127;
+const MOST_METADATA_BYTES: u64 = 64 << 20;
+/// The app goes no deeper, and draws only these layers of vectors. Other makers' maps share a few of the names, but not `roads`.
+const DEEPEST_ZOOM: u8 = 23;
+const LAYERS: [&str; 9] = [
+    "boundaries",
+    "buildings",
+    "earth",
+    "landcover",
+    "landuse",
+    "places",
+    "pois",
+    "roads",
+    "water",
+];
 
 /// Where a data folder has it.
 pub fn path_in(folder: &Path) -> PathBuf {
@@ -24,7 +40,7 @@ pub fn read(path: &Path, offset: u64, length: u64) -> io::Result<Vec<u8>> {
     file.take(length).read_to_end(&mut bytes).map(|_| bytes)
 }
 
-/// Says why the app could not draw a file, by its header.
+/// Says why the app could not draw a file, by its header and its list of layers.
 pub fn check(path: &Path) -> Result<()> {
     let name = path.display();
     let header = read(path, 0, HEADER_BYTES).with_context(|| format!("can't read {name}"))?;
@@ -45,7 +61,35 @@ pub fn check(path: &Path) -> Result<()> {
         (1..=4).contains(&tile_type),
         "{name} has no vector, PNG, JPEG or WebP tiles; use a map that has"
     );
+    ensure!(
+        header[100] <= DEEPEST_ZOOM,
+        "{name} has only zooms beyond {DEEPEST_ZOOM}; make it with lower ones"
+    );
+    if tile_type == 1 {
+        let stored = read(path, number(24), number(32).min(MOST_METADATA_BYTES))?;
+        let Metadata { vector_layers: layers } = match compressions[0] {
+            2 => serde_json::from_reader(GzDecoder::new(&stored[..]).take(MOST_METADATA_BYTES)),
+            _ => serde_json::from_slice(&stored),
+        }
+        .with_context(|| format!("{name} is damaged; copy it again"))?;
+        let drawn = layers.iter().filter(|it| LAYERS.contains(&&it.id[..])).count();
+        ensure!(
+            drawn == layers.len() || layers.iter().any(|it| it.id == "roads"),
+            "{name} does not have Protomaps' layers, which are all that the app draws; use one of their maps, or one of pictures"
+        );
+    }
     Ok(())
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    #[serde(default)]
+    vector_layers: Vec<Layer>,
+}
+
+#[derive(Deserialize)]
+struct Layer {
+    id: String,
 }
 
 /// Puts a file that has been checked into a data folder, in place of its map.

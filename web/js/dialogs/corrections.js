@@ -7,6 +7,7 @@ import { closeDialog, go, groupById, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
+import { PlaceField } from "../widgets/place-field.js";
 import { TextField, useRetryKey } from "../widgets/text-field.js";
 import { asksMe, gistOf, messageOf, placeName } from "../words/entries.js";
 import { readMentions } from "../words/mentions.js";
@@ -132,8 +133,6 @@ function Correct({ entry }) {
   const isReady = drafts && isChanged && saysSomething && !isLost;
   const command = () =>
     send({ ...drafts.correction, text: wellFormed(text.trim()), position, mentions });
-  /** @param {{ target: HTMLInputElement }} event */
-  const onPlace = ({ target }) => setPlace(target.value);
   const names = listOf(group, mentions, Infinity);
   const asked =
     content.acknowledge === "everyone" ? t.everyoneMustAcknowledge : t.mustAcknowledge(names);
@@ -144,7 +143,7 @@ function Correct({ entry }) {
     disabled=${!isReady}
   >
     <${TextField} label=${t.correctedText} ...${{ text, setText }} />
-    ${placeBefore && html`<label class="field">${t.correctedPosition}<input value=${place} onInput=${onPlace} aria-invalid=${Boolean(isLost)} autocomplete="off" /></label>`}
+    ${placeBefore && html`<${PlaceField} label=${t.correctedPosition} text=${place} setText=${setPlace} aria-invalid=${Boolean(isLost)} />`}
     ${isLost && html`<p class="problem">${t.noSuchPosition}</p>`}
     ${strays.length > 0 && html`<b>${t.mentionsNobody(strays.map(isolated).join(", "))}</b>`}
     ${content.acknowledge && html`<b>${asked}</b>`} ${notes}

@@ -4,7 +4,7 @@
 import { fileOf } from "../files/words.js";
 import { api } from "../node/api.js";
 import { acceptedGroups, groupById, openDialog } from "../state.js";
-import { t } from "../strings/index.js";
+import { language, t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { useRetryKey } from "../widgets/text-field.js";
@@ -39,7 +39,7 @@ export function ForwardButton({ entry }) {
 function Forward({ entry, source }) {
   const [[to, setTo], retry_key, message] = [useState(null), useRetryKey(), messageOf(entry)];
   const command = () =>
-    api.post(`/groups/${entry.group}/messages/${message.id}/forward`, { to, retry_key });
+    api.post(`/groups/${entry.group}/messages/${message.id}/forward`, { to, retry_key, language });
   /** @param {{ id: string }} group */
   const row = (group) =>
     html`<label class="row">

@@ -5,6 +5,7 @@ import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
+import { PlaceField } from "../widgets/place-field.js";
 import { placeName } from "../words/entries.js";
 import { NOTATIONS, fromDegrees, parsePosition } from "../words/position.js";
 import { ago } from "../words/text.js";
@@ -69,16 +70,12 @@ function PositionDialog({ title, verb, note, onPosition }) {
   return html`
     <${CommandDialog} title=${title} verb=${verb} command=${use}>
       <button type="button" onClick=${locate}><${Icon} name="pin" />${t.useGps}</button>
-      <label class="field">
-        ${t.positionField}
-        <input
-          placeholder=${placeName(EXAMPLE)}
-          autocomplete="off"
-          required
-          value=${text}
-          onInput=${(event) => setText(event.target.value)}
-        />
-      </label>
+      <${PlaceField}
+        label=${t.positionField}
+        placeholder=${placeName(EXAMPLE)}
+        required
+        ...${{ text, setText }}
+      />
       <p class="hint" role="status">${status} ${note}</p>
       <${NotationChoice} onChoose=${() => position && setText(placeName(position))} />
     <//>

@@ -18,11 +18,13 @@ const [, { pmtiles }, { protomapsL }] = await Promise.all(
 );
 const { L } = page;
 
-const ZOOMS = { street: 15, most: 19 };
+const ZOOMS = { street: 15, most: 19, deepest: 23 };
 /** The lines of the grid are at least this far apart, in pixels. */
 const GRID_GAP = 70;
 const GRID_STEPS = [1e-4, 1e-3, 0.01, 0.1, 1, 10].flatMap((it) => [it, 2 * it, 5 * it]);
 const VECTOR_TILES = 1;
+/** The layers that are drawn. Other makers' maps share a few of the names, but not `roads`. */
+const LAYERS = /^(boundaries|buildings|earth|landcover|landuse|places|pois|roads|water)$/;
 
 /** @typedef {{ lat_e7: number, lon_e7: number }} Position */
 /** @typedef {{ key: string, position: Position, label: string, kind: string }} Spot */
@@ -49,15 +51,21 @@ function tilesIn(blob) {
 }
 
 /**
- * Makes a file this phone's map, if it is a whole one.
+ * Makes a file this phone's map, if it is whole and can be drawn.
  * @param {Blob} file
  */
 export async function loadMap(file) {
-  const header = await tilesIn(file)
-    .getHeader()
-    .catch(() => ({}));
+  const tiles = tilesIn(file);
+  const [header, metadata] = await Promise.all([tiles.getHeader(), tiles.getMetadata()]).catch(
+    () => [{}],
+  );
   if (!(header.tileDataOffset + header.tileDataLength <= file.size))
     throw new Error(t.map.notTiles);
+  /** @type {string[]} */
+  const layers = (metadata.vector_layers ?? []).map((/** @type {{ id: string }} */ it) => it.id);
+  const isOurs = layers.includes("roads") || layers.every((it) => LAYERS.test(it));
+  const isOfAKnownKind = [1, 2, 3, 4].includes(header.tileType) && header.tileCompression <= 2;
+  if (!isOurs || !isOfAKnownKind || header.minZoom > ZOOMS.deepest) throw new Error(t.map.notDrawn);
   await keepMap(file).catch(() => Promise.reject(new Error(t.errors.disk_full)));
 }
 
@@ -65,6 +73,10 @@ export class Chart {
   /** @type {Map<string, any>} */
   pins = new Map();
   hasAimed = false;
+  /** What it was last aimed at. @type {Position[]} */
+  targets = [];
+  /** The offline map has nothing for a wider view. */
+  leastZoom = 0;
   isGone = false;
 
   /** @param {HTMLElement} box */
@@ -96,25 +108,38 @@ export class Chart {
       file.getMetadata(),
     ]);
     if (this.isGone) return "";
+    const east = header.maxLon + (header.maxLon < header.minLon ? 360 : 0);
     const bounds = [
       [header.minLat, header.minLon],
-      [header.maxLat, header.maxLon],
+      [header.maxLat, east],
     ];
-    const layer =
-      header.tileType === VECTOR_TILES
-        ? protomapsL.leafletLayer({
-            url: file,
-            flavor: "light",
-            lang: language,
-            maxDataZoom: header.maxZoom,
-            bounds,
-          })
-        : pmtiles.leafletRasterLayer(file, { maxNativeZoom: header.maxZoom, bounds });
-    if (!this.hasAimed) this.map.fitBounds(bounds);
+    const isVector = header.tileType === VECTOR_TILES;
+    // Vectors are drawn from the zoom before.
+    this.leastZoom = header.minZoom + Number(isVector);
+    const maxZoom = Math.max(ZOOMS.most, this.leastZoom, Math.min(header.maxZoom, ZOOMS.deepest));
+    this.map.setMaxZoom(maxZoom);
+    // Leaflet holds a layer to its bounds before it wraps round the date line.
+    const isAtDateLine = header.minLon <= -180 || east >= 180;
+    const limits = { minZoom: this.leastZoom, maxZoom, bounds: isAtDateLine ? undefined : bounds };
+    const layer = isVector
+      ? protomapsL.leafletLayer({
+          url: file,
+          flavor: "light",
+          lang: language,
+          maxDataZoom: header.maxZoom,
+          // It waits this long for each tile from the middle, counted the long way round the world.
+          tileDelay: Number.MIN_VALUE,
+          ...limits,
+        })
+      : pmtiles.leafletRasterLayer(file, { maxNativeZoom: header.maxZoom, ...limits });
+    if (this.hasAimed) this.leastZoom > ZOOMS.street && this.aim(this.targets);
+    else if (this.map.getBoundsZoom(bounds) >= this.leastZoom) this.map.fitBounds(bounds);
+    else this.map.setView([header.centerLat, header.centerLon], this.leastZoom);
     layer.addTo(this.map);
-    return String(attribution)
+    const credit = String(attribution)
       .replace(/<[^>]*>/g, "")
       .replaceAll("&copy;", "©");
+    return header.minZoom > 0 ? `${t.map.onlyClose} ${credit}` : credit;
   }
 
   /** @param {Spot[]} spots */
@@ -144,11 +169,11 @@ export class Chart {
 
   /** @param {Position[]} positions */
   aim(positions) {
-    this.hasAimed = true;
+    [this.hasAimed, this.targets] = [true, positions];
     this.map.fitBounds(
       positions.map((it) => degrees(it, positions[0].lon_e7 / 1e7)),
       {
-        maxZoom: ZOOMS.street,
+        maxZoom: Math.max(ZOOMS.street, this.leastZoom),
         padding: [50, 50],
         animate: false,
       },
@@ -169,7 +194,8 @@ export class Chart {
     function rule(from, to, ends) {
       for (let count = Math.ceil(from / step); count * step < to; count++) {
         const at = Number((count * step).toFixed(4));
-        const html = Object.assign(document.createElement("span"), { textContent: `${at}°` });
+        const textContent = `${Number(L.Util.wrapNum(at, [-180, 180], true).toFixed(4))}°`;
+        const html = Object.assign(document.createElement("span"), { textContent });
         const icon = L.divIcon({ html, className: "degrees", iconSize: [0, 0] });
         L.polyline(ends(at), { className: "rule", interactive: false }).addTo(grid);
         L.marker(ends(at)[0], { icon, interactive: false, keyboard: false }).addTo(grid);

@@ -4,13 +4,14 @@
 import { api } from "../node/api.js";
 import { openDialog } from "../state.js";
 import { t } from "../strings/index.js";
-import { html } from "../ui.js";
+import { html, useState } from "../ui.js";
 import { CommandDialog, NameField } from "../widgets/dialog.js";
+import { PlaceField } from "../widgets/place-field.js";
 import { useRetryKey } from "../widgets/text-field.js";
 import { placeName } from "../words/entries.js";
 import { parsePosition } from "../words/position.js";
 import { span, wellFormed } from "../words/text.js";
-import { startSharing } from "./sharing.js";
+import { givenByHand, startSharing } from "./sharing.js";
 
 const HOURS = { all: [1, 4, 8, 12, 24], usual: 8 };
 
@@ -19,9 +20,9 @@ const HOURS = { all: [1, 4, 8, 12, 24], usual: 8 };
 /** @type {(group: Group, position: object) => void} */
 export const openMarker = (group, position) =>
   openDialog(() => {
-    const retry_key = useRetryKey();
+    const [retry_key, [place, setPlace]] = [useRetryKey(), useState(placeName(position))];
     /** @param {Record<string, string>} fields */
-    function command({ name, symbol, place }) {
+    function command({ name, symbol }) {
       const [text, position] = [wellFormed(name.trim()), parsePosition(place)];
       if (!position) throw new Error(t.noSuchPosition);
       return api.post(`/groups/${group.id}/messages`, {
@@ -39,12 +40,7 @@ export const openMarker = (group, position) =>
           ${Object.entries(t.map.symbols).map(([value, name]) => html`<option value=${value}>${name}</option>`)}
         </select>
       </label>
-      <label class="field"
-        >${t.positionField}<input
-          name="place"
-          autocomplete="off"
-          defaultValue=${placeName(position)}
-      /></label>
+      <${PlaceField} label=${t.positionField} text=${place} setText=${setPlace} />
     <//>`;
   });
 
@@ -69,23 +65,33 @@ export const openUnmark = (group, { id, original, text }) =>
   });
 
 /** @param {Group} group */
-export function openShift(group) {
+export const openShift = (group) => openDialog(() => html`<${Shift} group=${group} />`);
+
+/**
+ * A position that was typed for other groups stands. This one is told it too, once the user has seen it again.
+ * @param {{ group: Group }} props
+ */
+function Shift({ group }) {
+  const [typed] = useState(givenByHand());
+  const [text, setText] = useState(typed ? placeName(typed) : "");
   /** @param {{ hours: string }} fields */
-  const command = ({ hours }) => startSharing(group, Number(hours));
+  function command({ hours }) {
+    const position = typed && text === placeName(typed) ? typed : parsePosition(text);
+    if (text.trim() && !position) throw new Error(t.noSuchPosition);
+    return startSharing(group, Number(hours), position);
+  }
   /** @param {number} hours */
   const option = (hours) =>
     html`<option value=${hours} defaultSelected=${hours === HOURS.usual}>
       ${span(hours * 3600)}
     </option>`;
-  openDialog(
-    () =>
-      html`<${CommandDialog} title=${t.map.share} verb=${t.handover.verb} command=${command}>
-        <label class="field"
-          >${t.map.howLong}<select name="hours">
-            ${HOURS.all.map(option)}
-          </select></label
-        >
-        <p class="hint">${t.map.shareNote}</p>
-      <//>`,
-  );
+  return html`<${CommandDialog} title=${t.map.share} verb=${t.handover.verb} command=${command}>
+    <label class="field"
+      >${t.map.howLong}<select name="hours">
+        ${HOURS.all.map(option)}
+      </select></label
+    >
+    ${typed && html`<${PlaceField} label=${t.positionField} ...${{ text, setText }} />`}
+    <p class="hint">${t.map.shareNote}</p>
+  <//>`;
 }

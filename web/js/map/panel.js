@@ -13,7 +13,7 @@ import { FileButton } from "../widgets/file-button.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
 import { placeName } from "../words/entries.js";
-import { mayWrite } from "../words/network.js";
+import { mayWrite, othersIn } from "../words/network.js";
 import { faceOf, nameOf, who } from "../words/people.js";
 import { fromDegrees } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
@@ -36,10 +36,10 @@ const LABEL_LENGTH = 80;
 /** @typedef {{ id: string }} Group */
 /** @typedef {import("./chart.js").Spot & { name: string, note: string, marker?: any }} Row */
 
-/** @type {(group: Group, map: { members: any[], markers: any[] }) => Row[][]} */
-function rowsOf(group, { members, markers }) {
+/** @type {(group: Group, map: { members: any[], markers: any[] }, waited_s: number) => Row[][]} */
+function rowsOf(group, { members, markers }, waited_s) {
   const people = members.map(({ person, location: { position, accuracy_m }, age_s }) => {
-    const [name, age] = [who(group, person), ago(age_s * 1000)];
+    const [name, age] = [who(group, person), ago((age_s + waited_s) * 1000)];
     const note = accuracy_m ? `${age} · ±${accuracy_m} m` : age;
     return {
       key: person,
@@ -47,7 +47,7 @@ function rowsOf(group, { members, markers }) {
       name,
       note,
       label: `${name} · ${age}`,
-      kind: age_s > STALE_S ? "stale" : "member",
+      kind: age_s + waited_s > STALE_S ? "stale" : "member",
     };
   });
   const places = markers.map((marker) => {
@@ -57,6 +57,16 @@ function rowsOf(group, { members, markers }) {
     return { key: id, position, name, note, label: name, kind: symbol, marker };
   });
   return [people.sort((a, b) => a.name.localeCompare(b.name)), places.reverse()];
+}
+
+/**
+ * The pin for a message's position that the user has asked to see, unless a marker is there.
+ * @type {(places: Row[]) => import("./chart.js").Spot[]}
+ */
+function askedFor(places) {
+  const position = state.route.spot;
+  if (!position || places.some((it) => placeName(it.position) === placeName(position))) return [];
+  return [{ key: "asked", position, label: placeName(position), kind: "place" }];
 }
 
 /** @type {(box: { current: HTMLElement }, mapsLoaded: number) => { chart: any, credit: string }} */
@@ -89,11 +99,18 @@ export function MapPanel({ group, onPick }) {
   }, []);
   const [mapsLoaded, setMapsLoaded] = useState(0);
   const map = useAnswer(`/groups/${group.id}/map`, tick);
+  // The last answer stays while the node gives none, and what it says goes on ageing.
+  const answered = useRef({});
+  if (answered.current.map !== map) answered.current = { map, at: Date.now() };
+  const waited_s = Math.max(0, Date.now() - answered.current.at) / 1000;
   const [{ chart, credit }, [people, places]] = [
     useChart(box, mapsLoaded),
-    rowsOf(group, map ?? { members: [], markers: [] }),
+    rowsOf(group, map ?? { members: [], markers: [] }, waited_s),
   ];
-  useEffect(() => chart?.show([...people, ...places]), [chart, map]);
+  useEffect(
+    () => chart?.show([...people, ...places, ...askedFor(places)]),
+    [chart, map, tick, state.route],
+  );
   function mark() {
     const { lat, lng } = chart.map.getCenter().wrap();
     openMarker(group, fromDegrees(lat, lng));
@@ -173,10 +190,13 @@ function Sharing({ group }) {
 /** @param {{ group: Group }} props */
 export function SharingNote({ group }) {
   const share = shareIn(group);
+  const isHeard = othersIn(group).some((/** @type {{ in_reach: boolean }} */ it) => it.in_reach);
+  const isSeen = state.link === "up" && isHeard && share?.location;
+  const words = isSeen ? t.map.sharingUntil : t.map.notSeenUntil;
   return (
     share &&
     html`<p class="keeping">
-      <${Icon} name="pin" />${t.map.sharingUntil(sentAt(Date.now() / 1000 + share.left_s))}
+      <${Icon} name="pin" />${words(sentAt(Date.now() / 1000 + share.left_s))}
     </p>`
   );
 }

@@ -10,7 +10,7 @@ const LOOK_EVERY_MS = 15_000;
 /** Set in the browser in which the user said yes. Another may be in an office, and think that it knows where it is. */
 const IS_THE_ONE = "locates";
 
-/** @typedef {{ group: string, left_s: number }} Share */
+/** @typedef {{ group: string, left_s: number, location?: { position: object, accuracy_m?: number } }} Share */
 
 /** `hasFailed` says that the browser's last try gave no location. */
 export const sharing = { shares: /** @type {Share[]} */ ([]), hasFailed: false };
@@ -28,6 +28,14 @@ const locate = async (position, accuracy_m) =>
 /** Whether the browser's own fixes are given to the node. */
 export const isLocating = () => localStorage.getItem(IS_THE_ONE) === "yes";
 
+/** The position that stands, if it was typed or came from a receiver. A browser's has an accuracy. */
+export const givenByHand = () =>
+  sharing.shares.map((it) => it.location).find((it) => it && typeof it.accuracy_m !== "number")
+    ?.position;
+
+/** Whether the user has asked for the browser's fixes, and the node has yet to get one. */
+let isAskedFor = false;
+
 /**
  * What the user types stands, until they ask for the browser's fixes again.
  * @param {object} position
@@ -39,34 +47,40 @@ export function locateByHand(position) {
 
 export function locateByBrowser() {
   store(IS_THE_ONE, "yes");
+  isAskedFor = true;
   look();
 }
 
-/** @type {(group: { id: string }, hours: number) => Promise<void>} */
-export async function startSharing({ id }, hours) {
+/** @type {(group: { id: string }, hours: number, typed: object | null) => Promise<void>} */
+export async function startSharing({ id }, hours, typed) {
   note({ shares: await api.put(`/groups/${id}/location`, { hours }) });
-  if (localStorage.getItem(IS_THE_ONE) !== "typed" || sharing.shares.length === 1)
-    locateByBrowser();
+  if (typed) await locateByHand(typed);
+  else locateByBrowser();
 }
 
 /** @param {{ id: string }} group */
 export const stopSharing = async ({ id }) =>
   note({ shares: await api.delete(`/groups/${id}/location`) });
 
-async function look() {
-  if (state.link !== "up") return;
-  const shares = await api.get("/location").catch(() => null);
-  if (!shares) return;
+/** Asks the node what is shared, and resolves to whether that is to be this browser's fix. */
+async function isWanted() {
+  const shares = state.link === "up" && (await api.get("/location").catch(() => null));
+  if (!shares) return false;
   if (shares.length + sharing.shares.length > 0) note({ shares });
   if (shares.length === 0) localStorage.removeItem(IS_THE_ONE);
-  if (!isLocating()) return;
+  if (isLocating() && givenByHand() && !isAskedFor) store(IS_THE_ONE, "typed");
+  return isLocating();
+}
+
+async function look() {
+  if (!(await isWanted())) return;
   navigator.geolocation.getCurrentPosition(
-    ({ coords }) => {
-      if (!isLocating()) return;
+    async ({ coords }) => {
+      if (!(await isWanted())) return;
       note({ hasFailed: false });
-      // The next look tries again.
-      locate(fromDegrees(coords.latitude, coords.longitude), Math.ceil(coords.accuracy)).catch(
-        () => {},
+      locate(fromDegrees(coords.latitude, coords.longitude), Math.ceil(coords.accuracy)).then(
+        () => (isAskedFor = false),
+        () => {}, // The next look tries again.
       );
     },
     () => note({ hasFailed: true }),

@@ -5,12 +5,12 @@ use tidewater_core::{
     GroupId, MessageId, Node, Now, PersonId,
     api::{
         Acknowledger, Addressees, DeliveryState, Event, Extension, Fate, FateState, Happening,
-        Message, Position, SeatChange, SeatState, Standing, Symbol,
+        Message, Position, SeatChange, SeatState, Standing,
     },
 };
 use utoipa::ToSchema;
 
-use super::{Language, People, words::fill};
+use super::{Act, Language, People, words::fill};
 use crate::names::isolated;
 
 /// Up to this far apart, the two times of a message need no remark.
@@ -159,22 +159,9 @@ impl Style<'_> {
         let has_returned = matches!(event.what, Happening::Accepted(_)) && message.epoch.is_some();
         let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
         let is_void = answers.fate.as_ref().is_some_and(Fate::is_void);
-        let can = message.answer().map(|it| it.can);
-        let marker = message.marker().map(|(symbol, _)| match symbol {
-            Symbol::Place => words.place_marker,
-            Symbol::Hazard => words.hazard_marker,
-            Symbol::Casualty => words.casualty_marker,
-            Symbol::Supply => words.supply_marker,
-        });
+        // The notes on versions tell of a withdrawal, and name its original.
+        let acts = Act::all(message).map(|it| (it != Act::Withdraws, it.words(self.language)));
         let plain = [
-            (can == Some(false), words.unable),
-            (can == Some(true), words.able),
-            (
-                message.pin().is_some(),
-                if content.text.is_empty() { words.unpinned } else { words.pinned },
-            ),
-            (marker.is_some(), marker.unwrap_or_default()),
-            (message.unmarks().is_some(), words.unmarks),
             (message.is_forwarded(), words.forwarded),
             (content.urgent, words.urgent),
             (content.acknowledge.is_some() && !is_done && !is_void, words.to_be_acknowledged),
@@ -207,7 +194,7 @@ impl Style<'_> {
                 Some(fill(sentence, &[&(self.time)(arrived)?]))
             }),
         ];
-        let plain = plain.into_iter().filter(|it| it.0).map(|it| it.1.to_owned());
+        let plain = acts.chain(plain).filter(|it| it.0).map(|it| it.1.to_owned());
         self.versions(message, answers).chain(plain).chain(filled.into_iter().flatten()).collect()
     }
 

@@ -3,6 +3,7 @@
 //! It is made from the node's events, and needs no index of the app's. The export of a conversation
 //! has its own order, and describes each message as a [`Line`] too.
 
+mod act;
 pub mod csv;
 mod form;
 mod gather;
@@ -12,6 +13,7 @@ mod people;
 pub mod time;
 mod words;
 
+pub use act::Act;
 pub use form::{Form, Heading, Log, Table};
 pub use gather::{answers, entry, log, message};
 pub use line::{Acknowledged, Answers, Line, Style, is_remarkable};

@@ -68,11 +68,14 @@ pub struct LocationShare {
     pub group: GroupId,
     /// For how many seconds more.
     pub left_s: u64,
+    /// The latest that any client has given for it since the node started.
+    pub location: Option<Location>,
 }
 
 fn shares(node: &Node, now: Now) -> Vec<LocationShare> {
     let all = node.sharings(now).into_iter();
-    all.map(|(group, left)| LocationShare { group, left_s: left.as_secs() }).collect()
+    all.map(|(group, (left, location))| LocationShare { group, left_s: left.as_secs(), location })
+        .collect()
 }
 
 /// Has a group told of each location that this node is given from now on, for some hours.

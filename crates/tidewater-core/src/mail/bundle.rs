@@ -138,8 +138,9 @@ impl Bundle {
         (addressee, readers): (Addressee, &[(PersonId, [u8; 32])]),
     ) -> Vec<u8> {
         let (cover, mut prints) = (&self.cover, self.cover.prints.iter().peekable());
-        let with_slots =
-            readers.iter().filter(|it| prints.next_if_eq(&&addressee.print(cover.salt, it.1)).is_some());
+        let with_slots = readers
+            .iter()
+            .filter(|it| prints.next_if_eq(&&addressee.print(cover.salt, it.1)).is_some());
         let tabs = Vec::from_iter(with_slots.map(|it| cover.tab(organisation, it.0)));
         debug_assert_eq!(tabs.len(), self.slots(), "each slot has a tab");
         tabs.into_flattened()

@@ -29,9 +29,9 @@ impl Node {
         self.command(now, group, |group, cx| group.share_location(cx, None))
     }
 
-    /// The groups that this node shares its location with, and for how much longer.
-    pub fn sharings(&self, now: Now) -> Vec<(GroupId, Duration)> {
-        self.groups.iter().filter_map(|it| Some((it.id(), it.sharing_left(now)?))).collect()
+    /// The groups that this node shares its location with, each with the time that is left and the latest location for it.
+    pub fn sharings(&self, now: Now) -> Vec<(GroupId, (Duration, Option<Location>))> {
+        self.groups.iter().filter_map(|it| Some((it.id(), it.sharing(now)?))).collect()
     }
 
     /// Says where this node is. Only those groups are told.

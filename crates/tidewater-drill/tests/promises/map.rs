@@ -214,3 +214,66 @@ fn a_marker_and_a_brief_that_are_kept_for_good_stay_ended_for_a_wiped_member_aft
     assert!(map(&mesh, 2, group).markers.is_empty());
     assert!(mesh.node(2).unwrap().0.brief(group).unwrap().pins.is_empty());
 }
+
+/// Member 0 is on everyone's map.
+fn located(members: NodeIndex) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(members, members);
+    share(&mut mesh, 0, group, 8);
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(20));
+    assert!((0..members).all(|it| seen(&mesh, it, group) == [7]));
+    (mesh, group)
+}
+
+#[test]
+fn whoever_has_hidden_comes_off_the_maps_of_those_who_were_off_though_they_share_again_and_restart()
+{
+    let (mut mesh, group) = located(30);
+    (10..30).step_by(3).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.command(0, |node, now| node.hide_location(now, group));
+    mesh.run_for(secs(10));
+    share(&mut mesh, 0, group, 8);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    (10..30).step_by(3).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(70));
+    assert!((0..30).all(|it| seen(&mesh, it, group).is_empty()));
+}
+
+#[test]
+fn a_power_cut_at_a_reader_brings_back_nobody_who_has_hidden_and_gone() {
+    let (mut mesh, group) = located(3);
+    mesh.command(0, |node, now| node.hide_location(now, group));
+    mesh.wait_for(secs(5), |mesh| seen(mesh, 1, group).is_empty());
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.run_for(ms(300));
+    mesh.restart(1, NodeFault::PowerLoss);
+    assert!(seen(&mesh, 1, group).is_empty());
+}
+
+#[test]
+fn word_of_hiding_ends_once_no_map_can_have_the_location() {
+    let (mut mesh, group) = located(2);
+    mesh.command(0, |node, now| node.hide_location(now, group));
+    mesh.run_for(secs(25 * 3600));
+    let frames = tap(&mut mesh, 1);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(3600));
+    assert!(!frames.try_iter().any(|it| is_frame(&it, "push fix")));
+}
+
+#[test]
+fn a_location_that_has_waited_for_a_paused_reader_is_no_older_than_it_looks() {
+    let (mut mesh, group) = settled(12, 12);
+    share(&mut mesh, 0, group, 8);
+    (8..11).for_each(|it| mesh.inflict(it, NodeFault::Pause));
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.run_for(secs(70));
+    (8..11).for_each(|it| mesh.inflict(it, NodeFault::Resume));
+    mesh.run_for(secs(5));
+    let ages =
+        Vec::from_iter((8..11).flat_map(|it| map(&mesh, it, group).members).map(|it| it.age_s));
+    assert!(!ages.is_empty() && ages.iter().all(|it| (78..90).contains(it)), "{ages:?}");
+}

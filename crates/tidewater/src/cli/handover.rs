@@ -129,7 +129,12 @@ pub fn forward(args: &ForwardArgs, client: &Client, out: Output) -> Result<()> {
     let route =
         format!("/v1/groups/{}/messages/{}", lookup::group(client, &args.group)?, args.message);
     let to = lookup::group_to_write_in(client, &args.to)?;
-    let send = || client.post(&format!("{route}/forward"), Forward { to, retry_key: None });
+    let send = || {
+        client.post(
+            &format!("{route}/forward"),
+            Forward { to, retry_key: None, language: Default::default() },
+        )
+    };
     chat::tell_accepted(&format!("/v1/groups/{to}"), with_file(&route, client, send)?, client, out)
 }
 

@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::{Subcommand, ValueEnum};
 use jiff::Timestamp;
 use serde_json::json;
@@ -17,7 +17,7 @@ use tidewater_core::{
 use super::{
     atak, chat, lookup,
     output::{Output, ago, lines},
-    position,
+    position, receiver,
 };
 use crate::{
     api::{
@@ -53,7 +53,7 @@ pub enum MapCommand {
     Hide { group: String },
     /// Say where this device is, to the groups that it shares with
     Here {
-        /// In degrees [default: one a line from stdin, as a GPS receiver gives them]
+        /// [default: one a line from stdin, plain or as a GPS receiver gives them: NMEA, or gpsd's JSON]
         #[arg(value_name = "LAT,LON", allow_hyphen_values = true, value_parser = position::parse)]
         position: Option<Position>,
     },
@@ -95,8 +95,10 @@ pub fn run(command: MapCommand, client: &Client, folder: &Folder, out: Output) -
                 .delete(&format!("/v1/groups/{}/location", lookup::group(client, &group)?))?;
             tell(shares, "You come off the maps of the members in reach.")
         }
-        MapCommand::Here { position: Some(position) } => tell(locate(position, client)?, "Noted."),
-        MapCommand::Here { position: None } => follow(client, out),
+        MapCommand::Here { position: Some(position) } => {
+            tell(somebody(locate(position, client)?)?, "Noted.")
+        }
+        MapCommand::Here { position: None } => follow(folder, out),
         MapCommand::Mark { group, position, label, symbol } => {
             let extensions = vec![Extension::Marker(Marker { symbol })];
             let draft =
@@ -145,21 +147,39 @@ fn show(group: GroupId, format: Option<Format>, client: &Client, out: Output) ->
     out.show(map, |_| if rows.is_empty() { "Nothing is on the map.".to_owned() } else { listed })
 }
 
-/// A receiver that has lost the sky says so, and a serial line has noise. Both then go on.
-fn follow(client: &Client, out: Output) -> Result<()> {
-    let mut has_any = false;
+/// A receiver that has lost the sky says so, a serial line has noise, and the node may be restarted on another
+/// port. All of them then go on.
+fn follow(folder: &Folder, out: Output) -> Result<()> {
+    let (mut outcome, mut noted) = (Err(anyhow!("no line had a position")), String::new());
     for line in io::stdin().lock().split(b'\n') {
-        match position::parse(&encoding_rs::UTF_8.decode_with_bom_removal(&line?).0) {
-            Ok(position) => has_any = locate(position, client).map(|_| true)?,
-            Err(advice) => out.note(&format!("A line was passed over: {advice}.")),
+        let trouble = match receiver::read(&encoding_rs::UTF_8.decode_with_bom_removal(&line?).0) {
+            Ok(None) => continue,
+            Ok(Some(position)) => match Client::of(folder).and_then(|it| locate(position, &it)) {
+                Ok(shares) => {
+                    (outcome, noted) = (Ok(somebody(shares)?), String::new());
+                    continue;
+                }
+                Err(error) => {
+                    let trouble = format!("{error:#}");
+                    outcome = Err(error);
+                    trouble
+                }
+            },
+            Err(advice) => advice.to_owned(),
+        };
+        if trouble != noted {
+            out.note(&format!("A line was passed over: {trouble}."));
+            noted = trouble;
         }
     }
-    ensure!(has_any, "no line had a position");
-    Ok(())
+    outcome.map(drop)
 }
 
 fn locate(position: Position, client: &Client) -> Result<Vec<LocationShare>> {
-    let shares: Vec<_> = client.put("/v1/location", Location { position, accuracy_m: None })?;
+    client.put("/v1/location", Location { position, accuracy_m: None })
+}
+
+fn somebody(shares: Vec<LocationShare>) -> Result<Vec<LocationShare>> {
     ensure!(!shares.is_empty(), "no group is told where you are; begin with `tidewater map share`");
     Ok(shares)
 }
@@ -167,8 +187,8 @@ fn locate(position: Position, client: &Client) -> Result<Vec<LocationShare>> {
 fn unmark(path: &str, id: MessageId, client: &Client, out: Output) -> Result<()> {
     let map: GroupMap = client.get(&format!("{path}/map"))?;
     let marker = map.markers.iter().find(|it| [it.id, it.original].contains(&id));
-    let marker = marker
-        .ok_or_else(|| anyhow::anyhow!("no marker on the map has that ID; see `map show`"))?;
+    let marker =
+        marker.ok_or_else(|| anyhow!("no marker on the map has that ID; see `map show`"))?;
     let extensions = vec![Extension::Unmark(Unmark { of: marker.original })];
     chat::post(
         path,

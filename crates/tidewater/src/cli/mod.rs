@@ -24,6 +24,7 @@ mod position;
 mod provision;
 mod reach;
 mod read;
+mod receiver;
 mod register;
 mod remote;
 mod share;

@@ -1,16 +1,69 @@
-//! Reads a position in degrees as people type and paste it, and never guesses.
+//! Reads a position as people type and paste it, and never guesses. `web/tests/positions.json` holds this
+//! and the app's reader to the same answers.
 
+use geoconvert::Mgrs;
+use regex_lite::{Captures, Regex};
 use tidewater_core::api::Position;
 
 const ADVICE: &str = "give latitude and longitude in degrees, such as 29.95,-90.07 or \
-                      \"29,95; -90,07\". Whole degrees need a comma, and a space after the comma";
+                      \"29,95; -90,07\", or as \"29 57.0 N, 90 04.2 W\" or \"15R YP 8280 1687\". \
+                      Whole degrees need a comma, and a space after the comma";
+/// The grid's bands of latitude, from 80° S.
+const BANDS: &str = "CDEFGHJKLMNPQRSTUVWX";
 
 pub fn parse(typed: &str) -> Result<Position, &'static str> {
-    let text = typed.replace(['\u{2010}', '\u{2011}', '\u{2012}', '–', '—', '−'], "-");
-    let text = text.trim().trim_start_matches(['(', '[', '{']).trim_end_matches([')', ']', '}']);
-    let (lat, lon) = halves(text.trim()).ok_or(ADVICE)?;
-    let position = e7(lat, 90.0).zip(e7(lon, 180.0));
-    position.map(|(lat_e7, lon_e7)| Position { lat_e7, lon_e7 }).ok_or(ADVICE)
+    let plain = |it: char| match it {
+        '\u{2010}'..='\u{2015}' | '−' => '-',
+        '′' | '’' => '\'',
+        '″' | '”' => '"',
+        'º' => '°',
+        _ if it.is_whitespace() => ' ',
+        _ => it.to_ascii_uppercase(),
+    };
+    let text = String::from_iter(typed.chars().map(plain));
+    let text = text.trim_start_matches([' ', '(', '[', '{']).trim_end_matches([' ', ')', ']', '}']);
+    let signed = || halves(text).and_then(|(lat, lon)| angle(lat).zip(angle(lon)));
+    grid(text).or_else(|| lettered(text)).or_else(signed).and_then(from_degrees).ok_or(ADVICE)
+}
+
+/// None if that is not on Earth.
+pub fn from_degrees((lat, lon): (f64, f64)) -> Option<Position> {
+    let [lat_e7, lon_e7] = [lat, lon].map(|it| (it * 1e7).round() as i32);
+    (lat.abs() <= 90.0 && lon.abs() <= 180.0).then_some(Position { lat_e7, lon_e7 })
+}
+
+fn parts<'a>(pattern: &str, text: &'a str) -> Option<Captures<'a>> {
+    Regex::new(pattern).expect("the tests try each pattern").captures(text)
+}
+
+/// The middle of the square that a grid reference names, if that is a kilometre wide or less.
+fn grid(text: &str) -> Option<(f64, f64)> {
+    let pattern = r"^(\d\d?) *([C-X]) *([A-Z][A-V]) *(\d+) *(\d*)$";
+    let (_, [zone, band, square, east, north]) = parts(pattern, text)?.extract();
+    let is_even = north.is_empty() || north.len() == east.len();
+    (is_even && (4..=10).contains(&(east.len() + north.len()))).then_some(())?;
+    let place = Mgrs::parse_str(&[zone, band, square, east, north].concat()).ok()?.to_latlon();
+    let (lat, lon) = (place.latitude(), place.longitude());
+    // A wrong letter would put the place hundreds of kilometres off.
+    let north_of_band = lat - (BANDS.find(band)? as f64 * 8.0 - 80.0);
+    let is_in_band = (-0.02..if band == "X" { 12.02 } else { 8.02 }).contains(&north_of_band);
+    let off_middle = (lon - zone.parse::<f64>().ok()? * 6.0 + 3.0).rem_euclid(360.0) - 180.0;
+    // Some zones are wider around Norway and Svalbard.
+    let is_in_zone = off_middle.abs() < if "VX".contains(band) { 6.1 } else { 3.1 };
+    (is_in_band && is_in_zone).then_some((lat, lon))
+}
+
+/// The letters go after each angle, or before each. Spanish has O for west.
+fn lettered(text: &str) -> Option<(f64, f64)> {
+    let after = r"^(?<lat>[^A-Z]+)(?<ns>[NS])[,; ]*(?<lon>[^A-Z]+)(?<ew>[EWO])$";
+    let before = r"^(?<ns>[NS])(?<lat>[^A-Z]+?)[,; ]*(?<ew>[EWO])(?<lon>[^A-Z]+)$";
+    let found = parts(after, text).or_else(|| parts(before, text))?;
+    let axis = |digits: &str, letter: &str| {
+        let degrees = sexagesimal(&found[digits])?;
+        let is_below = "SWO".contains(&found[letter]);
+        if is_below { Some(-degrees.abs()) } else { degrees.is_sign_positive().then_some(degrees) }
+    };
+    axis("lat", "ns").zip(axis("lon", "ew"))
 }
 
 /// A comma with a digit on each side may be a decimal one, so "29,76" is only half a position.
@@ -27,15 +80,28 @@ fn halves(text: &str) -> Option<(&str, &str)> {
     };
     let by_comma = || comma.map(|at| (&text[..at], &text[at + 1..]));
     // "29 45.6" is one angle in degrees and minutes, and "083 044" a short grid reference.
-    let has_fractions =
-        |(lat, lon): &(&str, &str)| [lat, lon].iter().all(|it| it.contains(['.', ',']));
+    let has_fractions = |(lat, lon): &(&str, &str)| {
+        [lat, lon]
+            .iter()
+            .all(|it| it.contains(['.', ',']) && !it.trim_matches([' ', '°']).contains([' ', '°']))
+    };
     let by_space = || text.split_once(char::is_whitespace).filter(has_fractions);
     text.split_once(';').or_else(by_comma).or_else(by_space)
 }
 
-fn e7(degrees: &str, limit: f64) -> Option<i32> {
-    let degrees: f64 = degrees.trim().trim_end_matches('°').replace(',', ".").parse().ok()?;
-    (degrees.abs() <= limit).then_some((degrees * 1e7).round() as i32)
+/// A program may print degrees in any way that it prints a number.
+fn angle(text: &str) -> Option<f64> {
+    text.trim().trim_end_matches('°').replace(',', ".").parse().ok().or_else(|| sexagesimal(text))
+}
+
+/// Degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction.
+fn sexagesimal(text: &str) -> Option<f64> {
+    let text = text.trim().replace(',', ".");
+    parts(r#"^[-+]?\d{1,3}([° ]+\d+([' ]+\d+)?)?(\.\d+)?[°'" ]*$"#, &text)?;
+    let numbers = text.split(|it| !matches!(it, '0'..='9' | '.')).flat_map(str::parse::<f64>);
+    numbers.clone().skip(1).all(|it| it < 60.0).then_some(())?;
+    let size: f64 = numbers.zip([1.0, 60.0, 3600.0]).map(|(it, per_degree)| it / per_degree).sum();
+    Some(if text.starts_with('-') { -size } else { size })
 }
 
 #[cfg(test)]
@@ -43,7 +109,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn degrees_are_read_as_the_app_reads_them() {
+    fn positions_are_read_as_the_app_reads_them() {
         let table = include_str!("../../../../web/tests/positions.json");
         let table: Vec<(String, Option<[i32; 2]>)> = serde_json::from_str(table).unwrap();
         for (typed, place) in table {

@@ -29,7 +29,7 @@ use crate::{
         search::{Matches, Terms},
     },
     client::Client,
-    logbook::{is_remarkable, name_then, time::Clock},
+    logbook::{Act, is_remarkable, name_then, time::Clock},
     names::{isolated, unfenced},
 };
 
@@ -280,10 +280,14 @@ pub(super) fn describe(message: &Message) -> String {
     let left_out = message.left_out;
     parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
     parts.extend(urgent.then(|| "(URGENT)".to_owned()));
-    let pinned = if text.is_empty() { "(TAKES THE BRIEF DOWN)" } else { "(THE BRIEF)" };
-    parts.extend(message.pin().map(|_| pinned.to_owned()));
-    parts.extend(message.marker().map(|(it, _)| format!("(ON THE MAP: {it:?})")));
-    parts.extend(message.unmarks().map(|_| "(TAKES A MARKER OFF THE MAP)".to_owned()));
+    parts.extend(Act::all(message).filter_map(|act| match act {
+        Act::Pins => Some("(THE BRIEF)".to_owned()),
+        Act::Unpins => Some("(TAKES THE BRIEF DOWN)".to_owned()),
+        Act::Marks(symbol) => Some(format!("(ON THE MAP: {symbol:?})")),
+        Act::Unmarks => Some("(TAKES A MARKER OFF THE MAP)".to_owned()),
+        // `corrections::describe` has these.
+        Act::Unable | Act::Able | Act::Withdraws => None,
+    }));
     parts.extend(message.is_forwarded().then(|| "(forwarded)".to_owned()));
     let id = message.id;
     parts.extend(message.content.acknowledge.map(|_| format!("(TO BE ACKNOWLEDGED: {id})")));

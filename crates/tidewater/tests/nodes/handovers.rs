@@ -78,6 +78,29 @@ fn a_forward_has_the_text_and_the_file_but_no_order_and_a_withdrawn_message_has_
 }
 
 #[test]
+fn a_forward_keeps_an_unable_a_withdrawal_and_a_markers_kind() {
+    let [base, boat] = [(); 2].map(|()| Node::start());
+    let [from, to] = [base.found(&[&boat]), base.found(&[])].map(|it| it.to_string());
+    let order =
+        base.try_send(from.parse().unwrap(), json!({ "text": "Go", "acknowledge": "everyone" }));
+    let order = order.unwrap().to_string();
+    boat.await_inbox(&["Go"]);
+    let unable = boat.cli(&["unable", &from, &order, "Tonight"]);
+    base.await_inbox(&["Tonight"]);
+    let withdrawal = base.cli(&["withdraw", &from, &order, "Evacuation"]);
+    let marker = base.cli(&["map", "mark", &from, "29.76,-95.37", "Elm", "--symbol", "casualty"]);
+    for id in [unable, withdrawal, marker] {
+        base.cli(&["forward", &from, &id, &to]);
+    }
+    let read = base.cli(&["read", &to]);
+    for words in
+        ["[UNABLE] Tonight", "[WITHDRAWN] Evacuation", "(ON THE MAP: Casualty) (forwarded)"]
+    {
+        assert!(read.contains(words), "{read}");
+    }
+}
+
+#[test]
 fn a_brief_or_a_handover_past_its_limits_is_refused_by_name() {
     let [base, boat] = [(); 2].map(|()| Node::start());
     let (group, to) = (base.found(&[&boat]), [boat.me().id]);

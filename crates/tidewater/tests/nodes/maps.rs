@@ -61,3 +61,15 @@ fn a_location_that_goes_nowhere_and_input_past_the_maps_limits_are_refused_by_na
     assert_eq!(refusal(base.try_send(group, nowhere)), "400 bad_marker");
     assert_eq!(refusal(base.api.text("/v1/map/bytes?offset=0&length=1")), "404 no_map");
 }
+
+#[test]
+fn a_map_of_another_makers_layers_is_refused() {
+    let (base, mut map) = (Node::start(), fs::read(MAP).unwrap());
+    let layers = br#"{"vector_layers":[{"id":"water"},{"id":"transportation"}]}"#;
+    let whereabouts = [map.len(), layers.len()].map(|it| (it as u64).to_le_bytes());
+    map[24..40].copy_from_slice(whereabouts.as_flattened());
+    map[97] = 1;
+    let file = base.data.join("other.pmtiles");
+    fs::write(&file, [&map[..], layers].concat()).unwrap();
+    fails_saying(tidewater(&base.data).args(["map", "load"]).arg(&file), "Protomaps' layers");
+}

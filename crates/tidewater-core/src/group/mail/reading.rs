@@ -146,7 +146,9 @@ impl Group {
         let (was_prospect, had) = (common.is_prospect(), it.messages + it.updates);
         common.remember(cx, head.writer);
         let taken = match enclosure {
-            Enclosure::Notices(notices) => Taken::news_if(cx.organisation.take_page(&mut cx.records, cx.unix_s, &notices)),
+            Enclosure::Notices(notices) => {
+                Taken::news_if(cx.organisation.take_page(&mut cx.records, cx.unix_s, &notices))
+            }
             _ if common.is_revoked(cx, head.writer) => Taken::Nothing,
             _ if head.writer == cx.me => look_for_lost_life(cx, common, &head),
             Enclosure::Ledger(page) => take_page(cx, common, it, &page),

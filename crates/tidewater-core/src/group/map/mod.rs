@@ -21,6 +21,7 @@ impl Group {
         let mut members = self.common.sightings.all(cx, now);
         members
             .retain(|it| self.common.clears(it.person) && !cx.organisation.is_revoked(it.person));
+        members.retain(|it| it.person != cx.me || !self.sharing.is_hiding);
         GroupMap { members, markers: markers::list(&cx.records, self.id()) }
     }
 
@@ -35,8 +36,8 @@ impl Group {
         Ok(())
     }
 
-    pub fn sharing_left(&self, now: Now) -> Option<Duration> {
-        self.sharing.left(now.instant)
+    pub fn sharing(&self, now: Now) -> Option<(Duration, Option<Location>)> {
+        Some((self.sharing.left(now.instant)?, self.sharing.here()))
     }
 
     pub fn locate(&mut self, cx: &Context, location: Location) {

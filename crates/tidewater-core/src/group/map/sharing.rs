@@ -2,6 +2,8 @@
 //!
 //! A fix leaves with nobody looking, perhaps from a device that has slept through a removal. So it waits for
 //! all that a message does, and also for a member to say, just now, that they have the same ledger.
+//!
+//! Nobody confirms a fix. So word that this node hides is repeated, for as long as its last location could be shown.
 
 use std::time::Duration;
 
@@ -25,7 +27,7 @@ use crate::{
 
 /// When a sharing began and ends, by the wall clock.
 pub(crate) type Row = (u64, u64);
-/// It has ended, and the group has yet to be told.
+/// The user has hidden, and some of the group may not know. It has a row of its own beside a later sharing.
 const HIDING: Row = (0, 0);
 
 /// One group's.
@@ -38,6 +40,9 @@ pub struct Sharing {
     due_at: Option<Instant>,
     /// When the last was tried.
     tried_at: Option<Instant>,
+    /// Whether the user has hidden since a location was last sent, and when this run first said so.
+    pub is_hiding: bool,
+    hid_at: Option<Instant>,
     round: Option<Round>,
     count: u32,
 }
@@ -55,10 +60,11 @@ impl Sharing {
     pub fn load(cx: &Context, group: GroupId) -> Sharing {
         let row: Option<Row> = cx.records.get(&key(group));
         let left_s = row.filter(|it| (it.0..it.1).contains(&cx.unix_s)).map(|it| it.1 - cx.unix_s);
-        let due_at = (row == Some(HIDING)).then_some(cx.now);
+        let is_hiding = row == Some(HIDING) || cx.records.has(&hiding_key(group));
         Sharing {
             until: left_s.map(|it| cx.now + Duration::from_secs(it)),
-            due_at,
+            due_at: is_hiding.then_some(cx.now),
+            is_hiding,
             ..Sharing::default()
         }
     }
@@ -67,22 +73,36 @@ impl Sharing {
         match time {
             Some(time) => {
                 self.until = Some(cx.now + time);
+                self.is_hiding.then(|| cx.records.put(&hiding_key(group), &HIDING));
                 cx.records.put(&key(group), &(cx.unix_s, cx.unix_s + time.as_secs()));
             }
             None => {
                 self.end(cx, group);
                 cx.records.put(&key(group), &HIDING);
-                self.due_at = Some(cx.now);
+                (self.due_at, self.is_hiding, self.hid_at) = (Some(cx.now), true, None);
             }
         }
     }
 
-    /// Says no more. What has been sent stays on the map, and ages.
+    /// Gives no more locations. What has been sent stays on the map, and ages.
     pub fn end(&mut self, cx: &mut Context, group: GroupId) {
         if self.until.is_some() {
             cx.records.delete(&key(group));
         }
-        *self = Sharing { count: self.count, tried_at: self.tried_at, ..Sharing::default() };
+        (self.until, self.here, self.round) = (None, None, None);
+        self.due_at = self.due_at.filter(|_| self.is_hiding);
+    }
+
+    fn stop_hiding(&mut self, cx: &mut Context, group: GroupId) {
+        if std::mem::take(&mut self.is_hiding) {
+            cx.records.delete(&hiding_key(group));
+            self.until.is_none().then(|| cx.records.delete(&key(group)));
+        }
+    }
+
+    /// The latest location that it has been given.
+    pub fn here(&self) -> Option<Location> {
+        self.here.map(|it| it.0)
     }
 
     pub fn left(&self, now: Instant) -> Option<Duration> {
@@ -134,7 +154,8 @@ impl Sharing {
             self.due_at =
                 self.due_at.max(self.tried_at.filter(|_| self.here.is_some()).map(|it| it + gap));
             if self.due_at <= Some(cx.now) {
-                (self.round, self.tried_at) = (Some(Round::begin(cx, common)), Some(cx.now));
+                self.round = Some(Round::begin(cx, common));
+                self.tried_at = self.here.map(|_| cx.now).or(self.tried_at);
             }
             return;
         };
@@ -148,11 +169,19 @@ impl Sharing {
         let is_over = round.ends_at <= cx.now;
         if is_sure && self.send(cx, common, is_listening).is_some() {
             // The push promises nothing, and a split may heal.
-            (self.round, self.due_at) =
-                (None, self.here.map(|_| cx.now + gap * tuning::GAPS_PER_REPEAT));
+            let wait =
+                self.here.map(|_| gap * tuning::GAPS_PER_REPEAT).or(self.hiding_gap(cx.now, gap));
+            (self.round, self.due_at) = (None, wait.map(|it| cx.now + it));
         } else if is_over {
-            (self.round, self.due_at) = (None, common.seats(cx.me).then_some(cx.now + gap));
+            let wait = self.hiding_gap(cx.now, gap).unwrap_or(gap);
+            (self.round, self.due_at) = (None, common.seats(cx.me).then_some(cx.now + wait));
         }
+    }
+
+    /// If all that there is to say has been said, that the user hides, the time until it is said again.
+    fn hiding_gap(&self, now: Instant, gap: Duration) -> Option<Duration> {
+        let since = now - self.hid_at.filter(|_| self.is_hiding && self.here.is_none())?;
+        Some((since / tuning::GAPS_PER_REPEAT).clamp(gap, gap * tuning::MOST_GAPS_PER_HIDE))
     }
 
     fn send(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) -> Option<()> {
@@ -162,8 +191,9 @@ impl Sharing {
         let word = self.here.map(|(location, at)| (location, (cx.now - at).as_secs() as u32));
         let fix = Fix::new(&cx.identity, (&known.epoch, known.own_key()?), name, word)?;
         let (parcel, _) = sightings::on_fix(cx, common, &fix).ok()??;
-        if word.is_none() && self.until.is_none() {
-            cx.records.delete(&key(common.id));
+        self.hid_at.get_or_insert(cx.now);
+        if word.is_some() || !common.sightings.may_show_me(cx) {
+            self.stop_hiding(cx, common.id);
         }
         common.emit(cx, GroupOutput::Publish(parcel, Vec::new()));
         Some(())
@@ -195,4 +225,8 @@ impl Round {
 
 fn key(group: GroupId) -> Key {
     Key::of(Table::Fix, group).and("sharing")
+}
+
+fn hiding_key(group: GroupId) -> Key {
+    Key::of(Table::Fix, group).and("hiding")
 }

@@ -1,6 +1,6 @@
 //! The last fix of each member. No clock orders them, and each is erased after a day at most.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,13 +43,21 @@ pub struct Sightings {
     group: GroupId,
     loaded_at: Instant,
     ledger: Option<LedgerDigest>,
+    /// When each has lately said again that they hide.
+    hidden_at: BTreeMap<PersonId, Instant>,
     pub sweep_at: Option<Instant>,
 }
 
 impl Sightings {
     pub fn load(group: GroupId, records: &Records, now: Instant) -> Sightings {
         let any = records.scan::<Row>(&all(group), 1).pop();
-        Sightings { group, loaded_at: now, ledger: None, sweep_at: any.map(|_| now) }
+        Sightings {
+            group,
+            loaded_at: now,
+            ledger: None,
+            hidden_at: BTreeMap::new(),
+            sweep_at: any.map(|_| now),
+        }
     }
 
     pub fn all(&self, cx: &Context, now: Now) -> Vec<Located> {
@@ -75,14 +83,19 @@ impl Sightings {
     ) -> bool {
         let key = all(self.group).and(person.0);
         let mut row = cx.records.get(&key).unwrap_or(Row { person, ..Row::default() });
+        self.hidden_at.retain(|_, at| cx.now - *at < tuning::FIX_ROUND);
         let is_hasty = match word {
             Some(_) => row.taken.0 == cx.run && cx.now - Instant(row.taken.1) < tuning::FIX_ROUND,
-            None => row.last.is_none() && !row.counts.is_empty(),
+            None => row.last.is_none() && self.hidden_at.contains_key(&person),
         };
         if is_hasty || row.counts.iter().any(|it| it.run == number.run && it.count >= number.count)
         {
             return false;
         }
+        if word.is_none() {
+            self.hidden_at.insert(person, cx.now);
+        }
+        let is_taken_off = word.is_none() && row.last.is_some();
         row.counts.retain(|it| it.run != number.run);
         row.counts.insert(0, number);
         row.counts.truncate(tuning::MOST_RUNS_SEEN);
@@ -100,7 +113,16 @@ impl Sightings {
                 earliest([self.sweep_at, Some(cx.now + Duration::from_secs(keep_s.into()))]);
         }
         cx.records.put(&key, &row);
+        is_taken_off.then(|| cx.records.sync_soon());
         true
+    }
+
+    /// Whether a location of this node's own may still be on someone's map.
+    pub fn may_show_me(&self, cx: &Context) -> bool {
+        let row: Option<Row> = cx.records.get(&all(self.group).and(cx.me.0));
+        let now = Now { instant: cx.now, unix_s: cx.unix_s };
+        row.filter(|it| it.taken != Row::default().taken)
+            .is_some_and(|it| self.kept(cx, now, &it).as_secs() < tuning::FIX_LIFE_S.into())
     }
 
     /// For how long a fix has been here.
@@ -139,8 +161,14 @@ pub fn on_fix(cx: &mut Context, common: &mut Common, fix: &Fix) -> Result<Taken,
     let Some((author, word)) = fix.open(epoch, key).filter(|it| common.clears(it.0)) else {
         return Ok(None);
     };
+    // After a stall it counts as the oldest that it may be. It is not passed on, since others would take it for new.
+    let waited =
+        cx.backlog_since().filter(|_| word.is_some() && author != cx.me).map(|at| cx.now - at);
+    let waited_s = u32::try_from(waited.unwrap_or_default().as_secs()).unwrap_or(u32::MAX);
+    let word = word.map(|(location, age_s)| (location, age_s.saturating_add(waited_s)));
     let is_new = common.quota.takes_messages(cx)
-        && common.sightings.take(cx, epoch, (author, fix.number), word);
+        && common.sightings.take(cx, epoch, (author, fix.number), word)
+        && waited.is_none();
     let (id, bytes) = (codec::hash("fix", fix), codec::encode(fix).len());
     let (item, roster) = (Item::Fix(fix.clone()), epoch.roster.clone());
     Ok(Some((Parcel { item, id, author, bytes, class: Class::Bulk, roster }, is_new)))

@@ -107,6 +107,50 @@ impl Book {
         is_set_aside.then_some((person, generation, SeatState::Overturned, inviter))
     }
 
+    /// Tells of the seats that new updates end. One that has come and gone in them is told of twice.
+    fn report_endings(
+        &self,
+        me: PersonId,
+        (grown, before): (&Ledger, &Before),
+        new: &[SignedUpdate],
+        mut tell: impl FnMut(PersonId, u32, SeatState, PersonId),
+    ) {
+        let had_ended =
+            |person, generation| grown.seats.had_ended(person, generation, |at| at < before.len);
+        let mut untold = BTreeSet::from_iter(new.iter().filter_map(|it| match it.action {
+            Action::Remove { person, generation, .. } => Some((person, generation)),
+            _ => None,
+        }));
+        untold.retain(|&(person, generation)| {
+            let is_new = self.people.told.get(&person).is_none_or(|it| it.generation < generation);
+            person != me && is_new && !had_ended(person, generation)
+        });
+        let mut ended = BTreeSet::new();
+        for update in new {
+            for (person, generation) in
+                update.invites().iter().map(|it| (it.profile.person, it.generation))
+            {
+                if untold.contains(&(person, generation))
+                    && self.seats().outcome(person, update.id()) != Outcome::Void
+                {
+                    untold.remove(&(person, generation));
+                    tell(person, generation, SeatState::Standing, update.author);
+                }
+            }
+            // Several may remove one person, and each of them did. But once that person is back, one
+            // more removal of the old seat would read as the end of the new.
+            if let Action::Remove { person, generation, .. } = update.action
+                && (!had_ended(person, generation) && ended.insert((person, generation))
+                    || !self.seats().stands(person))
+            {
+                let is_kept_out = self.seats().is_kept_out(person);
+                tracing::debug!(?person, generation, cause = ?update.cause(), is_kept_out, "removed");
+                untold.remove(&(person, generation));
+                tell(person, generation, SeatState::Removed, update.author);
+            }
+        }
+    }
+
     /// Tells the client what a change has done to these people's seats.
     pub(super) fn report_seats(
         &self,
@@ -151,21 +195,7 @@ impl Book {
             tell(me, old.generation, SeatState::Overturned, old.inviter);
             tell(me, new.generation, SeatState::Standing, new.inviter);
         }
-        // Several may remove one person, and each of them did. But once that person is back, one
-        // more removal of the old seat would read as the end of the new.
-        let had_ended =
-            |person, generation| grown.seats.had_ended(person, generation, |at| at < before.len);
-        let mut ended = BTreeSet::new();
-        for update in new {
-            if let Action::Remove { person, generation, .. } = update.action
-                && (!had_ended(person, generation) && ended.insert((person, generation))
-                    || !self.seats().stands(person))
-            {
-                let is_kept_out = self.seats().is_kept_out(person);
-                tracing::debug!(?person, generation, cause = ?update.cause(), is_kept_out, "removed");
-                tell(person, generation, SeatState::Removed, update.author);
-            }
-        }
+        self.report_endings(me, (grown, before), new, &mut tell);
         let replaced = before.standing.iter().filter(|_| grown.digest() != self.digest());
         for (person, generation, state, by) in replaced.filter_map(|&it| self.gone_by_summary(it)) {
             tell(person, generation, state, by);

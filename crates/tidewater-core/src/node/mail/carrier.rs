@@ -97,7 +97,12 @@ impl Carrier {
             Errand::Get(..) if !cx.view().has_room(Demand::Pieces(user)) => Reply::Busy,
             Errand::Get(label, order, offset) => {
                 self.used_at = Some(cx.now);
-                let piece = self.bag.get(&cx.organisation, (label, order), offset as usize, tuning::MAIL_PIECE_BYTES);
+                let piece = self.bag.get(
+                    &cx.organisation,
+                    (label, order),
+                    offset as usize,
+                    tuning::MAIL_PIECE_BYTES,
+                );
                 piece.map_or(Reply::Refused, |it| Reply::Piece(it.into()))
             }
             Errand::Put(piece) => {

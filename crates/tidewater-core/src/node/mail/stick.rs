@@ -72,7 +72,8 @@ impl Node {
         while bytes.len() < tuning::MAIL_PIECE_BYTES && !stick.has_ended {
             if let Some((order, label)) = stick.carried.pop_first() {
                 let record = self.post.carrier.as_ref().and_then(|it| {
-                    let bundle = it.bag.get(&self.cx.organisation, (label, order), 0, MAX_BUNDLE_BYTES)?;
+                    let bundle =
+                        it.bag.get(&self.cx.organisation, (label, order), 0, MAX_BUNDLE_BYTES)?;
                     Some(stick::record(&bundle, it.bag.age_s(label, order, self.cx.records.ran())?))
                 });
                 bytes.extend(record.unwrap_or_default());

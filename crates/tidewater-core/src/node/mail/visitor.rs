@@ -75,7 +75,13 @@ impl Visitor {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.visit.as_ref()?.deadline().into_iter().chain(self.awaited_until).chain(self.call_at).min()
+        self.visit
+            .as_ref()?
+            .deadline()
+            .into_iter()
+            .chain(self.awaited_until)
+            .chain(self.call_at)
+            .min()
     }
 
     pub fn view(&self, cx: &Context, now: Instant) -> api::Carrier {
@@ -140,7 +146,9 @@ impl Visitor {
         }
         let Desk { cx, groups, .. } = desk;
         self.has_held_back = self.is_awaited(cx.now) && groups.iter().any(|it| it.would_seal(cx));
-        if let Some(visit) = self.visit.as_ref().filter(|_| self.call_at.is_some_and(|at| at <= cx.now)) {
+        if let Some(visit) =
+            self.visit.as_ref().filter(|_| self.call_at.is_some_and(|at| at <= cx.now))
+        {
             self.call_at = Some(cx.now + tuning::WAKING_CALL);
             visit.call_again(cx);
         }

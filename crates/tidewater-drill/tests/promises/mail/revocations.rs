@@ -10,7 +10,9 @@ fn a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since
     for came_by_stick in [false, true] {
         let ((mut mesh, group), [writer, lost, far, carrier]) = (organised(4, 3), [0, 1, 2, 3]);
         appoint(&mut mesh, carrier, 0..(!came_by_stick).into());
-        mesh.partition([vec![writer, carrier], vec![lost], vec![far]].map(super::NodeSet::from_iter));
+        mesh.partition(
+            [vec![writer, carrier], vec![lost], vec![far]].map(super::NodeSet::from_iter),
+        );
         mesh.send(writer, group, "secret");
         mesh.run_for(secs(90));
         came_by_stick.then(|| cross(&mut mesh, writer, carrier));

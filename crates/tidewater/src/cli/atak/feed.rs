@@ -2,12 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tidewater_core::api::{Position, Symbol};
 use tokio::{
     io::{self, AsyncWrite, AsyncWriteExt},
     sync::watch,
     time::{Instant, timeout_at},
 };
 
+use super::told::MOST_KEPT;
 use crate::{
     api::map::spots::{Spot, pong},
     cli::map::unix_s,
@@ -18,7 +20,8 @@ use crate::{
 const STALE_S: u64 = 600;
 /// ATAK pings after 15 quiet seconds, and hangs up after 25.
 const MOST_QUIET: Duration = Duration::from_secs(10);
-/// ATAK keeps a marker until it is told otherwise, so a reader that calls again hears what went in this time.
+/// A reader that calls again hears of the members who went in this time. ATAK drops those by itself in the end,
+/// but keeps a marker until it is told otherwise.
 const GONE_FOR_S: u64 = 24 * 60 * 60;
 
 /// By ID.
@@ -30,9 +33,15 @@ pub struct Picture {
     shown: Spots,
     /// Each with the time that it went, and without its place.
     gone: Spots,
+    /// The markers that earlier feeds told of, until the first look shows which have gone.
+    earlier: Vec<String>,
 }
 
 impl Picture {
+    pub fn after(earlier: Vec<String>) -> Picture {
+        Picture { earlier, ..Picture::default() }
+    }
+
     /// Takes in a look at the maps. Of a member who is on several, the latest counts.
     pub fn replace(&mut self, mut all: Vec<Spot>, now: u64) {
         all.sort_by_key(|it| it.unix_s);
@@ -41,7 +50,17 @@ impl Picture {
             (spot.position.lat_e7, spot.position.lon_e7) = (0, 0);
             self.gone.insert(id, Spot { unix_s: now, accuracy_m: None, ..spot });
         }
-        self.gone.retain(|id, it| !self.shown.contains_key(id) && now < it.unix_s + GONE_FOR_S);
+        for id in self.earlier.drain(..) {
+            let (symbol, position) = (Some(Symbol::Place), Position { lat_e7: 0, lon_e7: 0 });
+            let spot =
+                Spot { id, name: String::new(), symbol, position, accuracy_m: None, unix_s: now };
+            self.gone.insert(spot.id.clone(), spot);
+        }
+        let has_room = self.gone.len() <= MOST_KEPT;
+        self.gone.retain(|id, it| {
+            !self.shown.contains_key(id)
+                && (now < it.unix_s + GONE_FOR_S || it.symbol.is_some() && has_room)
+        });
     }
 }
 
@@ -84,7 +103,9 @@ pub async fn feed(
     mut to: impl AsyncWrite + Unpin,
     mut picture: watch::Receiver<Picture>,
 ) -> io::Result<()> {
-    let mut reader = Reader::new(&picture.borrow());
+    let mut reader = Reader::new(
+        &*picture.wait_for(|it| it.earlier.is_empty()).await.map_err(io::Error::other)?,
+    );
     let mut speak_by = Instant::now() + MOST_QUIET;
     picture.mark_changed();
     loop {
@@ -103,8 +124,6 @@ pub async fn feed(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_core::api::Position;
-
     use super::*;
 
     /// A midnight.
@@ -133,6 +152,16 @@ mod tests {
         let to_a_new_one = news(&mut Reader::new(&picture), &picture, 660);
         assert!(to_a_new_one.contains(r#"start="00:11:00Z" stale="00:11:01Z""#));
         assert!(to_a_new_one.contains("as of 00:00:00Z"));
+    }
+
+    #[test]
+    fn a_marker_that_went_before_the_feed_began_is_taken_off_however_late_the_reader_calls() {
+        let mut picture = Picture::after(vec!["ramp".into()]);
+        assert_eq!(news(&mut Reader::new(&picture), &picture, 0), "");
+        picture.replace(vec![], THEN);
+        picture.replace(vec![], THEN + 2 * GONE_FOR_S);
+        let events = news(&mut Reader::new(&picture), &picture, 2 * GONE_FOR_S);
+        assert!(events.contains("t-x-d-d") && events.contains("tidewater-ramp"), "{events}");
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod feed;
 mod package;
+mod told;
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
@@ -12,7 +13,10 @@ use serde_json::json;
 use tokio::{io, net::TcpListener, sync::watch, task::JoinSet, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
-use self::feed::{Picture, feed};
+use self::{
+    feed::{Picture, feed},
+    told::Told,
+};
 use super::{lookup, map, output::Output};
 use crate::{client::Client, folder::Folder, handout};
 
@@ -49,14 +53,23 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
         .with_context(|| format!("can't listen on {address}"))?;
     let address = listener.local_addr()?;
     let (tls, authority) = package::prepare(folder, address, args.package.as_deref(), args.renew)?;
-    let (spots, watcher) = watch::channel(Picture::default());
+    let others =
+        lookup::groups(client)?.into_iter().map(|it| it.id).filter(|it| !groups.contains(it));
+    let told = Told::of(folder);
+    let (spots, watcher) = watch::channel(Picture::after(told.all_but(&Vec::from_iter(others))?));
     std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
     let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
     out.line(&if out.json { json!({ "address": address }).to_string() } else { words })?;
     loop {
         // The node may be restarted meanwhile, on another port.
         let look = Client::of(folder).and_then(|client| {
-            let read = |&it| map::read(it, map::unix_s(), &client).map(|it| it.1);
+            let read = |&group| {
+                let (_, spots) = map::read(group, map::unix_s(), &client)?;
+                if let Err(error) = told.add(group, &spots) {
+                    out.note(&format!("A later feed will not know of these markers: {error:#}"));
+                }
+                Ok(spots)
+            };
             // A group that has been deleted has an empty map.
             let listed = lookup::groups(&client)?;
             let left = groups.iter().filter(|&&id| listed.iter().any(|it| it.id == id));

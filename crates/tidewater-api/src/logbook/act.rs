@@ -1,0 +1,57 @@
+//! What a message does, beside what it says. Its text alone can mean the opposite.
+
+use tidewater_core::api::{Message, Symbol};
+
+use super::Language;
+
+/// One thing that a message does.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Act {
+    /// It answers an order with "unable".
+    Unable,
+    /// It acknowledges one after all.
+    Able,
+    /// It withdraws an earlier message.
+    Withdraws,
+    /// Its text is the brief.
+    Pins,
+    /// It takes the brief down.
+    Unpins,
+    /// Its position is on the map.
+    Marks(Symbol),
+    /// It takes a marker off.
+    Unmarks,
+}
+
+impl Act {
+    /// All that one does. Whatever shows or copies a message goes by this.
+    pub fn all(message: &Message) -> impl Iterator<Item = Act> + use<> {
+        let acts = [
+            message.answer().map(|it| if it.can { Act::Able } else { Act::Unable }),
+            message.revision().filter(|it| it.is_withdrawn).map(|_| Act::Withdraws),
+            message
+                .pin()
+                .map(|_| if message.content.text.is_empty() { Act::Unpins } else { Act::Pins }),
+            message.marker().map(|(symbol, _)| Act::Marks(symbol)),
+            message.unmarks().map(|_| Act::Unmarks),
+        ];
+        acts.into_iter().flatten()
+    }
+
+    /// In a few words.
+    pub fn words(self, language: Language) -> &'static str {
+        let words = language.words();
+        match self {
+            Act::Unable => words.unable,
+            Act::Able => words.able,
+            Act::Withdraws => words.withdrawal,
+            Act::Pins => words.pinned,
+            Act::Unpins => words.unpinned,
+            Act::Marks(Symbol::Place) => words.place_marker,
+            Act::Marks(Symbol::Hazard) => words.hazard_marker,
+            Act::Marks(Symbol::Casualty) => words.casualty_marker,
+            Act::Marks(Symbol::Supply) => words.supply_marker,
+            Act::Unmarks => words.unmarks,
+        }
+    }
+}
