@@ -27,6 +27,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [ages](ages.md) | How old is a thing, when a clock may be wrong and a node restarts often? |
 | | [bodies](bodies.md) | How does a message carry new things, when its bytes and ID are stored and signed? |
 | | [handover](handover.md) | What does a joiner get of the past, with no key to the rest? |
+| | [present](present.md) | What does a new seat know of the brief, the markers and the orders? |
 | | [map](map.md) | How does a position reach everyone without entering the history, or reaching someone removed? |
 | | [corrections](corrections.md) | Which version of a message holds, and which answer to an order, whatever the order of arrival? |
 | | [health](health.md) | How does a lead see who needs attention, at no cost to messages? |

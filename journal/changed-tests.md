@@ -1177,3 +1177,8 @@ They have been made strict again, with the same limits:
 An outside reader found two a little looser. In the test of a bundle's fortnight the last node now runs for all 14 days, so a wrong first age of a bundle that it is given would pass.
 And the expected failure among four places names the two clauses of the ten seconds, where it took any; all others must be mended within 300 s. The rest are as strict.
 Another found that the plain tests of K37 no longer check that the attack has landed, and that their expected failure does for only one of three sizes.
+
+## A thief who has started often
+
+`marks::a_thief_who_has_started_as_often_is_marked_all_the_same` removed its thief without cause, and demanded that two members mark what a third had unmarked. That is S6, and [no node can tell the two apart](present.md#what-was-written-just-before-going).
+It now removes for cause, and demands the same. `marks::what_is_written_once_all_have_applied_a_removal_without_cause_is_marked_by_all` keeps the other removal, with as many starts.

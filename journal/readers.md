@@ -65,4 +65,4 @@ The giver now says which notices it has. To send it the revoked keys was not bui
 - If the ledger never comes, and neither the signers' past nor a prover shows that the newest member is out, the answer still goes to that person.
 - A returner whose advance comes to nothing asks only about those who stood in its old ledger. To ask about later ones it would have to keep that head's roster until the ledger comes, and would then ask about honest joiners too.
 - A giver who leaves out the unfounded, and withholds the past, is believed. So is an honest one whose summary was stored in disk format 11. Release 0.1.0 had no taps, so its summaries hide nobody.
-- A brief whose ledger a node refuses for good is not copied by that node, so its joiners lack it until someone pins again.
+- A brief whose ledger a node refuses for good was not copied by that node (K12). It now is for those whom its user invites afterwards, unless it leaves out anyone else.

@@ -32,12 +32,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
 | loss | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
 | loss | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
-| loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | loss | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
 | loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
-| loss | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
-| loss | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
 | loss | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
 | loss | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
@@ -51,25 +48,16 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
 | wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
-| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
-| wrong answer | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
-| wrong answer | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
-| wrong answer | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
 | wrong answer | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
-| wrong answer | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
-| wrong answer | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
 | wrong answer | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
-| wrong answer | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
 | wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
 | wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
-| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
-| wrong answer | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
 | wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
@@ -238,6 +226,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A disk that lost one record of the journal cost the whole store](bug-a-lost-record-cost-the-whole-store.md) |
 | loss | [A handover's small files never came by mail](bug-a-handovers-files-never-came-by-mail.md) |
 | loss | [A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost](bug-a-hello-spoke-of-what-was-not-synced.md) |
+| loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
@@ -247,8 +236,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A pause made a saved message expire at once](bug-a-pause-made-a-message-expire-at-once.md) |
 | loss | [A peer that was restored while it listed its shelves had them written off](bug-a-restore-between-two-pages-hid-messages.md) |
 | loss | [A phone gave up its store at one bad read](bug-a-phone-gave-up-its-store-at-one-bad-read.md) |
+| loss | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
 | loss | [A replacement got no history from members who had once been wiped](bug-wiped-holders-gave-an-heir-no-history.md) |
 | loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
+| loss | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
 | loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
@@ -290,10 +281,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A guest who had deleted an invitation that fell left again, unseen, when invited anew](bug-a-deleted-invitation-hid-the-next.md) |
 | wrong answer | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
+| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
 | wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
 | wrong answer | [A leftover was shown before its sender's older messages, which had come back behind a gap](bug-a-leftover-passed-an-old-message-behind-a-gap.md) |
+| wrong answer | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
+| wrong answer | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
+| wrong answer | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
 | wrong answer | [A message that had been called unsent, and had gone out, was never called saved](bug-an-unsent-message-that-had-gone-out-was-never-saved.md) |
 | wrong answer | [A message that landed out of view was marked read unseen](bug-a-late-message-was-read-unseen.md) |
 | wrong answer | [A message that was called unsent is sent, if every disk forgets its sender's removal](bug-an-unsent-message-is-sent-from-a-backup.md) |
@@ -306,7 +301,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A plain restart had an invitation that waited called already done](bug-a-restart-dropped-a-waiting-invitation.md) |
 | wrong answer | [A removal that was called already done was carried out from a backup, and ended a later seat](bug-a-removal-in-a-backup-ends-a-later-seat.md) |
 | wrong answer | [A removal was refused as already done, though its person had a seat](bug-already-done-was-untrue.md) |
+| wrong answer | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
 | wrong answer | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
+| wrong answer | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
 | wrong answer | [A replacement that was added before it was confirmed had the wrong pins, and could not acknowledge](bug-a-replacement-that-was-added-first-had-the-wrong-pins.md) |
 | wrong answer | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
 | wrong answer | [A replacement that was added first was shown old messages after new ones](bug-an-heir-was-shown-old-messages-after-new.md) |
@@ -317,6 +314,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
 | wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
 | wrong answer | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
+| wrong answer | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
 | wrong answer | [A revocation that was recorded on an old ledger put out the lost device's rightful guests, and nobody was offered them](bug-a-record-from-across-a-split-overturned-guests.md) |
 | wrong answer | [A revoked device handed on a message that was then shown out of order](bug-a-revoked-device-handed-on-a-message-out-of-order.md) |
 | wrong answer | [A roll call said that a replacement could never read an order which it had been shown](bug-a-roll-call-left-out-a-replacement.md) |
@@ -336,11 +334,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
+| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
 | wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
 | wrong answer | [An acknowledgement was confirmed and never sent](bug-an-acknowledgement-was-swallowed.md) |
 | wrong answer | [An admin who invited a refused guest was put out by a removal that it had refused](bug-a-refused-guest-put-out-the-admin.md) |
 | wrong answer | [An expired "unable" left "acknowledged" standing](bug-an-expired-unable-left-acknowledged.md) |
+| wrong answer | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
 | wrong answer | [An honest former member's messages were marked, if their device had been started over 16 times](bug-a-removal-spoke-for-sixteen-random-runs.md) |
 | wrong answer | [An honest member behind a thin link was taken for a liar, and messages were shown out of order](bug-a-slow-holder-was-taken-for-a-liar.md) |
 | wrong answer | [An honest member was reported to have tried to remove someone](bug-removal-replayed-from-another-group.md) |
@@ -584,7 +584,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K58 | open | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | K59 | open | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
 | K60 | fixed | [An old "unable" beat a later acknowledgement](bug-an-old-unable-beat-a-later-acknowledgement.md) |
-| K61 | open | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
+| K61 | fixed | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
 | K62 | open | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | K63 | open | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
 | K64 | open | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
@@ -642,27 +642,27 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | R13 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | R14 | fixed | [A wiped sender's log lacked the answers to its orders](bug-a-wiped-senders-log-lacked-answers.md) |
 | R15 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
-| R16 | open | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
+| R16 | fixed | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | S1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | S2 | fixed | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
-| S3 | open | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
-| S4 | open | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
+| S3 | fixed | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| S4 | fixed | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
 | S5 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S6 | open | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| S6 | fixed | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | S7 | fixed | [Short runs never counted towards expiry](bug-short-runs-never-counted-towards-expiry.md) |
-| S8 | open | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
+| S8 | fixed | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | C1 | fixed | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
 | C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
-| C4 | open | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
+| C4 | fixed | [A member who is added again keeps what was withdrawn](bug-a-member-who-is-added-again-keeps-what-was-withdrawn.md) |
 | C5 | fixed | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
 | C6 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C7 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
 | C8 | fixed | [An ordinary removal lost an acknowledgement](bug-a-removal-lost-an-acknowledgement.md) |
-| C9 | open | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
-| C10 | open | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
+| C9 | fixed | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
+| C10 | fixed | [An expired brief stays at a joiner](bug-an-expired-brief-stays-at-a-joiner.md) |
 | C11 | fixed | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
 | C12 | fixed | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
 | C13 | fixed | [A handover's small files never came by mail](bug-a-handovers-files-never-came-by-mail.md) |
@@ -710,7 +710,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | F14 | fixed | [The register lacked keys that were signed](bug-the-register-lacked-signed-keys.md) |
 | F15 | fixed | [Backups failed when they were needed](bug-backups-failed-when-needed.md) |
 | G1 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
-| G2 | open | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
+| G2 | fixed | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
 | G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
 | G4 | open | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
@@ -724,17 +724,17 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | A7 | open | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
 | A8 | open | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
 | A9 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
-| A10 | open | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
+| A10 | fixed | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
 | A11 | open | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
 | A12 | open | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | A13 | fixed | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | A14 | open | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | A15 | open | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | A16 | open | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
-| A17 | open | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | A18 | fixed | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | A19 | fixed | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | A20 | fixed | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| A17 | fixed | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | A21 | open | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | A22 | open | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | A23 | open | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
@@ -745,7 +745,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
 | V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
 | X1 | open | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
-| X2 | open | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
+| X2 | fixed | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
 | X3 | open | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
 | N1 | partly fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
 | N2 | fixed | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |

@@ -1,15 +1,23 @@
 # After a split members can differ on the brief and on an order
 
-**Open.** S6. Wrong answer. Found by an outside test of the core under stress.
+**Fixed.** S6. Wrong answer. Found by an outside test of the core under stress.
 
-## How it shows
+## How it showed
 
 That takes one side removing someone who has changed them on the other. Have a member say both again.
 
-## Likely cause
+## Cause
 
 A message is marked on arrival, and those who had it before the removal never judge it again.
 
+## Fix
+
+Unless the removal was for cause, [a member's word](../present.md#what-was-written-just-before-going) that a message came in time takes the mark off.
+
+## Cost
+
+What someone who was removed without cause writes to a member who has not heard is now unmarked for all, and not for that member alone.
+
 ## Test
 
-The case `seats/split_leaves_two_briefs`.
+`present::what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it`, and the case `seats/split_leaves_two_briefs`.

@@ -53,8 +53,13 @@ def held_since(judge: "Judge", life: "Life", name: str) -> float:
 
 
 def silent_messages(judge: "Judge") -> Findings:
-    revised = {call["g"] for call in judge.calls if extension(call, "revise") or extension(call, "pin")}
+    revised = {call["g"] for call in judge.calls if any(extension(call, it) for it in ("revise", "pin", "unmark"))}
     shared = {call["g"] for call in judge.calls if call.get("to")}
+    replacing = naming(judge, "pin")
+    # Readers of different messages: only they can have missed an end.
+    rosters: dict[str, set[frozenset[int]]] = defaultdict(set)
+    for (group, _), roster in judge.rosters_of.items():
+        rosters[group].add(frozenset(roster))
     for life in judge.all_lives:
         for _, _, group, kind, x, _ in life.events:
             if kind != "silent":
@@ -62,10 +67,17 @@ def silent_messages(judge: "Judge") -> Findings:
             judge.checked["silent messages"] += not x["ep"]
             if life.n not in judge.rosters_of.get((group, x["ep"]), [life.n]) and (group, life.n) not in judge.heirs:
                 yield "shown_to_outsider", group, f"{life} was given {x['id']}, and {x['ep']} does not list it"
-            if x["copy"] and not is_pin(judge, group, *x["copy"]):
+            if x.get("ends"):
+                if not replacing[x["copy"][0]]:
+                    yield "false_brief", group, f"{life} has an end of {x['copy'][0]}, which nobody replaced"
+            elif x["copy"] and not is_pin(judge, group, *x["copy"]):
                 yield "false_brief", group, f"{life} has a copy by node {x['by']} of {x['copy']}, which nobody pinned"
-            if not x["copy"] and group not in revised & shared:
+            may_be_missed = group in revised and (group in shared or len(rosters[group]) > 1)
+            if not x["copy"] and x.get("marks", 1) and not may_be_missed:
                 yield "false_outdated", group, f"{life} has {x['id']} from node {x['by']}, and no quote is outdated"
+            for n in x.get("back", ()):
+                if not judge.lost_seat(group, n) and (group, n) not in judge.heirs:
+                    yield "false_outdated", group, f"{life} is told that node {n} is back, which was never out"
 
 
 def is_pin(judge: "Judge", group: str, name: str, text: str) -> bool:
@@ -98,6 +110,7 @@ def briefs(judge: "Judge") -> Findings:
 
 def quotes(judge: "Judge") -> Findings:
     revising, pinning, apart = naming(judge, "revise"), naming(judge, "pin"), marked(judge)
+    unmarking = naming(judge, "unmark")
 
     def was_replaced(name: str, call: Json) -> bool:
         sender, later = judge.lives[call["n"]][call["l"]], {*revising[name], *pinning[name]} - apart
@@ -126,7 +139,8 @@ def quotes(judge: "Judge") -> Findings:
                 yield "wrong_quote", group, f"{what} {name} as {text} from node {author}, which nobody sent so"
             if was_replaced(name, call):
                 yield "withdrawn_words_shared", group, f"{what} {name}, which node {call['n']} knew to be replaced"
-            if is_outdated and not revising[name] and not pinning[name]:
+            [original, *_] = extension(sent, "revise") or [name]
+            if is_outdated and not revising[name] and not pinning[name] and not unmarking[original]:
                 yield "false_outdated", group, f"{what} that {name} is outdated, and nothing replaces it"
     for life, entry in last_looks(judge, "quotes"):
         handover = judge.messages.get(entry["id"])
@@ -196,12 +210,20 @@ def markers(judge: "Judge") -> Findings:
                if message["call"]["g"] == entry["g"] and held_since(judge, life, name) < math.inf}
         if any(held_since(judge, life, name) > entry["asked"] - 2 for name in own):
             continue
+        read = (it for it in judge.kinds["quotes"] if (it["n"], it["l"], it["g"]) == (life.n, life.l, entry["g"]))
+        quoted = {quote[0] for it in read if it["t"] < entry["asked"] for quote in it["quotes"] or ()}
+        # A backup may have those that an earlier life read.
+        shared = (call["quoted"] for call in judge.calls if life.n in (call.get("to") or ()))
+        quoted |= {name for names in shared for name in names if name in entry["markers"]}
+        own |= {name: judge.messages[name]["call"] for name in quoted & judge.messages.keys()}
         for name in {*entry["markers"], *(name for name, call in own.items() if extension(call, "marker"))}:
             judge.checked["markers"] += 1
             [original, *_] = extension(own.get(name, {}), "revise") or [name]
-            ends = own.keys() & {*revising[name], *unmarking[original]}
+            named = {*revising[name], *unmarking[original]}
+            # An end that it can't read is told by a member who holds it, or may have been by one who did.
+            ends = {it for it in named if it in own or is_with_a_member(judge, it) and judge.messages[it]["sealed"]}
             stands = bool(extension(own.get(name, {}), "marker")) and not ends
-            if stands != (name in entry["markers"]) and not apart & {name, *ends}:
+            if stands != (name in entry["markers"]) and not apart & {name, *ends} and not (stands and named):
                 yield "wrong_markers", entry["g"], f"{life} {'lacks' if stands else 'has'} {name}, with {sorted(ends)}"
 
 

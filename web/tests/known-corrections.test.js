@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { knownIssue } from "./harness/known.js";
-import { until } from "./harness/mesh.js";
 import { beside } from "./harness/scene.js";
 import { gets, revise } from "./harness/story.js";
 
@@ -45,34 +44,6 @@ knownIssue("A16: an open search says that a result was corrected", async (t) => 
   const unmarked = await result.filter({ hasNotText: "Correct" }).allInnerTexts();
   return () => assert.deepEqual(unmarked, []);
 });
-
-for (const [what, kind] of [
-  ["the withdrawal of its removal", "withdrawal"],
-  ["its correction", "correction"],
-]) {
-  knownIssue(
-    `A17: a marker that was taken off is back by ${what}, or that is refused`,
-    async (t) => {
-      const [base, boat] = (await beside(t, 2)).nodes;
-      const group = await base.found("River", [boat]);
-      const count = async () => (await base.api("GET", `/groups/${group}/map`)).markers.length;
-      const marker = await base.say(group, "Live wire", {
-        position: { lat_e7: 297_600_000, lon_e7: -953_700_000 },
-        extensions: [{ marker: { symbol: "hazard" } }],
-      });
-      await until("it is on the map", count);
-      const extensions = [{ unmark: { of: marker.id } }];
-      const removal = await base.say(group, "", { reply_to: marker.id, extensions });
-      await until("it is off the map", async () => !(await count()));
-      const target = kind === "withdrawal" ? removal : marker;
-      const isTaken = await revise(base, group, target, kind, "Still live").catch(() => false);
-      await base.say(group, "That is all");
-      await gets(boat, "That is all");
-      const markers = await count();
-      return () => assert.equal(markers, isTaken ? 1 : 0);
-    },
-  );
-}
 
 knownIssue("A26: a badge does not count a withdrawn message as urgent", async (t) => {
   const { nodes, open } = await beside(t, 2);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { knownIssue } from "./harness/known.js";
 import { until } from "./harness/mesh.js";
 import { cast } from "./harness/scene.js";
-import { gets, pinBrief, shareHours } from "./harness/story.js";
+import { gets } from "./harness/story.js";
 
 /** Ana has an order from Base, and has started again with nobody in reach. */
 async function alone(t, options) {
@@ -65,25 +65,6 @@ knownIssue(
     return () => assert.ok(hasIt || /not sent|too late|missing|can't read/i.test(words), words);
   },
 );
-
-knownIssue("A10: a relief gets the brief of an only member who has left", async (t) => {
-  const { mesh, nodes, open } = await cast(t, "Base", "Relief");
-  const [base, relief] = nodes;
-  const { id: group } = await base.api("POST", "/groups", { name: "River" });
-  await base.say(group, "Cross at the bridge");
-  await pinBrief(base, group, "Radio on channel 4");
-  const cards = [await relief.card()];
-  await mesh.split(relief);
-  await base.api("POST", `/groups/${group}/members`, { cards });
-  await shareHours(base, group, relief);
-  await base.api("POST", `/groups/${group}/leave`);
-  await mesh.heal();
-  const app = await open(relief);
-  await app.accept("River");
-  await app.messages.locator(".message").first().waitFor();
-  const { pins } = await relief.api("GET", `/groups/${group}/brief`);
-  return () => assert.equal(pins[0]?.text, "Radio on channel 4");
-});
 
 knownIssue("A15: what is written while the node is off has the time of writing", async (t) => {
   const { mesh, nodes, openAt } = await cast(t, "Base", "Boat");

@@ -51,6 +51,9 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         let advice = "a brief is changed by pinning another, and a handover can't be taken back";
         return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
     }
+    if named.unmarks().is_some() {
+        return Err(Error::TakenOff.into());
+    }
     let version = named.version(group);
     let (fate, mut waiting) =
         api.node.read(move |node, _| Ok((node.fate(version), node.waiting(group)))).await?;

@@ -194,10 +194,16 @@ async fn quotes(
     let earlier = end.saturating_sub(PAGE);
     let check = move || {
         let all = Quotes::open(&identity, (group, message.sender), &handover, &bytes);
-        all.map(|it| it.check(group, &handover, earlier..end))
+        all.map(|it| {
+            let markers = before.is_none().then(|| it.markers(group).check(group, &handover, ..));
+            (markers.unwrap_or_default(), it.check(group, &handover, earlier..end))
+        })
     };
-    let messages = api.aside(check).await??;
-    let quotes =
-        api.node.inquire(move |node, now| node.take_quotes(now, (group, id), messages)).await?;
+    let (markers, page) = api.aside(check).await??;
+    let take = move |node: &mut tidewater_core::Node, now| {
+        node.take_quotes(now, (group, id), markers)?;
+        node.take_quotes(now, (group, id), page)
+    };
+    let quotes = api.node.inquire(take).await?;
     Ok(Json(QuotePage { refused: end - earlier - quotes.len(), quotes, earlier }))
 }

@@ -115,6 +115,7 @@ impl From<Error> for Problem {
             Error::BadSharing => (StatusCode::BAD_REQUEST, "bad_hours"),
             Error::BadMarker => (StatusCode::BAD_REQUEST, "bad_marker"),
             Error::MapFull => (StatusCode::CONFLICT, "map_full"),
+            Error::TakenOff => (StatusCode::CONFLICT, "taken_off"),
             Error::NotMail => (StatusCode::BAD_REQUEST, "not_mail"),
             Error::OtherMailVersion => (StatusCode::BAD_REQUEST, "other_mail_version"),
             Error::OwnCarrier => (StatusCode::BAD_REQUEST, "own_carrier"),

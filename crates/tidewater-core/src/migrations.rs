@@ -17,6 +17,7 @@
 mod ages;
 mod answers;
 mod diaries;
+mod ends;
 
 use crate::{
     ids::PersonId,
@@ -47,6 +48,10 @@ const STEPS: &[Step] = &[
     |records| {
         ages::begin(records);
         answers::list_by_partner(records);
+    },
+    // To 15: new rows and variants.
+    |records| {
+        ends::list_by_epoch(records);
     },
 ];
 

@@ -15,7 +15,7 @@ import { whom } from "../words/people.js";
 import { sentAt, wellFormed } from "../words/text.js";
 
 /** @typedef {{ id: string }} Group */
-/** @typedef {{ id: string, text: string, by: string, sent_at_unix_s: number, is_copy: boolean }} Pinned */
+/** @typedef {{ id: string, text: string, by: string, sent_at_unix_s: number, is_copy: boolean, is_unconfirmed?: boolean }} Pinned */
 /** @typedef {{ pins: Pinned[], replaces: string[] }} Brief */
 
 /** @type {(group: Group) => Brief | undefined} */
@@ -30,13 +30,15 @@ const pin = ({ id }, { replaces }, text, retry_key) =>
 
 /** @param {{ group: Group }} props */
 export function BriefBar({ group }) {
-  const texts = textsOf(useBrief(group));
+  const brief = useBrief(group);
+  const texts = textsOf(brief);
   if (texts.length === 0) return null;
+  const title = texts.length > 1 ? t.brief.rivals(texts.length) : t.brief.title;
   return html`<div class="my-order beside done">
     <button class="row" onClick=${() => openBrief(group)}>
       <${Icon} name="brief" />
       <span class="lines">
-        <b>${texts.length > 1 ? t.brief.rivals(texts.length) : t.brief.title}</b>
+        <b>${brief?.pins[0].is_unconfirmed ? `${title}. ${t.fates.unknown}` : title}</b>
         <span dir="auto">${texts.at(-1)}</span>
       </span>
     </button>
@@ -64,6 +66,7 @@ function Reading({ group }) {
     </p>
   `;
   return html`<${Dialog} title=${t.brief.title}>
+    ${brief.pins[0]?.is_unconfirmed && html`<p class="problem">${t.fateNotes.unknown}</p>`}
     ${brief.pins.length > 1 && html`<p class="problem">${t.brief.rivalsNote}</p>`}
     ${brief.pins.length === 0 && html`<p>${t.brief.none}</p>`} ${brief.pins.map(version)}
     <${Problem} error=${error} />

@@ -10,7 +10,7 @@ import { t } from "../strings/index.js";
  * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: object, unmark?: object, forwarded?: object, handover?: Handover }[]} [extensions]
  */
 /** @typedef {{ to: string[], since_unix_s: number, messages: number }} Handover */
-/** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled", current: string[] }} Fate */
+/** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled" | "unknown", current: string[] }} Fate */
 
 /** @param {Message} message */
 export const revisionOf = ({ extensions }) => extensions?.find((it) => it.revise)?.revise;

@@ -213,6 +213,7 @@ impl Style<'_> {
                 FateState::Withdrawn => words.withdrawn,
                 FateState::Doubted => words.doubted,
                 FateState::Rivalled => words.rivalled,
+                FateState::Unknown => words.fate_unknown,
             };
             let ids = Vec::from_iter(current.iter().map(|id| format!("{id:?}"))).join(", ");
             if ids.is_empty() { word.to_owned() } else { fill(words.see, &[word, &ids]) }

@@ -40,7 +40,7 @@ pub enum Extension {
     PinCopy(PinCopy),
     /// Its file has earlier messages, for some joiners.
     Handover(Handover),
-    /// A node tells joiners which of those no longer hold. Show nothing for it.
+    /// A node tells joiners which messages no longer hold. Show nothing for it.
     Outdated(Outdated),
     /// It is a copy of another message.
     Forwarded(Forwarded),
@@ -91,10 +91,15 @@ impl Extension {
                 .filter(|it: &PinCopy| Pin::check(&it.text, &it.replaces).is_ok())
                 .map(Extension::PinCopy),
             6 => Handover::from_bytes(&part.bytes).map(Extension::Handover),
-            7 => codec::decode(&part.bytes).map(Extension::Outdated),
+            7 => codec::decode(&part.bytes)
+                .map(|marks| Extension::Outdated(Outdated { marks, caught_up: Vec::new() })),
             8 => codec::decode(&part.bytes).map(Extension::Forwarded),
             9 => codec::decode(&part.bytes).map(Extension::Marker),
             10 => codec::decode(&part.bytes).map(Extension::Unmark),
+            11 => codec::decode(&part.bytes)
+                .map(|(marks, caught_up)| Outdated { marks, caught_up })
+                .filter(|it| !it.caught_up.is_empty())
+                .map(Extension::Outdated),
             _ => None,
         }
     }
@@ -109,7 +114,10 @@ impl Extension {
             Extension::Pin(it) => Part { kind: 4, bytes: codec::encode(it) },
             Extension::PinCopy(it) => Part { kind: 5, bytes: codec::encode(it) },
             Extension::Handover(it) => Part { kind: 6, bytes: it.to_bytes() },
-            Extension::Outdated(it) => Part { kind: 7, bytes: codec::encode(it) },
+            Extension::Outdated(Outdated { marks, caught_up }) => match caught_up.is_empty() {
+                true => Part { kind: 7, bytes: codec::encode(marks) },
+                false => Part { kind: 11, bytes: codec::encode(&(marks, caught_up)) },
+            },
             Extension::Forwarded(it) => Part { kind: 8, bytes: codec::encode(it) },
             Extension::Marker(it) => Part { kind: 9, bytes: codec::encode(it) },
             Extension::Unmark(it) => Part { kind: 10, bytes: codec::encode(it) },
@@ -118,7 +126,7 @@ impl Extension {
 
     /// Whether only a node can make one of its kind, and no client.
     pub fn is_of_node(&self) -> bool {
-        matches!(self.part().kind, Extension::FILE | 5..=7)
+        matches!(self.part().kind, Extension::FILE | 5..=7 | 11)
     }
 
     /// For how long the messages that it repeats are kept, unless for good. It is kept no longer.

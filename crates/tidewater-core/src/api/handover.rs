@@ -37,7 +37,7 @@ pub struct PinCopy {
     pub replaces: Vec<MessageId>,
     /// Its text.
     pub text: String,
-    /// For how long that is kept, unless for good.
+    /// For how much longer that is kept, unless for good.
     pub keep_s: Option<u32>,
 }
 
@@ -65,6 +65,9 @@ pub struct Pinned {
     pub sent_at_unix_s: u64,
     /// Whether this node lacks that message, and has only the word of who passed it on.
     pub is_copy: bool,
+    /// Whether it is from before this node was out of the group, and may have been replaced since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unconfirmed: bool,
 }
 
 /// Makes a message's file a handover: earlier messages, which only these people can open.
@@ -92,13 +95,29 @@ pub struct WrappedKey {
     pub(crate) ciphertext: serde_bytes::ByteArray<48>,
 }
 
-/// A node's word to those who were given a handover, of corrections that they can't read.
+/// A node's word to those who were out or were given a handover, of corrections that they can't read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Outdated {
     /// For each message that no longer holds, a hash of its sender and its ID.
     pub marks: Vec<MessageId>,
+    /// Those who are back, and have now been told of all that they missed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caught_up: Vec<CaughtUp>,
+}
+
+/// See [`Outdated`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct CaughtUp {
+    /// Who is back.
+    pub person: PersonId,
+    /// In which seat.
+    pub generation: u32,
+    /// From which depth of the group's ledger on.
+    pub since_depth: u32,
 }
 
 /// Says that a message is a copy of another, which may be someone else's.
@@ -127,6 +146,13 @@ impl Pin {
     }
 }
 
+impl PinCopy {
+    /// One with no words, which only ends these pins, if there are any.
+    pub(crate) fn ending(replaces: Vec<MessageId>) -> Option<PinCopy> {
+        Some(PinCopy { of: *replaces.first()?, replaces, text: String::new(), keep_s: None })
+    }
+}
+
 impl Handover {
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         codec::encode(&(self, &self.keys))
@@ -143,6 +169,12 @@ impl Message {
     pub fn handover(&self) -> Option<&Handover> {
         let mut all = self.extensions.iter();
         all.find_map(|it| if let Extension::Handover(it) = it { Some(it) } else { None })
+    }
+
+    /// What it says of corrections that some readers have missed.
+    pub fn outdated(&self) -> Option<&Outdated> {
+        let mut all = self.extensions.iter();
+        all.find_map(|it| if let Extension::Outdated(it) = it { Some(it) } else { None })
     }
 
     /// The file that its sender has attached. A handover's is none.

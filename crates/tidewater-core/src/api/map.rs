@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Extension, Message, Position};
-use crate::ids::{MessageId, PersonId};
+use super::{Extension, Message, Position, Version};
+use crate::ids::{GroupId, MessageId, PersonId};
 
 /// The longest for which a position is shared at one word of its user's, in hours.
 pub const MAX_SHARING_HOURS: u32 = 24;
@@ -95,6 +95,21 @@ pub struct GroupMap {
     pub members: Vec<Located>,
     /// Oldest first.
     pub markers: Vec<MarkedPlace>,
+}
+
+impl MarkedPlace {
+    /// The one that a message puts on the map.
+    pub(crate) fn of(message: &Message) -> Option<MarkedPlace> {
+        let (&Message { id, sender: by, sent_at_unix_s, .. }, (symbol, position)) =
+            (message, message.marker()?);
+        let (original, text) =
+            (message.revision().map_or(id, |it| it.of), message.content.text.clone());
+        Some(MarkedPlace { id, original, by, sent_at_unix_s, symbol, text, position })
+    }
+
+    pub(crate) fn version(&self, group: GroupId) -> Version {
+        Version { group, sender: self.by, original: self.original, id: self.id }
+    }
 }
 
 impl Message {

@@ -71,6 +71,8 @@ pub enum FateState {
     Doubted,
     /// It stands, and so does another version. Its sender wrote one without knowing of the other.
     Rivalled,
+    /// It may have been ended while this node was out of the group.
+    Unknown,
 }
 
 impl Fate {

@@ -1,19 +1,25 @@
-//! What joiners are given of the past.
+//! What a new seat is given of the past.
 //!
 //! A user shares [quotes](crate::messages::quotes). Nodes pass on [pins] and word of what is [outdated] by
 //! themselves, as messages with no text. Any holder may, so they take turns, as for a commit.
 
-use super::{Group, common::Common, files::handovers, post};
+use std::collections::BTreeSet;
+
+use super::{Group, common::Common, files::handovers, orders, post};
 use crate::{
-    api::{Content, Error, Extension, MAX_HANDOVER_READERS, Message, Quoted},
+    api::{
+        Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, PinCopy,
+        Quoted, Version,
+    },
     context::Context,
-    epochs::{committer, header::EpochTag, roster::Roster},
+    epochs::{committer, header::EpochTag, keyring},
     files::catalogue::Entry,
     ids::{MessageId, PersonId},
-    ledger::update::Cause,
-    messages::{Origin, is_void, outdated, pins},
+    ledger::{LedgerDigest, update::Cause},
+    messages::{Origin, markers, outdated, pins},
     room::Footing,
     seam::GroupView,
+    sync::Want,
     time::Instant,
     tuning,
 };
@@ -21,9 +27,19 @@ use crate::{
 /// This node's turn to pass something on.
 #[derive(Default)]
 pub struct Turn {
-    /// The head when it last looked.
-    head: Option<EpochTag>,
+    /// The head, the ledger and how far back that went, when it last looked.
+    seen: Option<(Option<EpochTag>, LedgerDigest, u32)>,
     due_at: Option<Instant>,
+    /// Pins that are ahead of the ledger, each with someone whom the user has invited since it came.
+    guests: BTreeSet<(MessageId, PersonId)>,
+    /// Whether the user has invited someone who has yet to be looked into.
+    has_invited: bool,
+}
+
+enum Owed {
+    /// Marks, and those who will then have had them all.
+    Word(Vec<MessageId>, Vec<PersonId>),
+    Pin(PinCopy),
 }
 
 impl Turn {
@@ -31,59 +47,137 @@ impl Turn {
         common.mail.inbox.has_extended.then_some(cx.now).or(self.due_at)
     }
 
+    /// The user has invited someone, and so means them to have the brief.
+    pub fn on_invited(&mut self, cx: &Context, common: &Common, guest: PersonId) {
+        let pins = pins::ahead_of_the_ledger(common.present(cx));
+        self.has_invited = true;
+        self.guests.retain(|it| pins.contains(&it.0));
+        self.guests.extend(pins.into_iter().map(|pin| (pin, guest)));
+    }
+
     /// Puts what is owed in the outbox, unless another holder has been quicker.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
-        let head = common.keys.head.tag();
+        // A returner's map is empty until it has word, so its inviter does not wait for a turn.
+        if self.has_invited && is_abreast(common, is_listening) {
+            self.has_invited = false;
+            let mut word = self.owed(cx, common);
+            word.retain(|it| matches!(it, Owed::Word(..)));
+            pass_on(cx, common, word);
+        }
+        let (head, book) = (common.keys.head.tag(), &common.keys.book);
+        let seen = Some((head, book.digest(), book.origin()));
         let has_news = std::mem::take(&mut common.mail.inbox.has_extended)
-            | (std::mem::replace(&mut self.head, head) != head);
+            | (std::mem::replace(&mut self.seen, seen) != seen);
         let is_due = self.due_at.is_some_and(|at| at <= cx.now);
         if !(has_news || is_due) {
             return;
         }
-        let is_removed = |it| !common.seats(it) && !post::has_left(cx, common, it);
-        let unheeded = outdated::unheeded(&cx.records, common.id, is_removed);
-        outdated::owe_again(&mut cx.records, common.id, &unheeded);
-        let Some(owed) = owed(cx, common) else { return self.due_at = None };
-        if !is_due {
+        let owed = self.owed(cx, common);
+        if owed.is_empty() {
+            self.due_at = None;
+        } else if is_due {
+            // To write would accept a request.
+            let is_touched = common.quota.footing() == Footing::Touched;
+            self.due_at = is_touched.then_some(cx.now + tuning::PASSING_TURN);
+            if is_abreast(common, is_listening) && common.mesh.wants().next().is_none() {
+                pass_on(cx, common, owed);
+            }
+        } else {
             let others = common.keys.book.seats().standing().iter().copied();
             let steps = || 1 + (1 + committer::rank(head, cx.me, others)).ilog2();
             self.due_at.get_or_insert_with(|| cx.now + tuning::PASSING_TURN * steps());
-            return;
         }
-        self.due_at = Some(cx.now + tuning::PASSING_TURN);
-        // A node that is catching up may lack what has replaced it. And to write would accept a request.
-        let lists =
-            |&it: &PersonId| common.keys.head.epoch().is_some_and(|head| head.roster.lists(it));
-        let is_abreast = post::wait_reason(common, is_listening).is_none()
-            && common.keys.book.seats().standing().iter().all(lists)
-            && !common.mail.outbox.is_waiting()
-            && (!matches!(owed, Extension::PinCopy(_))
-                || pins::are_borne_out(&cx.records, &common.keys.book))
-            && common.mesh.wants().next().is_none();
-        if common.quota.footing() != Footing::Touched {
-            self.due_at = None;
-        } else if is_abreast
-            && post::accept(cx, common, (Content::default(), vec![owed.part()]), None).is_ok()
-            && let Extension::Outdated(word) = &owed
-            && let Some(head) = common.keys.head.epoch()
+    }
+
+    /// The user is about to leave, and there may be no other holder. So this node does not wait for its turn.
+    pub fn take_last(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
+        let owed = self.owed(cx, common);
+        if !owed.is_empty() && is_abreast(common, is_listening) {
+            pass_on(cx, common, owed);
+            post::release_or_hold(cx, common, is_listening);
+        }
+    }
+
+    fn owed(&self, cx: &mut Context, common: &Common) -> Vec<Owed> {
+        let head = common.keys.head.epoch().filter(|_| common.clears(cx.me));
+        let Some(head) = head.filter(|_| common.present(cx).is_in_use()) else { return Vec::new() };
+        let is_member =
+            |&it: &PersonId| common.clears(it) && common.present(cx).is_of_seat(it, head);
+        let members = Vec::from_iter(head.roster.iter().copied().filter(is_member));
+        let is_distrusted = |it| !orders::is_believed(cx, common, it);
+        let unheeded = outdated::unheeded(&cx.records, common.id, is_distrusted);
+        outdated::owe_again(&mut cx.records, common.id, &unheeded);
+        outdated::owe_to_absentees(&mut cx.records, &common.keys, cx.me, &members);
+
+        let (present, records) = (common.present(cx), &cx.records);
+        let marks = outdated::owed(records, common.id, |it| members.binary_search(&it).is_ok());
+        let is_last = marks.len() < tuning::MARKS_AT_ONCE
+            && outdated::has_orders_or_markers(records, common.id);
+        let returners = members.iter().copied().filter(|&it| is_last && present.may_vouch_for(it));
+        let returners = Vec::from_iter(returners.take(tuning::RETURNERS_AT_ONCE));
+        let has_word = !marks.is_empty() || !returners.is_empty();
+
+        let (ahead, mut copies) =
+            (pins::ahead_of_the_ledger(present), pins::owed(present, &members));
+        let is_meant = |&to: &PersonId| ahead.iter().all(|&pin| self.guests.contains(&(pin, to)));
+        copies.retain(|(_, to)| to.iter().all(is_meant));
+        let copies = copies.into_iter().map(|it| it.0);
+        let pins = pins::owed_end(records, common.id, &members).into_iter().chain(copies);
+        has_word
+            .then_some(Owed::Word(marks, returners))
+            .into_iter()
+            .chain(pins.map(Owed::Pin))
+            .collect()
+    }
+}
+
+/// Whether a message would go to all members at once. A node that is catching up may lack what has replaced it.
+fn is_abreast(common: &Common, is_listening: bool) -> bool {
+    let lists = |&it: &PersonId| common.keys.head.epoch().is_some_and(|head| head.roster.lists(it));
+    post::wait_reason(common, is_listening).is_none()
+        && common.keys.book.seats().standing().iter().all(lists)
+        && !common.mail.outbox.is_waiting()
+        && !common.mesh.wants().any(|it| matches!(it.1, Want::Messages(_)))
+        && common.quota.footing() == Footing::Touched
+}
+
+fn pass_on(cx: &mut Context, common: &mut Common, owed: Vec<Owed>) {
+    let Some(head) = common.keys.head.epoch().cloned() else { return };
+    for owed in owed {
+        let extension = match owed {
+            Owed::Word(marks, returners) => Extension::Outdated(word(cx, common, marks, returners)),
+            Owed::Pin(copy) => Extension::PinCopy(copy),
+        };
+        if post::accept(cx, common, (Content::default(), vec![extension.part()]), None).is_ok()
+            && let Extension::Outdated(word) = &extension
         {
             outdated::on_sending(&mut cx.records, common.id, word, &head.roster);
         }
     }
 }
 
-fn owed(cx: &Context, common: &Common) -> Option<Extension> {
-    let head = &common.keys.head.epoch().filter(|_| common.clears(cx.me))?.roster;
-    let leave_out = |rosters: &[Roster]| {
-        let has = |person| rosters.iter().any(|it| common.keys.keyring.is_reader(it, person));
-        head.iter().any(|&it| !has(it) && common.clears(it))
-    };
-    let word = outdated::owed(&cx.records, common.id, |it| head.lists(it) && common.clears(it))
-        .map(Extension::Outdated);
-    word.or_else(|| pins::owed(&cx.records, common.id, leave_out).map(Extension::PinCopy))
+/// It vouches for no more than this node has followed.
+fn word(cx: &Context, common: &Common, marks: Vec<MessageId>, to: Vec<PersonId>) -> Outdated {
+    let present = common.present(cx);
+    let horizon = outdated::horizon(&cx.records, common.id)
+        .and_then(|it| present.depth(&keyring::load(&cx.records, common.id, it)?.0));
+    let caught_up = to.into_iter().filter_map(|it| present.vouch_for(it, horizon));
+    Outdated { marks, caught_up: caught_up.collect() }
 }
 
 impl Group {
+    pub fn brief(&self, cx: &Context) -> Brief {
+        pins::brief(self.common.present(cx))
+    }
+
+    pub fn fate(&self, cx: &Context, version: Version) -> Option<Fate> {
+        self.common.present(cx).fate(version)
+    }
+
+    pub fn is_void(&self, cx: &Context, message: &Message) -> bool {
+        self.common.present(cx).is_void(message)
+    }
+
     /// Whether the past may be shared with these people. If so, the next message waits until they can read it.
     pub fn prepare_handover(&mut self, cx: &mut Context, to: &[PersonId]) -> Result<(), Error> {
         self.seats(cx.me).then_some(()).ok_or(Error::NotAMember)?;
@@ -107,16 +201,30 @@ impl Group {
         Ok(())
     }
 
-    /// What this node knows of a message in a handover. Its file can be fetched for as long as that is kept.
-    pub fn take_quote(&mut self, cx: &Context, handover: MessageId, message: Message) -> Quoted {
-        let (records, group) = (&cx.records, self.id());
-        if let Some(entry) = Entry::of_message(records, group, handover)
+    /// What this node knows of a message in a handover. For as long as that is kept, its file can be fetched, and
+    /// its marker is on the map.
+    pub fn take_quote(
+        &mut self,
+        cx: &mut Context,
+        handover: MessageId,
+        message: Message,
+    ) -> Quoted {
+        let (group, version) = (self.id(), message.version(self.id()));
+        if let Some(entry) = Entry::of_message(&cx.records, group, handover)
             && let Some(&(_, Origin::Shelf(place))) = entry.messages.last()
         {
             handovers::take(cx, &mut self.common, place, &message);
+            let is_believed = |it| orders::is_believed(cx, &self.common, it);
+            if message.marker().is_some()
+                && [message.sender, entry.label.sender].into_iter().all(is_believed)
+            {
+                markers::note_quoted(&mut cx.records, group, &message, place);
+            }
         }
-        let is_outdated =
-            is_void(records, group, &message) || outdated::is_told(records, group, &message);
+        let is_outdated = self.is_void(cx, &message)
+            || outdated::told_fate(&cx.records, version).is_some()
+            || message.marker().is_some()
+                && markers::is_taken_off(&cx.records, group, version.original);
         Quoted { is_by_member: self.common.clears(message.sender), is_outdated, message }
     }
 }

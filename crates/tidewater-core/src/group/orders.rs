@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{common::Common, post, pushes::Pushes};
 use crate::{
-    api::{Content, DeliveryState, Error, Extension, OrderAnswer},
+    api::{Content, DeliveryState, Error, Extension, OrderAnswer, Version},
     context::Context,
     ids::{MessageId, PersonId},
     ledger::update::Cause,
@@ -12,7 +12,7 @@ use crate::{
         answers::{Row, Word, is_later},
         debts::{Debt, Life, Words},
         pending::Written,
-        roll_call, unsent,
+        roll_call, unsent, versions,
     },
     records::Key,
     seam::{Output, Reach, View},
@@ -45,7 +45,12 @@ pub fn own_word(cx: &Context, common: &Common, order: MessageId) -> Option<Word>
 
 /// The sender of an order that asks the user, and still holds.
 pub fn asking(cx: &Context, common: &Common, order: MessageId) -> Result<PersonId, Error> {
-    common.mail.roll_calls.asking(&cx.records, &common.keys.keyring.heirs, order)
+    let subject = roll_call::subject(&cx.records, common.id, order);
+    let subject = subject.filter(|it| it.asks(&common.keys.keyring.heirs, cx.me));
+    let sender = subject.and_then(|it| it.sender).ok_or(Error::NotAsked)?;
+    let original = versions::original(&cx.records, common.id, order).unwrap_or(order);
+    let fate = common.present(cx).fate(Version { group: common.id, sender, original, id: order });
+    fate.is_none_or(|it| !it.is_void()).then_some(sender).ok_or(Error::Superseded)
 }
 
 /// What a message says that answers this sender's order.

@@ -1,5 +1,5 @@
 //! Takes the mark `after_removal` off messages whose sender's join was only slow to come, or who was
-//! in question or doubted, and has been let stay.
+//! in question, doubted or out, and has the same seat after all.
 //!
 //! A message waits for the updates that its epoch names, but not for ever, since they may be on no
 //! disk. Once they are here, it is judged as it would have been had it waited. A thief whose victim is
@@ -55,8 +55,10 @@ impl Marked {
         known: &Known,
     ) {
         let generation = generation_of(book, person);
-        let is_final =
-            generation.is_some() && !book.is_in_question(person) && !book.seats().doubts(person);
+        // The seat that it was written in may stand again: by a tap, or since its removal falls.
+        let is_final = generation > Some(written_in)
+            && !book.is_in_question(person)
+            && !book.seats().doubts(person);
         if is_final && book.has_all(records, &known.epoch.header.ledger) {
             return;
         }

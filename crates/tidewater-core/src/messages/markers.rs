@@ -1,72 +1,121 @@
-//! Which messages are markers on a group's map. The rows only point into the archive.
+//! Which messages are markers on a group's map. The rows only point into the archive, but for those that a handover has brought.
 
-use super::{archive, twins::Place, versions};
+use std::collections::BTreeMap;
+
+use super::{archive, outdated, present::Present, twins::Place, versions};
 use crate::{
-    api::{MAX_MARKERS, MarkedPlace, Message, Version},
+    api::{FateState, MAX_MARKERS, MarkedPlace, Message, Version},
     ids::{GroupId, MessageId},
     records::{Key, Records, Table},
 };
 
+/// The row of a marker in a handover, with the place of that.
+pub(crate) type Quoted = (Place, MarkedPlace);
+
 /// Takes in a message that has been sealed and is not marked, after [`versions::note`]. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let this = message.version(group);
-    for id in message.revision().into_iter().flat_map(|it| it.replaced()) {
-        records.erase_all(&key(Version { id, ..this }));
+    for list in [all(group), quoted(group)] {
+        for id in message.revision().into_iter().flat_map(|it| it.replaced()) {
+            records.erase_all(&key(list.clone(), Version { id, ..this }));
+        }
+        message.unmarks().inspect(|original| records.erase_all(&list.and(original.0)));
     }
-    if let Some(original) = message.unmarks() {
-        records.put(&cleared_key(group, original), &());
-        records.erase_all(&all(group).and(original.0));
+    message.unmarks().inspect(|&original| records.put(&cleared_key(group, original), &()));
+    if message.marker().is_some() && stands(records, this) {
+        records.put(&key(all(group), this), &place);
     }
-    if message.marker().is_some()
-        && !records.has(&cleared_key(group, this.original))
-        && versions::fate(records, this).is_none_or(|it| !it.is_void())
-    {
-        records.put(&key(this), &place);
+}
+
+/// Takes in a checked message of the handover that lies at this place.
+pub fn note_quoted(records: &mut Records, group: GroupId, message: &Message, handover: Place) {
+    let this = message.version(group);
+    if let Some(marker) = MarkedPlace::of(message).filter(|_| stands(records, this)) {
+        let row = key(quoted(group), this);
+        if records.get::<Quoted>(&row).is_none_or(|it| it.0 < handover) {
+            records.replace_secret(&row, Some(&(handover, marker)));
+        }
     }
 }
 
 /// Erases what a message that has expired has left here.
-pub fn forget(records: &mut Records, group: GroupId, message: &Message) {
-    message.marker().inspect(|_| records.erase_all(&key(message.version(group))));
+pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    hide(records, group, message);
     message.unmarks().inspect(|&it| records.erase_all(&cleared_key(group, it)));
+    if message.handover().is_some() {
+        let rows: Vec<Quoted> = records.scan(&quoted(group), usize::MAX);
+        for (_, marker) in rows.iter().filter(|it| it.0 == place) {
+            records.erase_all(&key(quoted(group), marker.version(group)));
+        }
+    }
+}
+
+/// Takes a message off this node's map.
+pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
+    message.marker().inspect(|_| records.erase_all(&key(all(group), message.version(group))));
 }
 
 /// The user has deleted all that are on the map, with their group.
 pub fn forget_all(records: &mut Records, group: GroupId) {
     records.erase_all(&all(group));
+    records.erase_all(&quoted(group));
+}
+
+/// Where a marker lies, unless a message that is here has ended it.
+pub fn place(records: &Records, version: Version) -> Option<Place> {
+    records.get(&key(all(version.group), version))
+}
+
+/// Whether someone has taken a marker off, with all its versions.
+pub fn is_taken_off(records: &Records, group: GroupId, original: MessageId) -> bool {
+    records.has(&cleared_key(group, original)) || outdated::is_told_off(records, group, original)
 }
 
 /// For how long a marker is kept, if it is on the map. The highest number means for good.
 pub fn life_s(records: &Records, group: GroupId, original: MessageId) -> Option<u32> {
-    let place = records.scan(&all(group).and(original.0), 1).pop()?;
+    let handover = || Some(records.scan::<Quoted>(&quoted(group).and(original.0), 1).pop()?.0);
+    let place = records.scan(&all(group).and(original.0), 1).pop().or_else(handover)?;
     Some(archive::message_at(records, group, place)?.0.header.keep_s.unwrap_or(u32::MAX))
 }
 
 /// Whether this node is to add no more.
-pub fn is_full(records: &Records, group: GroupId) -> bool {
-    records.scan::<Place>(&all(group), MAX_MARKERS).len() == MAX_MARKERS
+pub fn is_full(present: Present) -> bool {
+    present.records.scan::<Place>(&all(present.group()), MAX_MARKERS).len() == MAX_MARKERS
+        && list(present).len() >= MAX_MARKERS
 }
 
-/// Oldest first. Each side of a split may have filled the map.
-pub fn list(records: &Records, group: GroupId) -> Vec<MarkedPlace> {
-    let read = |place| {
-        let (_, message) = archive::message_at(records, group, place)?;
-        let ((symbol, position), original) = (message.marker()?, message.version(group).original);
-        let Message { id, sender: by, sent_at_unix_s, content, .. } = message;
-        Some(MarkedPlace { id, original, by, sent_at_unix_s, symbol, text: content.text, position })
+/// Those that are known to stand, oldest first. Each side of a split may have filled the map.
+pub fn list(present: Present) -> Vec<MarkedPlace> {
+    let (records, group) = (present.records, present.group());
+    let read =
+        |place| Some((place, MarkedPlace::of(&archive::message_at(records, group, place)?.1)?));
+    let own = records.scan(&all(group), 2 * MAX_MARKERS).into_iter().filter_map(read);
+    let is_live = |(place, it): &Quoted| {
+        let fate = present.fate(it.version(group));
+        present.knows_all_since(place.0)
+            && fate.is_none_or(|it| !it.is_void() && it.state != FateState::Unknown)
+            && !is_taken_off(records, group, it.original)
     };
-    let mut markers =
-        Vec::from_iter(records.scan(&all(group), 2 * MAX_MARKERS).into_iter().filter_map(read));
-    markers.sort_by_key(|it| it.sent_at_unix_s);
-    markers
+    let live = own.chain(records.scan(&quoted(group), 2 * MAX_MARKERS)).filter(is_live);
+    let ranked = live.map(|(_, it)| ((it.sent_at_unix_s, it.original, it.by, it.id), it));
+    BTreeMap::from_iter(ranked).into_values().collect()
+}
+
+fn stands(records: &Records, this: Version) -> bool {
+    !records.has(&cleared_key(this.group, this.original))
+        && versions::fate(records, this).is_none_or(|it| !it.is_void())
 }
 
 fn all(group: GroupId) -> Key {
     Key::of(Table::Marker, group).and("at")
 }
 
-fn key(Version { group, sender, original, id }: Version) -> Key {
-    all(group).and(original.0).and(sender.0).and(id.0)
+fn quoted(group: GroupId) -> Key {
+    Key::of(Table::Marker, group).and("quoted")
+}
+
+fn key(list: Key, Version { sender, original, id, .. }: Version) -> Key {
+    list.and(original.0).and(sender.0).and(id.0)
 }
 
 fn cleared_key(group: GroupId, original: MessageId) -> Key {

@@ -1,24 +1,28 @@
-//! Corrections that a handover may have missed, and that those whom it is for can't read.
+//! Word that a message has ended, for those who may hold it and can't read what ended it.
 //!
-//! No other member knows which messages were shared, but all know the hours. So a joiner is owed word of
-//! each correction of those hours that does not list them. That word is a *mark*, which has no text.
+//! That word is a *mark*, which has no text. It is owed to [whoever was out](super::present) when the end was sent.
+//! It is also owed to those whom a handover is for. No other member knows which messages were shared, but all know the
+//! hours, so that is for each end of those hours.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     archive::{name_under, place_of},
+    present::Present,
     twins::Place,
 };
 use crate::{
-    api::{Extension, Message, Outdated},
+    api::{FateState, Message, Outdated, Version},
     codec,
-    epochs::{header::EpochTag, keyring, roster::Roster},
+    epochs::{Keys, header::EpochTag, keyring, roster::Roster},
     ids::{GroupId, MessageId, PersonId},
     records::{Key, Records, Table},
     tuning,
 };
 
-/// The row of a correction.
+/// The row of an end: a correction, what takes a marker off, or word of some of those.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Corrected {
     epoch: EpochTag,
@@ -29,58 +33,119 @@ pub(crate) struct Corrected {
 pub(crate) type Shared = (u64, Vec<PersonId>);
 /// A mark, and who has yet to be sent it; or who sent it last.
 pub(crate) type Owed = (MessageId, Vec<PersonId>);
+/// The seats that the ends have been held against, each as a hash.
+pub(crate) type Reviewed = BTreeSet<[u8; 8]>;
+
+/// In the place of an epoch whose readers may not have heeded a mark.
+const UNHEEDED: EpochTag = EpochTag { height: 0, hash: [0; 20] };
 
 /// Takes in a message that has been sealed and is not marked. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
-    for extension in &message.extensions {
-        match extension {
-            Extension::Revise(it) => {
-                let marks = it.replaced().map(|id| mark(message.sender, id)).collect();
-                let row = Corrected { epoch: place.0, marks };
-                records.put(&name_under(since(group, message.steady_unix_s), place), &row);
-                let mut shared: Vec<Shared> =
-                    records.scan(&key(group, "shared"), tuning::HANDOVERS_FOLLOWED);
-                shared.retain(|it| it.0 <= message.steady_unix_s);
-                owe(records, group, &row, shared.into_iter().flat_map(|it| it.1).collect());
-            }
-            Extension::Handover(it) => {
-                records.put(&name_under(key(group, "shared"), place), &(it.since_unix_s, &it.to));
-                for row in corrections(records, group, it.since_unix_s) {
-                    owe(records, group, &row, it.to.clone());
-                }
-            }
-            Extension::Outdated(it) => {
-                for &mark in &it.marks {
-                    let told = key(group, "told").and(mark.0);
-                    records.put(&told, &records.get(&told).map_or(place.0, |it| place.0.max(it)));
-                    settle(records, group, mark, Vec::new(), Some(place.0));
-                    records.put(&key(group, "teller").and(mark.0), &(mark, vec![message.sender]));
-                }
-            }
-            _ => {}
+    if message.content.acknowledge.is_some() || message.marker().is_some() {
+        records.put(&key(group, "in use"), &());
+    }
+    if let Some(it) = message.handover() {
+        records.put(&name_under(key(group, "shared"), place), &(it.since_unix_s, &it.to));
+        for row in corrections(records, group, it.since_unix_s) {
+            owe(records, group, &row, it.to.clone());
         }
+    }
+    for it in message.outdated().into_iter().flat_map(|it| &it.caught_up) {
+        let row = caught_up_key(group, (it.person, it.generation));
+        records.put(&row, &it.since_depth.min(records.get(&row).unwrap_or(u32::MAX)));
+    }
+    let row = Corrected { epoch: place.0, marks: marks_of(message) };
+    if row.marks.is_empty() {
+        return;
+    }
+    records.put(&name_under(key(group, "end"), place), &row);
+    records.put(&name_under(key(group, "fresh"), place), &row);
+    for &mark in &row.marks {
+        records.put(&told_key(group, mark).and(place.0.key()), &place.0);
+        settle(records, group, mark, Vec::new());
+        if message.outdated().is_some() {
+            records.put(&key(group, "teller").and(mark.0), &(mark, vec![message.sender]));
+        }
+    }
+    if message.outdated().is_none() {
+        records.put(&name_under(since(group, message.steady_unix_s), place), &row);
+        let mut shared: Vec<Shared> =
+            records.scan(&key(group, "shared"), tuning::HANDOVERS_FOLLOWED);
+        shared.retain(|it| it.0 <= message.steady_unix_s);
+        owe(records, group, &row, shared.into_iter().flat_map(|it| it.1).collect());
     }
 }
 
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
-    for extension in &message.extensions {
-        let rows = match extension {
-            Extension::Revise(it) => {
-                let owed =
-                    it.replaced().map(|id| key(group, "owed").and(mark(message.sender, id).0));
-                owed.chain([name_under(since(group, message.steady_unix_s), place)]).collect()
-            }
-            Extension::Handover(_) => vec![name_under(key(group, "shared"), place)],
-            Extension::Outdated(it) => {
-                let rows =
-                    |it: &MessageId| ["told", "teller"].map(|kind| key(group, kind).and(it.0));
-                it.marks.iter().flat_map(rows).collect()
-            }
-            _ => Vec::new(),
-        };
-        rows.iter().for_each(|row| records.erase_all(row));
+    if message.handover().is_some() {
+        records.erase_all(&name_under(key(group, "shared"), place));
     }
+    let marks = marks_of(message);
+    if !marks.is_empty() {
+        for list in [key(group, "end"), key(group, "fresh"), since(group, message.steady_unix_s)] {
+            records.erase_all(&name_under(list, place));
+        }
+    }
+    for mark in marks {
+        records.erase_all(&told_key(group, mark).and(place.0.key()));
+        if told_under(records, group, mark).iter().all(|&it| it == place.0) {
+            for kind in ["told", "teller", "owed"] {
+                records.erase_all(&key(group, kind).and(mark.0));
+            }
+        }
+    }
+}
+
+/// Owes these members the ends that they have missed: the fresh ones, and to a seat that is new here the others too.
+pub fn owe_to_absentees(records: &mut Records, keys: &Keys, me: PersonId, members: &[PersonId]) {
+    let group = keys.book.group();
+    if !records.has_any(&key(group, "end")) {
+        return;
+    }
+    let seat = |it: PersonId| {
+        let generation = keys.book.seats().get(it).map(|it| it.generation);
+        codec::hash("seat", &(it, generation, keys.keyring.heirs.forebears(it)))
+    };
+    let reviewed: Reviewed = records.get(&key(group, "reviewed")).unwrap_or_default();
+    let new = Vec::from_iter(members.iter().copied().filter(|&it| !reviewed.contains(&seat(it))));
+    let mut first_seated = BTreeMap::new();
+    for (list, people) in [("end", &new[..]), ("fresh", members)] {
+        let most = if people.is_empty() { 0 } else { tuning::ENDS_FOLLOWED };
+        let rows: Vec<Corrected> = records.scan(&key(group, list), most);
+        for rows in rows.chunk_by(|a, b| a.epoch == b.epoch) {
+            let Some((epoch, _)) = keyring::load(records, group, rows[0].epoch) else { continue };
+            let present = Present { records, keys, me };
+            let mut to =
+                Vec::from_iter(people.iter().copied().filter(|&it| !epoch.roster.lists(it)));
+            to.retain(|&it| {
+                let depth = *first_seated.entry(it).or_insert_with(|| present.first_seated(it));
+                present.has_missed((it, depth), &epoch)
+            });
+            rows.iter().for_each(|row| owe(records, group, row, to.clone()));
+        }
+    }
+    records.erase_all(&key(group, "fresh"));
+    if !new.is_empty() || reviewed.len() != members.len() {
+        records
+            .put(&key(group, "reviewed"), &Reviewed::from_iter(members.iter().copied().map(seat)));
+    }
+}
+
+/// The epoch of the latest end that is too far back to be followed, if there is one.
+pub fn horizon(records: &Records, group: GroupId) -> Option<EpochTag> {
+    let rows: Vec<Corrected> = records.scan(&key(group, "end"), tuning::ENDS_FOLLOWED + 1);
+    Some(rows.get(tuning::ENDS_FOLLOWED)?.epoch)
+}
+
+/// Whether the group has had an order or a marker.
+pub fn has_orders_or_markers(records: &Records, group: GroupId) -> bool {
+    records.has(&key(group, "in use"))
+}
+
+/// From which depth of the ledger on a seat has been told of every end, by a member's word.
+pub fn caught_up_since(records: &Records, group: GroupId, seat: (PersonId, u32)) -> Option<u32> {
+    records.get(&caught_up_key(group, seat))
 }
 
 /// The handovers that have been taken in.
@@ -95,11 +160,10 @@ pub fn owed(
     records: &Records,
     group: GroupId,
     is_reader: impl Fn(PersonId) -> bool,
-) -> Option<Outdated> {
+) -> Vec<MessageId> {
     let rows: Vec<Owed> = records.scan(&key(group, "owed"), usize::MAX);
     let marks = rows.iter().filter(|it| it.1.iter().any(|&it| is_reader(it))).map(|it| it.0);
-    Some(Outdated { marks: marks.take(tuning::MARKS_AT_ONCE).collect() })
-        .filter(|it| !it.marks.is_empty())
+    marks.take(tuning::MARKS_AT_ONCE).collect()
 }
 
 /// This node is sending these marks to all whom its head lists.
@@ -113,34 +177,69 @@ pub fn on_sending(records: &mut Records, group: GroupId, word: &Outdated, head: 
     }
 }
 
-/// The marks whose last sender `is_removed`. Whoever applied that removal first has not heeded them.
+/// The marks whose last sender `is_distrusted`. Whoever applied that removal first has not heeded them.
 pub fn unheeded(
     records: &Records,
     group: GroupId,
-    is_removed: impl Fn(PersonId) -> bool,
+    is_distrusted: impl Fn(PersonId) -> bool,
 ) -> Vec<MessageId> {
     let rows: Vec<Owed> = records.scan(&key(group, "teller"), usize::MAX);
-    rows.iter().filter(|it| it.1.iter().all(|&it| is_removed(it))).map(|it| it.0).collect()
+    let mut tellers = BTreeSet::from_iter(rows.iter().flat_map(|it| &it.1));
+    tellers.retain(|&&it| is_distrusted(it));
+    rows.iter().filter(|it| it.1.iter().all(|it| tellers.contains(it))).map(|it| it.0).collect()
 }
 
-/// Owes those again, where this node holds the correction itself.
+/// Owes those again, where this node holds the end itself.
 pub fn owe_again(records: &mut Records, group: GroupId, marks: &[MessageId]) {
     if marks.is_empty() {
         return;
     }
-    marks.iter().for_each(|it| records.erase_all(&key(group, "teller").and(it.0)));
+    for &mark in marks {
+        records.erase_all(&key(group, "teller").and(mark.0));
+        for name in records.names(&told_key(group, mark), |_| true) {
+            records.put(&told_key(group, mark).and(name), &UNHEEDED);
+        }
+    }
+    records.delete(&key(group, "reviewed"));
     for (_, (since_unix_s, to)) in handovers(records, group) {
         for row in corrections(records, group, since_unix_s) {
-            for &mark in row.marks.iter().filter(|it| marks.contains(it)) {
-                settle(records, group, mark, to.clone(), Some(row.epoch));
-            }
+            owe(records, group, &row, to.clone());
         }
     }
 }
 
-/// Whether a member has said that this message no longer holds.
-pub fn is_told(records: &Records, group: GroupId, message: &Message) -> bool {
-    records.has(&key(group, "told").and(mark(message.sender, message.id).0))
+/// What a member has said to have become of a message.
+pub fn told_fate(
+    records: &Records,
+    Version { group, sender, id, .. }: Version,
+) -> Option<FateState> {
+    let is_told = |mark| !told_under(records, group, mark).is_empty();
+    is_told(replaced(sender, id)).then(|| match is_told(withdrawn(sender, id)) {
+        true => FateState::Withdrawn,
+        false => FateState::Corrected,
+    })
+}
+
+/// Whether one has said that a marker was taken off.
+pub fn is_told_off(records: &Records, group: GroupId, original: MessageId) -> bool {
+    !told_under(records, group, taken_off(original)).is_empty()
+}
+
+/// The epochs whose readers have had a mark, or the end that it stands for.
+pub fn told_under(records: &Records, group: GroupId, mark: MessageId) -> Vec<EpochTag> {
+    records.scan(&told_key(group, mark), tuning::ROWS_PER_VISIT)
+}
+
+fn marks_of(message: &Message) -> Vec<MessageId> {
+    let mut marks = message.outdated().map(|it| it.marks.clone()).unwrap_or_default();
+    if let Some(it) = message.revision() {
+        marks.extend(it.replaced().map(|id| replaced(message.sender, id)));
+        marks.extend(
+            it.replaced().filter(|_| it.is_withdrawn).map(|id| withdrawn(message.sender, id)),
+        );
+    }
+    marks.extend(message.unmarks().map(taken_off));
+    marks
 }
 
 fn corrections(records: &Records, group: GroupId, since_unix_s: u64) -> Vec<Corrected> {
@@ -151,24 +250,19 @@ fn corrections(records: &Records, group: GroupId, since_unix_s: u64) -> Vec<Corr
 fn owe(records: &mut Records, group: GroupId, row: &Corrected, mut to: Vec<PersonId>) {
     drop_readers(records, group, row.epoch, &mut to);
     for &mark in row.marks.iter().filter(|_| !to.is_empty()) {
-        let told = records.get(&key(group, "told").and(mark.0));
-        settle(records, group, mark, to.clone(), told);
+        settle(records, group, mark, to.clone());
     }
 }
 
-/// Adds to those who are owed a mark, and takes away the readers of an epoch under which it was sent.
-fn settle(
-    records: &mut Records,
-    group: GroupId,
-    mark: MessageId,
-    mut to: Vec<PersonId>,
-    told: Option<EpochTag>,
-) {
+/// Adds to those who are owed a mark, and takes away those who have had it.
+fn settle(records: &mut Records, group: GroupId, mark: MessageId, mut to: Vec<PersonId>) {
     let row = key(group, "owed").and(mark.0);
     to.extend(records.get::<Owed>(&row).into_iter().flat_map(|it| it.1));
     to.sort();
     to.dedup();
-    told.inspect(|&epoch| drop_readers(records, group, epoch, &mut to));
+    for epoch in told_under(records, group, mark) {
+        drop_readers(records, group, epoch, &mut to);
+    }
     put_owed(records, group, (mark, to));
 }
 
@@ -177,7 +271,13 @@ fn put_owed(records: &mut Records, group: GroupId, owed: Owed) {
     if owed.1.is_empty() { records.erase_all(&row) } else { records.put(&row, &owed) }
 }
 
-fn drop_readers(records: &Records, group: GroupId, epoch: EpochTag, people: &mut Vec<PersonId>) {
+/// Takes away those whom an epoch lists.
+pub(super) fn drop_readers(
+    records: &Records,
+    group: GroupId,
+    epoch: EpochTag,
+    people: &mut Vec<PersonId>,
+) {
     if !people.is_empty()
         && let Some((epoch, _)) = keyring::load(records, group, epoch)
     {
@@ -185,14 +285,30 @@ fn drop_readers(records: &Records, group: GroupId, epoch: EpochTag, people: &mut
     }
 }
 
-/// Nobody corrects another's message, so the sender is part of it.
-fn mark(sender: PersonId, id: MessageId) -> MessageId {
+/// Nobody corrects another's message, so the sender is part of its mark.
+fn replaced(sender: PersonId, id: MessageId) -> MessageId {
     MessageId(codec::hash("outdated", &(sender, id)))
+}
+
+fn withdrawn(sender: PersonId, id: MessageId) -> MessageId {
+    MessageId(codec::hash("withdrawn", &(sender, id)))
+}
+
+fn taken_off(original: MessageId) -> MessageId {
+    MessageId(codec::hash("taken off", &original))
 }
 
 /// Where the corrections from this time on begin. None is dated before its original.
 fn since(group: GroupId, unix_s: u64) -> Key {
     key(group, "corrected").and(unix_s.to_be_bytes())
+}
+
+fn told_key(group: GroupId, mark: MessageId) -> Key {
+    key(group, "told").and(mark.0)
+}
+
+fn caught_up_key(group: GroupId, (person, generation): (PersonId, u32)) -> Key {
+    key(group, "caught up").and(person.0).and(generation.to_be_bytes())
 }
 
 fn key(group: GroupId, kind: &str) -> Key {

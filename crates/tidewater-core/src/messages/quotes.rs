@@ -3,7 +3,7 @@
 //! That key is derived one way from its epoch's, and so opens nothing else. The file is sealed twice. Any
 //! member can carry and check the outer layer, as of any file. Only the joiners open the inner one.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, slice::SliceIndex, sync::Arc};
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
@@ -111,8 +111,20 @@ impl Quotes {
         open().filter(is_as_told).ok_or(Error::FileUnreadable)
     }
 
+    /// Those that put something on the map.
+    pub fn markers(&self, group: GroupId) -> Quotes {
+        let is_marker = |it: &&Quote| it.unchecked(group).is_some_and(|it| it.marker().is_some());
+        let quotes = self.quotes.iter().filter(is_marker).cloned().collect();
+        Quotes { headers: self.headers.clone(), quotes }
+    }
+
     /// Those of some that their authors signed in this group, and in the hours that the group was told.
-    pub fn check(&self, group: GroupId, handover: &Handover, some: Range<usize>) -> Vec<Message> {
+    pub fn check(
+        &self,
+        group: GroupId,
+        handover: &Handover,
+        some: impl SliceIndex<[Quote], Output = [Quote]>,
+    ) -> Vec<Message> {
         let ids = self.headers.iter().filter(|it| it.group == group).map(Header::id);
         let epochs = BTreeMap::from_iter(ids.map(|id| (EpochTag::from(id), id)));
         let check = |quote @ Quote { author, sealed, .. }: &Quote| {

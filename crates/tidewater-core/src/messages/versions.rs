@@ -82,12 +82,6 @@ pub fn is_correction_by(
     original(records, group, id).and_then(row).is_some_and(|it| !it.is_withdrawn)
 }
 
-/// Whether a message no longer holds.
-pub fn is_void(records: &Records, group: GroupId, sender: PersonId, id: MessageId) -> bool {
-    let original = original(records, group, id).unwrap_or(id);
-    fate(records, Version { group, sender, original, id }).is_some_and(|it| it.is_void())
-}
-
 /// Erases the ID of a message that has expired, against which guesses at its text could be tried. What it
 /// replaced stays replaced, for as long as that is here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message) {

@@ -8,7 +8,7 @@ use crate::{
     files::SealedFile,
     ids::{GroupId, MessageId, PersonId},
     messages::{
-        self, log, pins,
+        log, markers,
         quotes::{self, Quotable},
     },
     time::Now,
@@ -17,8 +17,8 @@ use crate::{
 impl Node {
     /// A group's brief. A message with [`Extension::Pin`] changes it.
     pub fn brief(&self, group: GroupId) -> Result<Brief, Error> {
-        let waiting = self.listed(group)?.waiting(&self.cx);
-        let mut brief = pins::brief(&self.cx.records, group);
+        let group = self.listed(group)?;
+        let (waiting, mut brief) = (group.waiting(&self.cx), group.brief(&self.cx));
         // Each of the user's own that wait names those before it.
         let own = waiting.iter().rev().filter(|it| it.pin().is_some());
         brief.replaces.splice(..0, own.map(|it| it.id).take(MAX_REPLACED / 2));
@@ -34,8 +34,16 @@ impl Node {
             is_own && it.revision().is_some_and(|it| it.replaced().any(|id| id == message.id))
                 || it.pin().is_some_and(|it| it.replaces.contains(&message.id))
         };
-        messages::is_void(&self.cx.records, group, message)
+        self.groups.get(group).is_ok_and(|it| it.is_void(&self.cx, message))
             || (is_own || message.pin().is_some()) && self.waiting(group).iter().any(ends)
+    }
+
+    /// Whether a message is a marker that someone has taken off the map.
+    pub fn is_taken_off(&self, group: GroupId, message: &Message) -> bool {
+        let original = message.version(group).original;
+        message.marker().is_some()
+            && (markers::is_taken_off(&self.cx.records, group, original)
+                || self.waiting(group).iter().any(|it| it.unmarks() == Some(original)))
     }
 
     /// The messages of these events that may be shared with these people: those that have been sealed, are
@@ -48,6 +56,7 @@ impl Node {
                 self.fate(message.version(group)).is_none_or(|it| it.state == FateState::Rivalled);
             (holds
                 && !self.is_void(group, &message)
+                && !self.is_taken_off(group, &message)
                 && !message.after_removal
                 && quotes::may_be_quoted(&message))
             .then_some(())?;

@@ -5,7 +5,7 @@ use crate::{
     api::{Error, Extension, Fate, Message, OrderAnswer, Version},
     group::orders,
     ids::{GroupId, MessageId},
-    messages::{answers, roll_call, versions},
+    messages::{answers, roll_call},
     time::Now,
 };
 
@@ -41,7 +41,7 @@ impl Node {
 
     /// What its sender has made of a message since, if anything. A correction counts once it is sealed.
     pub fn fate(&self, version: Version) -> Option<Fate> {
-        versions::fate(&self.cx.records, version)
+        self.groups.get(version.group).ok()?.fate(&self.cx, version)
     }
 
     /// The user's messages that have extensions and have yet to be sealed, oldest first.

@@ -17,13 +17,13 @@ use crate::{
     secs, settled,
 };
 
-fn accepted(nodes: NodeIndex, members: NodeIndex) -> (Script, GroupId) {
+pub fn accepted(nodes: NodeIndex, members: NodeIndex) -> (Script, GroupId) {
     let (mut mesh, group) = settled(nodes, members);
     (0..members).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
     (mesh, group)
 }
 
-fn say(
+pub fn say(
     mesh: &mut Script,
     by: NodeIndex,
     group: GroupId,
@@ -36,26 +36,26 @@ fn say(
     id
 }
 
-fn revise(of: MessageId, is_withdrawn: bool) -> [Extension; 1] {
+pub fn revise(of: MessageId, is_withdrawn: bool) -> [Extension; 1] {
     [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn })]
 }
 
-fn pin(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) -> MessageId {
+pub fn pin(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) -> MessageId {
     let replaces = mesh.node(by).unwrap().0.brief(group).unwrap().replaces;
     say(mesh, by, group, text, &[Extension::Pin(Pin { replaces })])
 }
 
-fn brief(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<String> {
+pub fn brief(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<String> {
     mesh.node(at).unwrap().0.brief(group).unwrap().pins.into_iter().map(|it| it.text).collect()
 }
 
-fn join(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex) {
+pub fn join(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex) {
     mesh.add(by, group, whom);
     mesh.run_for(secs(30));
     mesh.command(whom, |node, now| node.accept(now, group));
 }
 
-fn messages(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<Message> {
+pub fn messages(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<Message> {
     mesh.events(at, group).iter().filter_map(|it| it.message().cloned()).collect()
 }
 
@@ -82,7 +82,7 @@ fn try_sharing(
     mesh.call(by, share).unwrap().inspect(|_| mesh.run_for(secs(10)))
 }
 
-fn share(mesh: &mut Script, by: NodeIndex, group: GroupId, to: NodeIndex) -> MessageId {
+pub fn share(mesh: &mut Script, by: NodeIndex, group: GroupId, to: NodeIndex) -> MessageId {
     let quotes = quotable(mesh, by, group);
     try_sharing(mesh, (by, to), group, (&quotes, 0), None).unwrap()
 }
@@ -108,7 +108,7 @@ fn open(
     ))
 }
 
-fn read(mesh: &mut Script, at: NodeIndex, group: GroupId, id: MessageId) -> Vec<Quoted> {
+pub fn read(mesh: &mut Script, at: NodeIndex, group: GroupId, id: MessageId) -> Vec<Quoted> {
     let (all, handover) = open(mesh, at, group, id).unwrap();
     let checked = all.check(group, &handover, 0..all.quotes.len());
     mesh.command(at, |node, now| node.take_quotes(now, (group, id), checked))

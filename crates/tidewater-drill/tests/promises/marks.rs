@@ -6,14 +6,14 @@ use tidewater_core::{
 };
 use tidewater_drill::{
     NodeIndex,
-    scenario::{LinkKeys, NodeFault},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
 use crate::{has, held, member, ms, numbered, quick_link, save, secs, settled_on, shown};
 
 /// Those that have been given with the mark, and not cleared since.
-fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
+pub fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
     let mut marked: Vec<Message> = Vec::new();
     for what in mesh.events(node, group) {
         match what {
@@ -235,8 +235,7 @@ fn write_in_runs(seed: u64, restarts: usize) -> (Script, GroupId) {
 }
 
 #[test]
-#[should_panic(expected = "only the returner marks it")]
-fn known_issue_a_returner_marks_no_message_that_was_written_just_before_its_senders_removal() {
+fn a_returner_marks_no_message_that_was_written_just_before_its_senders_removal() {
     let (mut mesh, group) = write_in_runs(1, 0);
     mesh.send(1, group, "goodbye");
     mesh.run_for(secs(1) / 100);
@@ -246,6 +245,7 @@ fn known_issue_a_returner_marks_no_message_that_was_written_just_before_its_send
     mesh.run_for(secs(120));
     assert!(mesh.inbox(3, group).len() == 31 && marked(&mesh, 2, group).is_empty());
     assert!(marked(&mesh, 3, group).is_empty(), "only the returner marks it");
+    assert!(marked(&mesh, 0, group).is_empty(), "only the remover marks it");
 }
 
 #[test]
@@ -270,7 +270,7 @@ fn nothing_is_marked_that_was_written_in_time_however_often_its_sender_had_start
 fn a_thief_who_has_started_as_often_is_marked_all_the_same() {
     let (mut mesh, group) = write_in_runs(1, 30);
     mesh.partition([0..1, 1..4]);
-    mesh.remove(0, group, 1);
+    mesh.remove_for_cause(0, group, 1);
     mesh.restart(1, NodeFault::Kill);
     mesh.send(1, group, "by a thief");
     mesh.wait_for(secs(60), |mesh| has(mesh, 2, group, "by a thief"));
@@ -281,6 +281,24 @@ fn a_thief_who_has_started_as_often_is_marked_all_the_same() {
     mesh.wait_for(secs(60), |mesh| has(mesh, 3, group, "by a thief"));
     for reader in [0, 3] {
         assert_eq!(marked(&mesh, reader, group), ["by a thief"]);
+    }
+}
+
+#[test]
+fn what_is_written_once_all_have_applied_a_removal_without_cause_is_marked_by_all() {
+    for restarts in [0, 30] {
+        let (mut mesh, group) = write_in_runs(1, restarts);
+        mesh.partition([&[0, 2, 3][..], &[1]].map(|it| NodeSet::from_iter(it.iter().copied())));
+        mesh.remove(0, group, 1);
+        mesh.send(1, group, "by a thief");
+        mesh.run_for(secs(5));
+        mesh.heal();
+        mesh.run_for(secs(60));
+        mesh.restart(3, NodeFault::Wipe);
+        mesh.run_for(secs(120));
+        for reader in [0, 2, 3] {
+            assert_eq!(marked(&mesh, reader, group), ["by a thief"]);
+        }
     }
 }
 
@@ -403,4 +421,40 @@ fn a_wiped_member_has_the_name_of_someone_who_went_long_ago() {
     let mut names = mesh.command(3, |node, _| node.long_gone(group));
     names.extend(view.former.into_iter().map(|it| (it.id, it.name)));
     assert_eq!(names, [(mesh.person(1), name)]);
+}
+
+#[test]
+fn a_later_joiners_removal_marks_nothing_from_before_its_join() {
+    for remove in [Script::remove, Script::remove_for_cause] {
+        let (mut mesh, group) = settled_on(Script::start(5), 4);
+        mesh.inflict(3, NodeFault::Kill);
+        save(&mut mesh, 1, group, "old");
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.add(0, group, 4);
+        mesh.run_for(secs(30));
+        remove(&mut mesh, 4, group, 1);
+        mesh.run_for(secs(10));
+        mesh.inflict(3, NodeFault::Start);
+        mesh.run_for(secs(60));
+        assert!(has(&mesh, 3, group, "old"));
+        assert_eq!(marked(&mesh, 3, group), [""; 0]);
+    }
+}
+
+#[test]
+fn what_a_guest_wrote_before_it_had_to_wait_outside_is_cleared_once_it_is_let_in() {
+    let (mut mesh, group) = settled_on(Script::start(5), 4);
+    mesh.partition([0..2, 2..5]);
+    mesh.remove(0, group, 2);
+    mesh.add(2, group, 4);
+    mesh.run_for(secs(30));
+    mesh.partition([0..4, 4..5]);
+    mesh.send(4, group, "by a guest");
+    mesh.run_for(secs(60));
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| has(mesh, 0, group, "by a guest"));
+    assert_eq!(marked(&mesh, 0, group), ["by a guest"]);
+    crate::let_in_waiting(&mut mesh, 0, group, &[4]);
+    mesh.run_for(secs(30));
+    assert_eq!(marked(&mesh, 0, group), [""; 0]);
 }

@@ -159,11 +159,14 @@ impl Style {
         Ok(Style { group, clock: Clock::new(None, Timestamp::now())? })
     }
 
-    fn pin(&self, Pinned { text, by, sent_at_unix_s, is_copy, .. }: &Pinned) -> String {
+    fn pin(&self, pinned: &Pinned) -> String {
+        let Pinned { text, by, sent_at_unix_s, is_copy, is_unconfirmed, .. } = pinned;
+        let doubt =
+            if *is_unconfirmed { "(FROM BEFORE YOU WERE OUT; MAY NO LONGER HOLD) " } else { "" };
         let deed = if *is_copy { "Passed on" } else { "Pinned" };
         let text = if text.is_empty() { "(TAKEN DOWN)" } else { &text.replace('\n', "\n    ") };
         let time = read::time(&self.clock, Some(*sent_at_unix_s));
-        format!("{deed} by {}, {time}:\n    {text}", name(&self.group, *by))
+        format!("{doubt}{deed} by {}, {time}:\n    {text}", name(&self.group, *by))
     }
 
     fn quote(&self, Quoted { message, is_by_member, is_outdated }: &Quoted) -> String {

@@ -138,6 +138,12 @@ pub(super) fn select(
             _ = super::pins::on_answered(db, db.conv(entry.group)?, order.id);
         }
     }
+    // So may an end that this node can't read.
+    for entry in entries.iter_mut().filter(|it| it.fate.as_ref().is_some_and(Fate::is_void)) {
+        if entry.pin.take().is_some() {
+            _ = super::pins::clear(db, entry.arrival);
+        }
+    }
     Ok(entries)
 }
 

@@ -79,13 +79,30 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
 fn settle_earlier(db: &Index, conv: i64, message: &Message) -> Result<()> {
     if message.revision().is_some() && !message.after_removal {
         for entry in replaced_by(db, group_of(db, conv)?, message)? {
-            db.sql("UPDATE entry SET pin = NULL WHERE arrival = ?")?.execute([entry.arrival])?;
+            clear(db, entry.arrival)?;
         }
     }
     match message.answer().filter(|_| message.sender == db.me) {
         Some(answer) => on_answered(db, conv, answer.of),
         None => Ok(()),
     }
+}
+
+pub(super) fn clear(db: &Index, arrival: i64) -> Result<()> {
+    db.sql("UPDATE entry SET pin = NULL WHERE arrival = ?")?.execute([arrival]).map(drop)
+}
+
+/// Word has come that some messages no longer hold. To read their entries takes their pins off.
+pub(super) fn review(db: &Index, conv: i64) -> Result<()> {
+    let all = format!(
+        "entry e INDEXED BY pinned WHERE e.conv = ? AND e.pin IS NOT NULL AND e.arrival > ?
+        ORDER BY e.arrival LIMIT {EVENTS_PER_CALL}"
+    );
+    let mut after = 0;
+    while let Some(last) = select(db, &all, [conv, after])?.pop() {
+        after = last.arrival;
+    }
+    Ok(())
 }
 
 /// Whether a message no longer holds, or the user has answered it.

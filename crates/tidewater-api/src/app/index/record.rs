@@ -16,7 +16,13 @@ use super::{
 };
 
 pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
-    for event in events.iter().filter(|it| !it.what.message().is_some_and(Message::is_silent)) {
+    for event in events {
+        if let Some(silent) = event.what.message().filter(|it| it.is_silent()) {
+            if silent.outdated().is_some() {
+                pins::review(db, db.conv(event.group)?)?;
+            }
+            continue;
+        }
         let (conv, cursor) = (db.conv(event.group)?, event.cursor);
         match &event.what {
             Happening::Shown(shown) | Happening::Ahead(shown) | Happening::Late(shown) => {

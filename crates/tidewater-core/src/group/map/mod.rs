@@ -22,7 +22,7 @@ impl Group {
         members
             .retain(|it| self.common.clears(it.person) && !cx.organisation.is_revoked(it.person));
         members.retain(|it| it.person != cx.me || !self.sharing.is_hiding);
-        GroupMap { members, markers: markers::list(&cx.records, self.id()) }
+        GroupMap { members, markers: markers::list(self.common.present(cx)) }
     }
 
     /// With no time, it ends the sharing and takes this node off the map.

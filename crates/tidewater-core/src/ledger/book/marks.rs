@@ -4,16 +4,17 @@ use super::Book;
 use crate::{
     api::{MAX_MEMBERS, SeatState},
     ids::{Number, PersonId},
-    ledger::update::{Action, SignedUpdate},
+    ledger::update::{Action, Cause, SignedUpdate},
     records::Records,
 };
 
 impl Book {
-    /// Whether a message comes from someone without a seat, and no removal of them had seen it.
+    /// Whether a message comes from someone without a seat, and nobody vouches that it was written in time.
     ///
-    /// A removal can name numbers that have yet to be used, so its word counts only while its author
-    /// has a seat to answer with. If none has, as when the sender has left, it also takes a member's
-    /// word that the message `is_in_time`. That is all there is while the removal has yet to be fetched.
+    /// A removal vouches for what it had seen. It can name numbers that have yet to be used, so that counts only
+    /// while its author has a seat to answer with. Any other member vouches by saying that the message `is_in_time`,
+    /// so what has counted for one member counts for all. But a thief may write to one who has not heard, so a removal
+    /// for cause outweighs that, unless its author is none of the message's `readers`, and can't have seen it.
     pub fn is_after_removal(
         &self,
         records: &Records,
@@ -31,23 +32,46 @@ impl Book {
                 .all_removals(records, sender, generation)
                 .take(MAX_MEMBERS)
                 .partition(|it| self.seats().clears(it.author));
-            let by_holder = by_members.is_empty() && is_in_time;
-            by_members.iter().any(has_seen) || by_holder && by_others.iter().any(has_seen)
+            let is_gainsaid = by_members.iter().chain(&by_others).any(|it| {
+                it.author != sender
+                    && it.cause().is_some_and(Cause::is_grave)
+                    && readers.binary_search(&it.author).is_ok()
+            });
+            let has_witness = is_in_time || self.has_handed_on_alone(sender, readers);
+            by_members.iter().any(has_seen)
+                || is_in_time && !is_gainsaid
+                || has_witness && by_members.is_empty() && by_others.iter().any(has_seen)
         };
         match self.seats().get(sender) {
-            Some(seat) if generation < seat.generation => {
-                // A remover who joined later has seen nothing, so a holder's word is all that there is.
-                let mut removals = self.all_removals(records, sender, generation).take(MAX_MEMBERS);
-                !(is_vouched_for(generation)
-                    || is_in_time && removals.all(|it| readers.binary_search(&it.author).is_err()))
-            }
+            Some(seat) if generation < seat.generation => !is_vouched_for(generation),
             Some(seat) if seat.state == SeatState::Standing => {
                 !self.seats().clears(sender) || self.is_in_question(sender)
             }
             Some(seat) if self.lacks_removal(records, sender, seat.generation) => !is_in_time,
+            Some(seat) if seat.state == SeatState::Overturned => {
+                !is_in_time || self.came_by_distrusted(sender) || !is_vouched_for(seat.generation)
+            }
             Some(seat) => !is_vouched_for(seat.generation),
             None => !self.newcomers.contains_key(&sender),
         }
+    }
+
+    /// Whether anyone on the line of invitations from a member to this person is out for cause, or there is no such line.
+    fn came_by_distrusted(&self, person: PersonId) -> bool {
+        let seats = self.seats();
+        let is_suspect =
+            |it| self.is_revoked(it) || seats.unanswered_cause(it).is_some_and(Cause::is_grave);
+        let inviter =
+            |&it: &PersonId| seats.get(it).map(|seat| seat.inviter).filter(|&by| by != it);
+        let line = std::iter::successors(Some(person), inviter).take_while(|&it| !seats.clears(it));
+        line.enumerate().any(|(steps, it)| steps >= MAX_MEMBERS || is_suspect(it))
+    }
+
+    /// Whether a message is for one reader, who is the only member, and was invited by its sender. Nobody else can
+    /// vouch for it, and nobody else can be misled.
+    fn has_handed_on_alone(&self, sender: PersonId, readers: &[PersonId]) -> bool {
+        let &[heir] = self.seats().standing() else { return false };
+        readers.len() == 2 && self.seats().get(heir).is_some_and(|it| it.inviter == sender)
     }
 
     /// Whether a seat has ended in a part of the past that is not on the disk.

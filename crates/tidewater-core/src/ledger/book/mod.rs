@@ -253,6 +253,12 @@ impl Book {
         ids.iter().all(|&id| holdings.has(id))
     }
 
+    /// The depth of the deepest of these updates, if it has them all.
+    pub fn depth_at(&self, records: &Records, ids: &[UpdateId]) -> Option<u32> {
+        let depth = |id| self.history.depth_of(records, &self.ledger, id);
+        ids.iter().try_fold(0, |deepest, &id| Some(depth(id)?.max(deepest)))
+    }
+
     /// Goes by a ledger that is apart from this one: see [`Ledger::start_over`].
     pub fn start_over(
         &mut self,

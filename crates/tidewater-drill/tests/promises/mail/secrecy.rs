@@ -144,3 +144,23 @@ fn a_courier_who_drops_its_own_removal_from_a_stick_reads_no_answer() {
     assert_eq!(mesh.inbox(5, group), [""; 0]);
     assert_eq!(mesh.group(3, group).unwrap().questions, [mesh.person(5)]);
 }
+
+#[test]
+fn a_brief_whose_ledger_never_comes_is_copied_for_someone_who_is_invited_afterwards() {
+    let (mut mesh, group) = team(start(6), 5);
+    mesh.partition([0..3, 3..6]);
+    for step in 0..30 {
+        mesh.command(0, |node, now| node.rename(now, group, &numbered(step, 80)));
+        mesh.run_for(secs(1));
+    }
+    mesh.commit(0, group, 1);
+    crate::forerunners::pin(&mut mesh, 0, group);
+    mesh.run_for(secs(120));
+    let bundles = forensics::bundles_in(&write(&mut mesh, 0));
+    super::load(&mut mesh, 3, &super::file_of(&bundles[1..]));
+    mesh.run_for(secs(120));
+    assert_ne!(mesh.group(3, group).unwrap().name, mesh.group(0, group).unwrap().name);
+    mesh.add(3, group, 5);
+    mesh.run_for(secs(120));
+    assert_eq!(crate::handovers::brief(&mesh, 5, group), ["the new code"]);
+}

@@ -1,0 +1,294 @@
+//! A new seat gets the group's present, and keeps nothing of an old seat's as current.
+
+use test_case::test_case;
+use tidewater_core::{
+    GroupId, MessageId,
+    api::{
+        Addressees, Content, Error, Extension, FateState, Marker, Outdated, Position, Symbol,
+        Unmark, Version,
+    },
+    codec,
+};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{
+    expiry::{GONE_S, KEEP_S, keep},
+    handovers::{accepted, brief, join, messages, pin, read, revise, say, share},
+    marks::marked,
+    refusal, replacements, secs, settled_on,
+};
+
+pub const HAZARD: Extension = Extension::Marker(Marker { symbol: Symbol::Hazard });
+
+pub fn somewhere(text: &str) -> Content {
+    let position = Some(Position { lat_e7: 1, lon_e7: 2 });
+    Content { text: text.into(), position, ..Content::default() }
+}
+
+pub fn to_everyone(text: &str) -> Content {
+    Content { text: text.into(), acknowledge: Some(Addressees::Everyone), ..Content::default() }
+}
+
+fn send(
+    mesh: &mut Script,
+    by: NodeIndex,
+    group: GroupId,
+    it: Content,
+    with: &[Extension],
+) -> MessageId {
+    let id = mesh.command(by, |node, now| node.send_with(now, group, it, with, None));
+    mesh.run_for(secs(2));
+    id
+}
+
+pub fn markers(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<String> {
+    let (node, now) = mesh.node(at).unwrap();
+    node.map(now, group).unwrap().markers.into_iter().map(|it| it.text).collect()
+}
+
+fn fate(
+    mesh: &Script,
+    at: NodeIndex,
+    group: GroupId,
+    (by, id): (NodeIndex, MessageId),
+) -> Option<FateState> {
+    let version = Version { group, sender: mesh.person(by), original: id, id };
+    mesh.node(at).unwrap().0.fate(version).map(|it| it.state)
+}
+
+fn leave(mesh: &mut Script, node: NodeIndex, group: GroupId) {
+    mesh.remove(node, group, node);
+    mesh.run_for(secs(10));
+}
+
+/// What node 0 has sent before someone goes out.
+struct Shift {
+    markers: [MessageId; 4],
+    orders: [MessageId; 2],
+    text: MessageId,
+}
+
+impl Shift {
+    fn begin(mesh: &mut Script, group: GroupId) -> Shift {
+        let places = ["crossing", "old fuel", "aid post", "wire"];
+        Shift {
+            markers: places.map(|it| send(mesh, 0, group, somewhere(it), &[HAZARD])),
+            orders: ["cross", "drink"].map(|it| send(mesh, 0, group, to_everyone(it), &[])),
+            text: say(mesh, 0, group, "gate 4", &[]),
+        }
+    }
+
+    fn change(&self, mesh: &mut Script, group: GroupId) {
+        let [moved] = revise(self.markers[1], false);
+        say(mesh, 0, group, "secret", &revise(self.markers[0], true));
+        send(mesh, 0, group, somewhere("secret fuel"), &[HAZARD, moved]);
+        say(mesh, 1, group, "secret", &[Extension::Unmark(Unmark { of: self.markers[2] })]);
+        say(mesh, 0, group, "secret", &revise(self.orders[0], true));
+        say(mesh, 0, group, "secret", &revise(self.text, false));
+    }
+
+    fn assert_known(&self, mesh: &mut Script, at: NodeIndex, group: GroupId) {
+        let [cancelled, standing] = self.orders;
+        assert_eq!(markers(mesh, at, group), ["wire"]);
+        assert_eq!(
+            [cancelled, standing, self.text].map(|it| fate(mesh, at, group, (0, it))),
+            [Some(FateState::Withdrawn), None, Some(FateState::Corrected)]
+        );
+        let refused = refusal(mesh, at, |node, now| node.acknowledge(now, group, cancelled));
+        assert_eq!(refused, Error::Superseded);
+        assert!(!format!("{:?}", messages(mesh, at, group)).contains("secret"));
+    }
+}
+
+#[test]
+fn a_returner_learns_what_has_ended_and_reads_none_of_it_until_it_is_handed_over() {
+    let (mut mesh, group) = accepted(3, 3);
+    let shift = Shift::begin(&mut mesh, group);
+    leave(&mut mesh, 2, group);
+    shift.change(&mut mesh, group);
+    join(&mut mesh, 0, group, 2);
+    shift.assert_known(&mut mesh, 2, group);
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    shift.assert_known(&mut mesh, 2, group);
+    assert_eq!(messages(&mesh, 2, group).iter().filter(|it| it.is_silent()).count(), 1);
+
+    let handover = share(&mut mesh, 0, group, 2);
+    read(&mut mesh, 2, group, handover);
+    assert_eq!(markers(&mesh, 2, group), ["wire", "secret fuel"]);
+    say(&mut mesh, 1, group, "", &[Extension::Unmark(Unmark { of: shift.markers[1] })]);
+    assert_eq!(markers(&mesh, 2, group), ["wire"]);
+}
+
+#[test]
+fn a_replacement_learns_what_has_ended_since_the_report() {
+    let mut mesh = Script::start(5);
+    mesh.enrol([0, 1, 2, 4], [4]);
+    let (mut mesh, group) = settled_on(mesh, 3);
+    (0..3).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    let shift = Shift::begin(&mut mesh, group);
+    replacements::replace(&mut mesh, 2, 3);
+    shift.change(&mut mesh, group);
+    replacements::confirm(&mut mesh, 1, group, 3);
+    mesh.run_for(secs(60));
+    shift.assert_known(&mut mesh, 3, group);
+}
+
+#[test]
+fn a_returner_tells_the_next_what_it_was_told_itself() {
+    let (mut mesh, group) = accepted(4, 4);
+    let shift = Shift::begin(&mut mesh, group);
+    [2, 3].into_iter().for_each(|it| leave(&mut mesh, it, group));
+    shift.change(&mut mesh, group);
+    join(&mut mesh, 0, group, 2);
+    [0, 1].into_iter().for_each(|it| leave(&mut mesh, it, group));
+    join(&mut mesh, 2, group, 3);
+    shift.assert_known(&mut mesh, 3, group);
+}
+
+#[test]
+fn what_no_member_in_reach_can_know_is_unknown_until_one_is_who_can() {
+    let (mut mesh, group) = accepted(4, 3);
+    pin(&mut mesh, 0, group, "school");
+    let shift = Shift::begin(&mut mesh, group);
+    leave(&mut mesh, 2, group);
+    shift.change(&mut mesh, group);
+    join(&mut mesh, 0, group, 3);
+    mesh.partition([0..2, 2..4]);
+    mesh.add(3, group, 2);
+    mesh.wait_for(secs(30), |mesh| mesh.agree(group, 2..4));
+    let is_unconfirmed =
+        |mesh: &Script| mesh.node(2).unwrap().0.brief(group).unwrap().pins[0].is_unconfirmed;
+    assert!(is_unconfirmed(&mesh));
+    mesh.run_for(secs(60));
+    assert!(!is_unconfirmed(&mesh) && markers(&mesh, 2, group).is_empty());
+    assert_eq!(
+        shift.orders.map(|it| fate(&mesh, 2, group, (0, it))),
+        [Some(FateState::Unknown); 2]
+    );
+    mesh.heal();
+    mesh.run_for(secs(60));
+    shift.assert_known(&mut mesh, 2, group);
+}
+
+#[test_case(true; "while out")]
+#[test_case(false; "in another camp")]
+fn a_brief_that_was_changed_twenty_times_does_not_come_back(was_out: bool) {
+    let (mut mesh, group) = accepted(4, if was_out { 3 } else { 2 });
+    pin(&mut mesh, 0, group, "school");
+    if was_out {
+        leave(&mut mesh, 2, group);
+    } else {
+        mesh.partition([0..1, 1..4]);
+    }
+    (0..20).for_each(|it| _ = pin(&mut mesh, 0, group, &format!("site {it}")));
+    join(&mut mesh, 1, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    join(&mut mesh, 1, group, 3);
+    (0..4).for_each(|it| assert_eq!(brief(&mesh, it, group), ["site 19"], "at {it}"));
+}
+
+#[test]
+fn a_returner_who_had_deleted_the_group_gets_the_brief() {
+    let (mut mesh, group) = accepted(4, 4);
+    pin(&mut mesh, 0, group, "school");
+    leave(&mut mesh, 3, group);
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.run_for(secs(120));
+    join(&mut mesh, 0, group, 3);
+    assert_eq!(brief(&mesh, 3, group), ["school"]);
+}
+
+#[test]
+fn a_brief_that_expires_goes_from_joiner_to_joiner_and_ends_with_its_original() {
+    let (mut mesh, group) = accepted(4, 2);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    pin(&mut mesh, 0, group, "school");
+    mesh.run_for(secs(KEEP_S / 2));
+    join(&mut mesh, 0, group, 2);
+    [0, 1].into_iter().for_each(|it| leave(&mut mesh, it, group));
+    join(&mut mesh, 2, group, 3);
+    assert_eq!(brief(&mesh, 3, group), ["school"]);
+    mesh.run_for(secs(GONE_S - KEEP_S / 2));
+    assert!((0..4).all(|it| brief(&mesh, it, group).is_empty()));
+}
+
+#[test]
+fn a_new_brief_replaces_one_that_has_expired_everywhere_but_at_a_joiner_who_was_off() {
+    let (mut mesh, group) = accepted(3, 2);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    pin(&mut mesh, 0, group, "school");
+    mesh.run_for(secs(KEEP_S / 2));
+    join(&mut mesh, 0, group, 2);
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.run_for(secs(GONE_S - KEEP_S / 2));
+    assert!(brief(&mesh, 0, group).is_empty());
+    pin(&mut mesh, 0, group, "mill");
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(30));
+    assert_eq!(brief(&mesh, 2, group), ["mill"]);
+}
+
+#[test]
+fn the_only_member_leaves_the_brief_to_a_relief_who_is_off() {
+    let (mut mesh, group) = accepted(2, 1);
+    pin(&mut mesh, 0, group, "channel 4");
+    mesh.partition([0..1, 1..2]);
+    mesh.add(0, group, 1);
+    mesh.send(0, group, "all yours");
+    leave(&mut mesh, 0, group);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(brief(&mesh, 1, group), ["channel 4"]);
+    assert_eq!(marked(&mesh, 1, group), [""; 0]);
+}
+
+#[test_case(false; "in the same run")]
+#[test_case(true; "after a restart")]
+fn what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it(is_restarted: bool) {
+    let (mut mesh, group) = accepted(5, 5);
+    pin(&mut mesh, 4, group, "school");
+    let order = send(&mut mesh, 4, group, to_everyone("cross"), &[]);
+    mesh.partition([0..2, 2..5]);
+    if is_restarted {
+        mesh.restart(4, NodeFault::Kill);
+        mesh.run_for(secs(30));
+    }
+    pin(&mut mesh, 4, group, "church");
+    say(&mut mesh, 4, group, "do not", &revise(order, true));
+    send(&mut mesh, 4, group, somewhere("wire"), &[HAZARD]);
+    mesh.remove(0, group, 4);
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    for at in 0..4 {
+        assert_eq!([brief(&mesh, at, group), markers(&mesh, at, group)], [["church"], ["wire"]]);
+        assert_eq!(fate(&mesh, at, group, (4, order)), Some(FateState::Withdrawn));
+    }
+}
+
+#[test]
+fn a_marker_that_was_taken_off_is_not_corrected() {
+    let (mut mesh, group) = accepted(3, 3);
+    let of = send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    say(&mut mesh, 1, group, "", &[Extension::Unmark(Unmark { of })]);
+    let [moved] = revise(of, false);
+    let refused = refusal(&mut mesh, 0, |node, now| {
+        node.send_with(now, group, somewhere("still live"), &[HAZARD, moved], None)
+    });
+    assert!(refused.to_string().contains("stays off"));
+}
+
+#[test]
+fn a_members_word_cancels_no_order_of_anothers_for_those_who_have_stayed() {
+    let (mut mesh, group) = accepted(3, 3);
+    let order = send(&mut mesh, 0, group, to_everyone("cross"), &[]);
+    let marks = vec![MessageId(codec::hash("outdated", &(mesh.person(0), order)))];
+    say(&mut mesh, 1, group, "", &[Extension::Outdated(Outdated { marks, caught_up: Vec::new() })]);
+    assert_eq!(
+        [0, 2].map(|at| fate(&mesh, at, group, (0, order))),
+        [None, Some(FateState::Unknown)]
+    );
+    mesh.command(2, |node, now| node.acknowledge(now, group, order));
+}

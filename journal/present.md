@@ -1,0 +1,46 @@
+# What does a new seat know of the present?
+
+Each node works out the brief, the markers and which orders stand from the messages that it can read. Whoever was out can't read what ended some of them, and took them for current (C4, G2, C9).
+
+## Markers and orders
+
+| option | for | against |
+|---|---|---|
+| Members copy all markers to each new seat, as they do the brief | All maps are the same | Every joiner reads where casualties were, from before its join, and nobody has chosen that |
+| A new seat drops all that it had | Nothing is sent | A hazard that still stands leaves the map, and an order that stands can't be answered |
+| The returner asks a member about what it has | Exact | Needs a link, so nothing crosses by mail. A late cancellation from another camp is missed |
+| **Marks for what has ended, and a member's word that those are all** | No text. It is what handovers had, and goes as any message | A marker that was placed or moved meanwhile takes a handover |
+
+Only the last was built. A handover's markers now go on the map, which they did not.
+
+- **Who is owed a mark?** Exactly: the readers of the original who are none of the end's. But finding an original by its ID is a search of the log, and the teller may lack it. So it is whoever had been seated before the end's epoch, and is not in it.
+  The price is marks of messages that the returner never had, against which guesses can be tried if those were sent with no retry key.
+- **Time is the ledger's depth.** A node that has lost its disk does not know at which epoch its seat began, and clocks are wrong. Across a split depths only roughly agree, so a member may vouch for more than it saw. The other side's marks follow at the heal.
+- **A mark is anyone's word,** and only a sender may cancel. So it ends only a message of an earlier seat, and makes any other *unknown*.
+- A returner passes on the marks that it was given, or three shifts that never all meet would lose them.
+
+## The brief
+
+A pin was owed to whomever no epoch of it listed, and now to each seat. So a returner's old pin can be set aside, whatever number of changes it has missed.
+Dropping it outright would leave a group without a brief once all its members had been out together. So it is shown, as unconfirmed, while there is no other.
+
+## What was written just before going
+
+A member's pin and cancellation were saved on one side of a split, and the other side then removed that member without cause (S6). They counted for those who had them first, and were marked for the rest.
+
+No node can tell that from a thief who writes, *after* such a removal, to a member who has not heard. In both, the removal has not seen the message, the message's epoch lacks the removal, and a member holds it unmarked.
+The two are concurrent: which came first shows only in wall clocks, of which the removal has none and the message has its sender's. A restart between the two shows nothing either, since honest members restart in splits too.
+So either both count everywhere, or neither anywhere, or members differ for good.
+
+| option | |
+|---|---|
+| Nowhere: members mark it afterwards | A saved cancellation is undone, after people have acted on it |
+| The remover signs a second later | Narrows K61, and does nothing for a split |
+| A member's word counts only in a run that the removal had seen | Leaves out whoever had restarted, or had not written lately. A thief need not restart |
+| **A member's word counts, unless the removal was for cause** | Chosen. It is the rule that leaves and answers to orders had |
+
+What comes once every member has applied the removal has nobody's word, and is marked by all. After a removal for cause nothing changes, but for epochs from before the remover's join, of which it can have seen nothing (S3).
+
+## The swarm
+
+`present_swarm::` draws orders, answers, briefs and markers among leaves, returns, splits and lost disks. In 3 of its first 60 seeds a member's seat was overturned, and not removed, and the first rule had left that out.
