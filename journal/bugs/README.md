@@ -788,7 +788,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | E4 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | H1 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H2 | fixed | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
-| H3 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H3 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |

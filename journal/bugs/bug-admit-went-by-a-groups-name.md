@@ -35,3 +35,12 @@ Taking any only group of that name was ruled out: on a node that has just a priv
 
 **What is left.** A file with no ID, no people and no register beside it shows nothing of an unmarked group, so its user writes the ID. So it is with an organisation's file of 0.2.0.
 Where a list has neither ID nor founder, a node that is not in the roster's group can take another that began under its name: one that a listed person made with most of the others, or for a desk's file another roster's.
+
+## The third fix
+
+H3: a group of 0.2.0 was refused if its founder had a new name, or a kit in between had not been admitted. A list now has the start of each ID beside the name, and the register keeps the first such list for good.
+O2: `group admit` notes what it founds in `founded.csv`, beside the file, so a wiped or replaced founder does not found it again from there.
+
+What is left can't be told from right use by the node alone. A replacement with a copy of the file looks like one whose owner never ran it, which must found the group. A private group of the same name, founder and people looks like the roster's, and to refuse both was the earlier regression.
+
+The tests are the last in `seating`, and the case `tools/admit_after_upgrade_renamed`.

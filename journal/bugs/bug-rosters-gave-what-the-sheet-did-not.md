@@ -8,7 +8,7 @@ Hidden columns, the hidden rows of an .xls and struck-out rows were read. Ticks 
 
 **Cost.** No group on a roster can be called "X", "N" or "0".
 
-**What is left.** Nothing tells a wholly new name, with no address, from a new person. A note names those who are no longer listed. Words that are struck out within a cell, or by a conditional format, are not seen.
+**What is left.** Nothing tells a wholly new name, with no address, from a new person. A note names those who are no longer listed. What a conditional format strikes out in an .xls is not seen.
 
 **Tests.** `what_could_be_meant_in_two_ways_is_refused_by_its_cell`, `each_format_is_read_as_its_author_sees_it`, `seating::someone_who_is_renamed_gets_no_second_identity_unnoticed`.
 
@@ -16,3 +16,6 @@ Hidden columns, the hidden rows of an .xls and struck-out rows were read. Ticks 
 
 Found by an outside test that compared the tools with those of 0.2.0. A group `1) Boats` was refused, and so was an .xlsx with backslashes in its paths. Only an open bracket now shows a name that was cut, and a part is found however its path is written.
 A group `N`, a `1` under "Group (1-5)" and the row `Ana, Boats,Medics` stay refused, since each can be read in two ways.
+
+That test also found that words struck out within a cell, a struck number in an .xls, and "TBA" or "(none)" still gave seats. All are refused now. So is any cell that a conditional format can strike out, since no condition is worked out.
+The tests are the last two in `roster/tests.rs`.

@@ -10,6 +10,6 @@
 | H4 | After short wakes, a device can write before it has read its box. Someone whose removal lies there then reads that. Wait some seconds before you write. | Not traced. The wait for the box is then a second, and its dialling may have backed off | yes, or worse | `mail/short_wakes_cut_the_wait_for_the_box` |
 | H5 | Adding someone who is in the group already lifts the bar on their device. `group admit` then seats one that a colleague has reported lost. Leave a lost device's card out of your lists. | `group add` calls `trust_again` for each card | yes, or worse | `readers/idle_add_lifts_the_bar` |
 
-[H1](bug-a-typed-position-is-overridden.md) and [H4](bug-a-waking-node-skipped-the-box.md) have been fixed since.
+[H1](bug-a-typed-position-is-overridden.md), [H3](bug-admit-went-by-a-groups-name.md) and [H4](bug-a-waking-node-skipped-the-box.md) have been fixed since.
 
 Two smaller things have no case: `roll-call --wait` ends once all have the message, while some still fetch its file; and by reading, 0.2.0 can't read the cards in a backup of this release.

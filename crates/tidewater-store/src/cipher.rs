@@ -30,8 +30,10 @@ pub fn read_into_memory(path: &Path, key: &[u8; 32]) -> Result<Connection, Error
         memory.execute_batch(ALONE)?;
         memory.execute_batch("PRAGMA cipher_log_level = NONE; PRAGMA temp_store = MEMORY;")?;
         if is_there {
-            memory
-                .execute("ATTACH ? AS file KEY ?", (path.as_os_str().as_bytes(), &*raw_key(key)))?;
+            memory.execute(
+                "ATTACH ? AS file KEY ?",
+                (no_uri(path).as_os_str().as_bytes(), &*raw_key(key)),
+            )?;
             let version: u32 =
                 memory.pragma_query_value(Some("file"), "user_version", |row| row.get(0))?;
             memory.execute_batch("SELECT sqlcipher_export('main', 'file'); DETACH file;")?;
@@ -54,7 +56,7 @@ pub(crate) fn open_encrypted_as(
     // SQLite calls itself initialised before SQLCipher is, so a second thread could get ahead of that.
     static INITIALISED: Once = Once::new();
     INITIALISED.call_once(|| drop(Connection::open_in_memory()));
-    let connection = Connection::open(path).at(path)?;
+    let connection = Connection::open(no_uri(path)).at(path)?;
     connection.execute_batch(&key_pragma(key)).at(path)?;
     connection.execute_batch(mode).at(path)?;
     connection
@@ -82,4 +84,9 @@ fn raw_key(key: &[u8; 32]) -> Zeroizing<String> {
 
 fn key_pragma(key: &[u8; 32]) -> Zeroizing<String> {
     Zeroizing::new(["PRAGMA key = \"", &raw_key(key), "\";"].concat())
+}
+
+/// SQLite would take a relative path that begins with "file:" for a URI.
+fn no_uri(path: &Path) -> std::path::PathBuf {
+    Path::new(".").join(path)
 }

@@ -10,6 +10,8 @@ use anyhow::{Context, Result, ensure};
 use crate::folder::{create_private_dir, rename_durably};
 
 const UNFINISHED: &str = ".unfinished";
+/// A whole draft, while its entries are moved up into a folder that was there.
+const WHOLE: &str = "run-the-command-again";
 
 /// A folder in the making. What a killed command has left of one is cleared by the next try.
 pub struct Draft {
@@ -52,13 +54,27 @@ impl Draft {
         if !self.path.starts_with(&self.target) {
             return rename_durably(&self.path, &self.target);
         }
-        let whole = self.target.join("finished");
-        rename_durably(&self.path, &whole)?;
+        rename_durably(&self.path, &self.target.join(WHOLE))?;
+        Draft::move_up(&self.target)
+    }
+
+    /// Completes a [`Draft::finish`] that was killed, and says whether there was one.
+    pub fn resume(target: &Path) -> Result<bool> {
+        target
+            .join(WHOLE)
+            .is_dir()
+            .then(|| Draft::move_up(target))
+            .transpose()
+            .map(|it| it.is_some())
+    }
+
+    fn move_up(target: &Path) -> Result<()> {
+        let whole = target.join(WHOLE);
         for entry in whole.read_dir()?.collect::<Result<Vec<_>, _>>()? {
-            fs::rename(entry.path(), self.target.join(entry.file_name()))?;
+            fs::rename(entry.path(), target.join(entry.file_name()))?;
         }
         fs::remove_dir(whole)?;
-        Ok(File::open(&self.target)?.sync_all()?)
+        Ok(File::open(target)?.sync_all()?)
     }
 }
 

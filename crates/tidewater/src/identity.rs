@@ -146,7 +146,26 @@ impl Secret {
     /// Writes an identity file, locked if a passphrase is given. It keeps the papers that it has.
     pub fn save(&self, path: &Path, passphrase: Option<&str>) -> Result<()> {
         let _turn = take_turn(path);
-        write(path, &self.encode(passphrase), &papers(path))
+        write(path, &self.encode(passphrase), &papers(path))?;
+        self.erase_leftovers(path)
+            .context("can't look for copies of the identity that are not locked")
+    }
+
+    /// A write that was killed has left its temporary file, which no passphrase would lock.
+    fn erase_leftovers(&self, path: &Path) -> std::io::Result<()> {
+        for entry in fs::canonicalize(path)?.with_file_name("").read_dir()? {
+            let entry = entry?;
+            let is_staged = entry.file_name().to_string_lossy().starts_with(".tmp");
+            let (is_staged, file) = (is_staged && entry.file_type()?.is_file(), entry.path());
+            if is_staged
+                && file != fs::canonicalize(path)?
+                && !is_locked(&file)
+                && self.is_in(&file, "")
+            {
+                fs::remove_file(file)?;
+            }
+        }
+        Ok(())
     }
 
     /// The same with these papers, in one write.
@@ -359,6 +378,20 @@ mod tests {
         for typed in [&text, &text[..text.len() - 4], text.lines().next().unwrap()] {
             assert_eq!(decode(typed, "high water"), Ok(*secret.0));
         }
+    }
+
+    #[test]
+    fn locking_erases_what_a_killed_write_has_left_and_keeps_the_files_owner() {
+        use std::os::unix::fs::{MetadataExt, chown};
+        let (dir, secret) = (tempfile::tempdir().unwrap(), Secret::generate());
+        let [path, leftover] = ["identity", ".tmpAbC123"].map(|it| dir.path().join(it));
+        secret.save(&path, None).unwrap();
+        fs::copy(&path, &leftover).unwrap();
+        // Only root can give them away.
+        [dir.path(), &path].iter().for_each(|it| _ = chown(it, Some(4747), None));
+        let owner = path.metadata().unwrap().uid();
+        secret.save(&path, Some("high water")).unwrap();
+        assert_eq!((leftover.exists(), path.metadata().unwrap().uid()), (false, owner));
     }
 
     #[test]

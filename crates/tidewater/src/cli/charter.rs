@@ -43,6 +43,35 @@ pub struct Charter {
 
 impl Charter {
     pub fn open(folder: &Path, passphrase: Passphrase) -> Result<Charter> {
+        let mut charter = Charter::unlock(folder, passphrase)?;
+        charter.read_register(folder)?;
+        Ok(charter)
+    }
+
+    /// A damaged register must not hold up a revocation.
+    fn open_to_revoke(
+        folder: &Path,
+        passphrase: Passphrase,
+        may_be_unknown: bool,
+    ) -> Result<Charter> {
+        let mut charter = Charter::unlock(folder, passphrase)?;
+        if let Err(error) = charter.read_register(folder) {
+            ensure!(
+                may_be_unknown,
+                "{error:#}. To revoke without that, give the whole ID and --unknown"
+            );
+            eprintln!("The ID is not checked against the register: {error:#}");
+        }
+        Ok(charter)
+    }
+
+    fn read_register(&mut self, folder: &Path) -> Result<()> {
+        Register::settle(folder).context("can't clear away a kit that was not finished")?;
+        Register::read(folder).map(|it| self.register = it)
+    }
+
+    /// With an empty register.
+    fn unlock(folder: &Path, passphrase: Passphrase) -> Result<Charter> {
         let name = fs::read_to_string(folder.join("name")).with_context(|| {
             format!("{} holds no organisation; make one with `tidewater charter`", folder.display())
         })?;
@@ -52,11 +81,10 @@ impl Charter {
             eprintln!("Waiting for another command that is using {}.", folder.display());
             turn.lock().with_context(|| format!("can't lock {}", folder.display()))?;
         }
-        Register::settle(folder).context("can't clear away a kit that was not finished")?;
         Ok(Charter {
             _turn: turn,
             signatory: Signatory::organisation(key, name.trim()),
-            register: Register::read(folder)?,
+            register: Register::default(),
         })
     }
 
@@ -140,7 +168,7 @@ pub fn run(
             out.show(json!({ "enrolment": enrolment }), |_| enrolment.clone())
         }
         CharterCommand::Revoke { person, since: age_s, rule, uphold, unknown } => {
-            let charter = Charter::open(&folder, passphrase)?;
+            let charter = Charter::open_to_revoke(&folder, passphrase, unknown)?;
             let lost = charter.person(&person, unknown)?;
             let upheld: Vec<_> =
                 uphold.iter().map(|it| fingerprint(it, lost)).collect::<Result<_>>()?;
@@ -203,6 +231,11 @@ fn unix_s() -> Result<u64> {
 
 fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Result<()> {
     check_name(name)?;
+    ensure!(
+        !Draft::resume(folder)?,
+        "the organisation that an earlier try had made in {} is whole now, and no other was made",
+        folder.display()
+    );
     let is_new = Draft::has_room(folder);
     ensure!(is_new, "{} is not empty, and is left as it is; name a new folder", folder.display());
     let (secret, passphrase) = (Secret::generate(), passphrase.choose()?);

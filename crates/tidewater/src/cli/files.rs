@@ -81,7 +81,9 @@ pub fn fetch(args: &FetchArgs, client: &Client, out: Output) -> Result<()> {
         return Ok(io::stdout().write_all(&bytes)?);
     }
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
-    file.and_then(|mut it| it.write_all(&bytes).inspect_err(|_| _ = fs::remove_file(&path)))
+    // A stick may be pulled out as soon as this returns.
+    let write = |mut it: fs::File| it.write_all(&bytes).and_then(|()| it.sync_all());
+    file.and_then(|it| write(it).inspect_err(|_| _ = fs::remove_file(&path)))
         .with_context(|| format!("can't write {}", path.display()))?;
     let path = path.to_string_lossy();
     out.show(json!({ "path": path, "size": bytes.len() }), |_| path.to_string())

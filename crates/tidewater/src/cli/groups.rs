@@ -150,7 +150,9 @@ fn add(path: &str, people: Vec<String>, client: &Client, out: Output) -> Result<
     let joins: Joins = client.post(path, Cards { cards })?;
     out.show(joins, |Joins { updates, moved }| {
         let moved = moved.iter().map(|&id| format!("\n{} has a new address.", short(id)));
-        format!("People invited: {}.{}", updates.len(), String::from_iter(moved))
+        // A card that is given twice has one update.
+        let invited = std::collections::BTreeSet::from_iter(updates).len();
+        format!("People invited: {invited}.{}", String::from_iter(moved))
     })
 }
 

@@ -17,6 +17,7 @@ use tidewater_core::{GroupId, PersonId};
 use crate::{
     draft,
     folder::{read_if_there, write_private},
+    roster::joins::Listing,
     tables::{any_case, read_csv, write_csv},
 };
 
@@ -40,7 +41,7 @@ pub struct Entry {
 }
 
 /// A group that a kit has founded. Version 0.1.0 kept no list of these, so only entries name its groups.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Founded {
     pub name: String,
     /// None if its founder had a folder already, and so founds it by `group admit`.
@@ -49,6 +50,9 @@ pub struct Founded {
     pub members: usize,
     #[serde(default)]
     pub founder_id: Option<PersonId>,
+    /// For a group of an earlier release that has neither ID: its people when a kit first added to it.
+    #[serde(default)]
+    pub listed: Listing,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -121,7 +125,12 @@ impl Register {
 
     pub fn save_revocation(folder: &Path, lost: PersonId, notice: &str) -> Result<()> {
         let path = folder.join(REVOKED);
-        write_private(&path, format!("{}{lost} {notice}\n", read_if_there(&path)?).as_bytes())
+        write_private(
+            &path,
+            format!("{}\n{lost} {notice}\n", read_if_there(&path)?.trim_end())
+                .trim_start()
+                .as_bytes(),
+        )
     }
 
     /// Has whatever is saved next count only once this draft has been put in place.

@@ -28,7 +28,7 @@ use crate::{
     },
     roster::{
         Roster,
-        joins::{Clue, Join, Known},
+        joins::{Clue, Join, Known, listed_as},
         key,
     },
 };
@@ -160,7 +160,7 @@ impl Recruit {
             person
                 .groups
                 .iter()
-                .for_each(|it| in_kits.entry(it).or_default().push(person.name.clone()));
+                .for_each(|it| in_kits.entry(it).or_default().push(listed_as(None, &person.name)));
         }
         let ids = in_kits
             .iter()

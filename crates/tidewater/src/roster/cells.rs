@@ -8,7 +8,7 @@ use super::key;
 use crate::names::DIRECT;
 
 /// What people write for no group, beside the words for yes and no.
-const FILLERS: [&str; 14] = [
+const FILLERS: &[&str] = &[
     "n/a",
     "na",
     "n.a.",
@@ -18,6 +18,27 @@ const FILLERS: [&str; 14] = [
     "null",
     "tbd",
     "tbc",
+    "tba",
+    "t.b.a.",
+    "t.b.c.",
+    "t.b.d.",
+    "to be announced",
+    "to be assigned",
+    "to be confirmed",
+    "to be decided",
+    "to be determined",
+    "unassigned",
+    "not assigned",
+    "no group",
+    "unknown",
+    "pending",
+    "blank",
+    "pendiente",
+    "sin asignar",
+    "sin grupo",
+    "por asignar",
+    "por confirmar",
+    "por definir",
     "ninguno",
     "ninguna",
     "verdadero",
@@ -44,7 +65,12 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
         check_name(group)?;
         let is_tick = read_yes(group, "").is_ok() && (*group != "1" || may_name_a_group);
         let is_mark = group.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c));
-        if is_tick || is_mark || FILLERS.contains(&&*key(group)) {
+        if is_tick
+            || is_mark
+            || FILLERS.contains(
+                &key(group).trim_matches(['(', ')', '[', ']', '<', '>', '-', '?', '*', ' ']),
+            )
+        {
             return Err(format!(
                 "{group:?} looks like a tick or a filler, and all who have it would share a group; write a group's name, or nothing"
             ));

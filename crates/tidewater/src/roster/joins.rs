@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, PersonId,
-    api::{Founding, Group, Standing},
+    api::{Founding, Group, Member, Standing},
 };
 
 use super::key;
@@ -27,16 +27,36 @@ pub struct Join {
     /// For a group with no ID: whom the roster has found it, if the list's maker knew that.
     #[serde(default)]
     pub founder_id: Option<PersonId>,
-    /// For a group with neither, in one of its rows: whom earlier rosters have in it, parted by semicolons.
+    /// For a group with neither, in one of its rows: whom rosters had in it before any register knew of it, as a [`Listing`].
     #[serde(default)]
-    pub listed: String,
+    pub listed: Listing,
+}
+
+/// People, parted by semicolons. Each is the start of an ID, a space and a name, since either can change.
+pub type Listing = String;
+
+/// One person in a [`Listing`]. A roster has no IDs.
+pub fn listed_as(id: Option<PersonId>, name: &str) -> String {
+    format!("{:.16} {}", id.map(|it| it.to_string()).unwrap_or_default(), name.replace(';', " "))
+}
+
+/// How many of those listed are among these members.
+pub fn count_listed<'a>(members: impl Iterator<Item = &'a Member>, listed: &[String]) -> usize {
+    let halves = |it: &str| it.split_once(' ').map(|(id, name)| (id.to_owned(), key(name)));
+    let (ids, names): (BTreeSet<_>, BTreeSet<_>) =
+        members.filter_map(|it| halves(&listed_as(Some(it.id), &it.name))).unzip();
+    listed
+        .iter()
+        .filter_map(|it| halves(it))
+        .filter(|it| ids.contains(&it.0) || names.contains(&it.1))
+        .count()
 }
 
 /// What a list shows of one of its groups, beside the name.
 pub enum Clue<'a> {
     /// One of these devices has founded it for the roster.
     FoundedBy(&'a [PersonId]),
-    /// These people have been put in it. So one of them has founded it, and most have had a seat.
+    /// These people, each [as listed](listed_as), have been put in it. So one of them has founded it, and most have had a seat.
     Lists(&'a [String]),
     /// The roster has this node's user in it, who may have founded it by hand.
     HasUser,
@@ -94,10 +114,8 @@ impl Known {
     }
 }
 
-fn is_of(group: &Group, founder: PersonId, names: &[String]) -> bool {
-    let listed = BTreeSet::from_iter(names.iter().map(|it| key(it)));
-    let seated =
-        || group.members.iter().chain(&group.former).filter(|it| listed.contains(&key(&it.name)));
-    seated().any(|it| it.id == founder)
-        && 2 * BTreeSet::from_iter(seated().map(|it| key(&it.name))).len() > listed.len()
+fn is_of(group: &Group, founder: PersonId, listed: &[String]) -> bool {
+    let seated = || group.members.iter().chain(&group.former);
+    count_listed(seated().filter(|it| it.id == founder), listed) > 0
+        && 2 * count_listed(seated(), listed) > listed.len()
 }

@@ -17,11 +17,24 @@ pub struct Looks {
     /// By hand, or by a filter.
     pub hidden_rows: Vec<Range<u32>>,
     pub hidden_columns: Vec<Range<u32>>,
-    /// By row and column.
-    pub struck: BTreeSet<(u32, u32)>,
+    /// The cells that are struck out, wholly or in part, by row and column.
+    struck: BTreeSet<(u32, u32)>,
+    /// The rows and columns of those that a condition may strike out.
+    struck_areas: Vec<(Range<u32>, Range<u32>)>,
     /// Only for .ods, since the library has the others'.
     pub merged: Vec<Dimensions>,
 }
+
+impl Looks {
+    /// Whether a cell has words that are struck out, or that may be. No condition is worked out.
+    pub fn is_struck(&self, row: u32, column: u32) -> bool {
+        self.struck.contains(&(row, column))
+            || self.struck_areas.iter().any(|it| it.0.contains(&row) && it.1.contains(&column))
+    }
+}
+
+/// What [`visit`] calls a run of text, and its one attribute.
+const TEXT: &str = "#text";
 
 type Zip<'a> = ZipArchive<Cursor<&'a [u8]>>;
 type Attribute<'a> = &'a dyn Fn(&str) -> String;
@@ -47,13 +60,19 @@ fn span(first: u32, count: u32) -> Range<u32> {
 
 fn of_xlsx(zip: &mut Zip) -> Result<Vec<Looks>> {
     let (mut ids, mut parts, styles) = (Vec::new(), BTreeMap::new(), struck_styles(zip)?);
+    let texts = struck_among(zip, "xl/sharedStrings.xml", "si")?;
+    let conditions = struck_among(zip, "xl/styles.xml", "dxf")?;
     visit(zip, "xl/workbook.xml", |tag, get| ids.extend((tag == "sheet").then(|| get("id"))))?;
     visit(zip, "xl/_rels/workbook.xml.rels", |_, get| _ = parts.insert(get("Id"), get("Target")))?;
     let read = |id: &String| {
         let target = parts.get(id).context("a sheet is missing")?;
         let part = format!("xl/{}", target.trim_start_matches('/').trim_start_matches("xl/"));
         let (mut looks, mut rows, mut columns) = (Looks::default(), 0..0, 0..0);
+        let (mut is_shared, mut is_inline, mut areas) = (false, false, String::new());
         visit(zip, &part, |tag, get| {
+            let is_in = |list: &[bool], name| {
+                get(name).parse().is_ok_and(|it: usize| list.get(it) == Some(&true))
+            };
             let place = |name| get(name).parse::<u32>().ok()?.checked_sub(1);
             let is_hidden =
                 |size| matches!(&*get("hidden"), "1" | "true") || get(size).parse() == Ok(0.0);
@@ -69,12 +88,22 @@ fn of_xlsx(zip: &mut Zip) -> Result<Vec<Looks>> {
                 }
                 "c" => {
                     columns = span(column_of(&get("r")).unwrap_or(columns.end), 1);
-                    if get("s").parse().is_ok_and(|it: usize| styles.get(it) == Some(&true)) {
-                        looks.struck.insert((rows.start, columns.start));
-                    }
+                    is_shared = get("t") == "s";
+                }
+                "conditionalFormatting" => areas = get("sqref"),
+                "cfRule" if is_in(&conditions, "dxfId") => {
+                    looks.struck_areas.extend(areas.split(' ').map(area));
                 }
                 _ => {}
             }
+            let is_struck = match tag {
+                "c" => is_in(&styles, "s"),
+                TEXT => std::mem::take(&mut is_shared) && is_in(&texts, TEXT),
+                "strike" => is_inline && is_on(get),
+                _ => false,
+            };
+            is_inline = tag == "is" || is_inline && !matches!(tag, "c" | "extLst");
+            looks.struck.extend(is_struck.then_some((rows.start, columns.start)));
         })?;
         Ok(looks)
     };
@@ -89,6 +118,33 @@ fn column_of(cell: &str) -> Option<u32> {
         .checked_sub(1)
 }
 
+/// The rows and columns of B2:C9, of B2, or of B:C.
+fn area(cells: &str) -> (Range<u32>, Range<u32>) {
+    let (first, last) = cells.split_once(':').unwrap_or((cells, cells));
+    let row_of =
+        |it: &str| it.trim_start_matches(char::is_alphabetic).parse::<u32>().ok()?.checked_sub(1);
+    let between = |of: &dyn Fn(&str) -> Option<u32>| {
+        of(first).unwrap_or(0)..of(last).map_or(u32::MAX, |it| it + 1)
+    };
+    (between(&row_of), between(&column_of))
+}
+
+fn is_on(get: Attribute) -> bool {
+    !matches!(&*get("val"), "0" | "false")
+}
+
+/// For each element with this name in a part of an .xlsx, whether it strikes anything out.
+fn struck_among(zip: &mut Zip, part: &str, name: &str) -> Result<Vec<bool>> {
+    let mut all = Vec::new();
+    if index_of(zip, part).is_some() {
+        visit(zip, part, |tag, get| match all.last_mut() {
+            Some(last) if tag == "strike" => *last |= is_on(get),
+            _ => all.extend((tag == name).then_some(false)),
+        })?;
+    }
+    Ok(all)
+}
+
 /// For each style of an .xlsx, whether it strikes its cell out.
 fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
     let (mut list, mut fonts, mut styles) = (String::new(), Vec::new(), Vec::new());
@@ -98,7 +154,7 @@ fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
             ("fonts", "font") => fonts.push(false),
             ("fonts", "strike") => {
                 fonts.pop();
-                fonts.push(!matches!(&*get("val"), "0" | "false"));
+                fonts.push(is_on(get));
             }
             ("cellXfs", "xf") => styles
                 .push(get("fontId").parse().is_ok_and(|it: usize| fonts.get(it) == Some(&true))),
@@ -111,13 +167,22 @@ fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
 fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
     let (mut sheets, mut rows, mut columns) = (Vec::<Looks>::new(), 0..0, 0..0);
     let (mut style, mut struck) = (String::new(), BTreeSet::new());
-    visit(zip, "content.xml", |tag, get| {
+    let mut take = |tag: &str, get: Attribute| {
         let count = |name| get(name).parse::<u32>().unwrap_or(1).max(1);
         let is_hidden = || matches!(&*get("visibility"), "collapse" | "filter");
         match (tag, sheets.last_mut()) {
-            ("style", _) => style = get("name"),
+            ("style" | "default-style", _) => {
+                style = get("name");
+                struck.contains(&get("parent-style-name")).then(|| struck.insert(style.clone()));
+            }
+            ("map", _) if struck.contains(&get("apply-style-name")) => {
+                _ = struck.insert(style.clone())
+            }
+            ("span", Some(looks)) if struck.contains(&get("style-name")) => {
+                looks.struck.insert((rows.start, columns.start));
+            }
             ("text-properties", _) if !matches!(&*get("text-line-through-style"), "" | "none") => {
-                struck.insert(style.clone());
+                struck.extend((!style.is_empty()).then(|| style.clone()));
             }
             ("table", _) => {
                 sheets.push(Looks::default());
@@ -142,17 +207,26 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
             }
             _ => {}
         }
-    })?;
+    };
+    if index_of(zip, "styles.xml").is_some() {
+        visit(zip, "styles.xml", &mut take)?;
+    }
+    visit(zip, "content.xml", take)?;
     Ok(sheets)
 }
 
 /// An .xls is a stream of records, in which each sheet has a stretch of its own. See MS-XLS, 2.4.
 fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
     const FONT: u32 = 0x31;
+    const MORE: u32 = 0x3c;
     const COLUMNS: u32 = 0x7d;
     const SHEET: u32 = 0x85;
     const STYLE: u32 = 0xe0;
-    const TEXT: u32 = 0xfd;
+    const TEXTS: u32 = 0xfc;
+    const SHARED_TEXT: u32 = 0xfd;
+    const NUMBERS: u32 = 0xbd;
+    /// A formula, two kinds of number, a text and a truth value.
+    const CELLS: [u32; 5] = [0x6, 0x203, 0x27e, 0x204, 0x205];
     const ROW: u32 = 0x208;
     let mut stream = Vec::new();
     cfb::CompoundFile::open(Cursor::new(bytes))?
@@ -160,14 +234,26 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
         .read_to_end(&mut stream)?;
     let word =
         |at: usize| stream.get(at..at + 2).map_or(0, |it| u32::from(it[0]) | u32::from(it[1]) << 8);
-    let (mut sheets, mut fonts, mut styles) =
-        (Vec::<(usize, Looks)>::new(), Vec::new(), Vec::new());
+    let (mut sheets, mut fonts, mut styles, mut texts) =
+        (Vec::<(usize, Looks)>::new(), Vec::new(), Vec::new(), Vec::new());
     let next = |&at: &usize| Some(at + 4 + word(at + 2) as usize).filter(|&it| it < stream.len());
     for at in std::iter::successors(Some(0), next) {
         let field = |place: usize| word(at + 4 + 2 * place);
         let looks =
             sheets.iter_mut().filter(|it| it.0 <= at).max_by_key(|it| it.0).map(|it| &mut it.1);
+        let is_in = |list: &[bool], at: u32| list.get(at as usize) == Some(&true);
         match (word(at), looks) {
+            (TEXTS, _) => {
+                let records = std::iter::successors(Some(at), next)
+                    .take_while(|&it| it == at || word(it) == MORE);
+                let body = |at: usize| stream.get(at + 4..at + 4 + word(at + 2) as usize);
+                texts = struck_texts(records.filter_map(body), &fonts);
+            }
+            (NUMBERS, Some(looks)) => {
+                let all = 0..word(at + 2).saturating_sub(6) / 6;
+                let struck = all.filter(|&it| is_in(&styles, field(2 + 3 * it as usize)));
+                looks.struck.extend(struck.map(|it| (field(0), field(1) + it)));
+            }
             (SHEET, _) => sheets.push(((field(0) | field(1) << 16) as usize, Looks::default())),
             // No font has the number 4.
             (FONT, _) => {
@@ -178,13 +264,47 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
             (COLUMNS, Some(looks)) if field(4) & 1 != 0 => {
                 looks.hidden_columns.push(field(0)..field(1) + 1)
             }
-            (TEXT, Some(looks)) if styles.get(field(2) as usize) == Some(&true) => {
+            (kind, Some(looks))
+                if (kind == SHARED_TEXT || CELLS.contains(&kind)) && is_in(&styles, field(2))
+                    || kind == SHARED_TEXT && is_in(&texts, field(3) | field(4) << 16) =>
+            {
                 looks.struck.insert((field(0), field(1)));
             }
             _ => {}
         }
     }
     Ok(sheets.into_iter().map(|it| it.1).collect())
+}
+
+/// For each shared text of an .xls, whether any of it is in a font that strikes out. The list runs through these records.
+fn struck_texts<'a>(records: impl Iterator<Item = &'a [u8]>, fonts: &[bool]) -> Vec<bool> {
+    /// Each byte comes with its place in its record.
+    fn number<'a>(
+        bytes: &mut impl Iterator<Item = (usize, &'a u8)>,
+        length: usize,
+    ) -> Option<usize> {
+        (0..length).try_fold(0, |sum, at| Some(sum | usize::from(*bytes.next()?.1) << (8 * at)))
+    }
+    let bytes = &mut records.flat_map(|it| it.iter().enumerate()).skip(8).peekable();
+    let next = || {
+        let (characters, mut flags) = (number(bytes, 2)?, number(bytes, 1)?);
+        let runs = number(bytes, if flags & 8 == 0 { 0 } else { 2 })?;
+        let phonetic = number(bytes, flags & 4)?;
+        for _ in 0..characters {
+            // A text that goes on in another record says anew how wide its characters are.
+            if bytes.peek()?.0 == 0 {
+                flags = number(bytes, 1)?;
+            }
+            number(bytes, 1 + (flags & 1))?;
+        }
+        let mut is_struck = false;
+        for _ in 0..runs {
+            is_struck |= fonts.get(number(bytes, 4)? >> 16) == Some(&true);
+        }
+        bytes.take(phonetic).for_each(drop);
+        Some(is_struck)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// Gives each element of a part, and its attributes, by their names without a prefix.
@@ -200,6 +320,7 @@ fn visit(zip: &mut Zip, part: &str, mut take: impl FnMut(&str, Attribute)) -> Re
                     .and_then(|it| Some(quick_xml::escape::unescape(&it.value).ok()?.into_owned()));
                 value.unwrap_or_default()
             }),
+            Event::Text(text) if !text.trim().is_empty() => take(TEXT, &|_| text.trim().to_owned()),
             Event::Eof => return Ok(()),
             _ => {}
         }

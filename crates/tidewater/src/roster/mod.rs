@@ -196,7 +196,7 @@ impl<'a> Reader<'a> {
                 && self.headings.kinds.get(at).is_some_and(|it| it.is_some_and(Kind::gives_rights))
         };
         if let Some(&at) = row.struck_cells.iter().find(gives_rights) {
-            self.mistake_in(row, at, "it is struck out; delete it, or take the line away");
+            self.mistake_in(row, at, "it is struck out, wholly or in part, or a conditional format can strike it out; delete those words, or take the line away");
         }
         if row.has_several_lines {
             self.remark(row, "Each read as one person, with a cell of several lines");

@@ -164,7 +164,7 @@ fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
             Sheets::Xlsx(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
             Sheets::Xlsb(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
             Sheets::Xls(book) => book.merge_cells_by_sheet_name(&sheet.name)?,
-            Sheets::Ods(_) => looks.merged,
+            Sheets::Ods(_) => looks.merged.clone(),
         };
         let mut rows = rows_of(&book.worksheet_range(&sheet.name)?, &merged);
         for range in &looks.hidden_rows {
@@ -175,8 +175,7 @@ fn read_workbook(bytes: &[u8]) -> Result<Vec<Table>> {
         for row in &mut rows {
             let is_hidden =
                 |&at: &usize| looks.hidden_columns.iter().any(|it| it.contains(&(at as u32)));
-            let is_struck =
-                |&at: &usize| looks.struck.contains(&(row.number as u32 - 1, at as u32));
+            let is_struck = |&at: &usize| looks.is_struck(row.number as u32 - 1, at as u32);
             row.hidden_cells = (0..row.cells.len()).filter(is_hidden).collect();
             row.struck_cells = (0..row.cells.len()).filter(is_struck).collect();
         }

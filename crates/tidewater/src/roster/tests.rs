@@ -233,3 +233,23 @@ fn each_format_is_read_as_its_author_sees_it() {
         assert!(error.lines().count() == 2 && error.contains("row 3: it is struck out"), "{error}");
     }
 }
+
+#[test]
+fn words_that_are_struck_out_within_a_cell_or_by_a_condition_give_no_seat() {
+    let files: [&[u8]; 3] = [
+        include_bytes!("../../tests/rosters/struck.xlsx"),
+        include_bytes!("../../tests/rosters/struck.ods"),
+        include_bytes!("../../tests/rosters/struck.xls"),
+    ];
+    for error in files.map(refusal) {
+        let names = |row| error.contains(&format!("row {row}: it is struck out"));
+        assert!(error.lines().count() == 3 && names(3) && names(4), "{error}");
+    }
+}
+
+#[test]
+fn those_who_have_no_group_yet_do_not_share_one() {
+    for filler in ["TBA", "(none)", "Unassigned", "tbd?"] {
+        assert!(refusal(format!("Name,Groups\nAna,{filler}")).contains("filler"), "{filler}");
+    }
+}

@@ -69,6 +69,28 @@ fn a_provision_that_is_killed_leaves_no_key_unregistered_and_can_be_run_again() 
 }
 
 #[test]
+fn a_provision_into_a_folder_that_is_there_is_whole_once_it_has_been_run_again() {
+    let office = Office::open();
+    fs::write(office.0.path().join("people.csv"), "Name,Groups\nBase,All").unwrap();
+    fs::create_dir(office.0.path().join("kit")).unwrap();
+    kill_at_each_write(&office, &PROVISION, |office, folder| {
+        office.run(&PROVISION).output().unwrap();
+        assert_eq!(identities(folder), [folder.join("kit/0001-base/identity")]);
+        assert!(folder.join("kit/people.csv").exists() && register(folder).lines().count() == 2);
+    });
+}
+
+#[test]
+fn a_damaged_register_holds_up_no_revocation() {
+    let office = Office::open();
+    let (made, _) = office.kit("kit", ["Ana,,,"]);
+    fs::write(office.0.path().join("relief/revoked"), "rubbish").unwrap();
+    let revoke = ["charter", "relief", "revoke", made["people"][0]["id"].as_str().unwrap()];
+    fails_saying(&mut office.run(&revoke), "--unknown");
+    assert!(succeeds(office.run(&revoke).arg("--unknown")).contains("tidewater-notice:"));
+}
+
+#[test]
 fn the_key_and_a_backup_leave_all_or_nothing_when_they_are_killed() {
     let office = Office::open();
     let (made, _) = office.kit("kit", ["Ana,,,", "Base,,,"]);

@@ -199,3 +199,95 @@ fn a_strangers_name_opens_no_private_conversation() {
     stranger.found(&[&base]);
     refuses(&base, &["direct", "Medic"], "only in a request");
 }
+
+/// As after a kit of an earlier release, which kept no list of groups.
+fn forget_groups(office: &Office) {
+    fs::remove_file(office.0.path().join("relief/groups.csv")).unwrap();
+}
+
+#[test]
+fn a_group_whose_id_no_register_has_is_known_though_most_of_its_people_are_not_in_yet() {
+    let office = Office::open();
+    let (roster, [_ana, ben, _base]) = team(&office);
+    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics"];
+    rows.reverse();
+    roster.write(&rows);
+    roster.made(&chartered("kit2"));
+    ben.cli(&["group", "admit", &roster.joins("kit2")]);
+    forget_groups(&office);
+    for (kit, more) in [("kit3", &["Di,,Medics", "Ed,,Medics"][..]), ("kit4", &["Cy,,Medics"])] {
+        rows.extend(more);
+        roster.write(&rows);
+        roster.made(&chartered(kit));
+    }
+    assert!(ben.cli(&["group", "admit", &roster.joins("kit4")]).contains("invited Cy"));
+}
+
+/// Ana founds a roster's group, and is replaced. The file is run again before the new device is in any group.
+fn is_founded_again(file_was_copied: bool) -> bool {
+    let (office, spare) = (Office::open(), Node::start());
+    let (roster, [ana, _ben, base]) = team(&office);
+    roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"]);
+    roster.made(&chartered("kit2"));
+    let (file, copy) = (office.0.path().join("kit2/joins.csv"), office.0.path().join("joins.csv"));
+    fs::copy(&file, &copy).unwrap();
+    ana.cli(&["group", "admit", &roster.joins("kit2")]);
+    base.cli(&["lost", "Ana", "--since", "0s"]);
+    let certify = ["org", "certify", &spare.me().card, "--name", "Ana", "--replaces", "Ana"];
+    spare.cli(&["org", "enrol", &base.cli(&certify)]);
+    eventually("it knows whom it replaces", || spare.cli(&["org", "show"]).contains("in use"));
+    let mut admit = tidewater(&spare.data);
+    admit.args(["group", "admit"]).arg(if file_was_copied { copy } else { file });
+    admit.output().unwrap().status.success()
+}
+
+#[test]
+fn a_founders_replacement_does_not_found_the_group_again() {
+    assert!(!is_founded_again(false));
+}
+
+#[test]
+#[should_panic(expected = "there are two groups")]
+fn known_issue_a_founders_replacement_does_not_found_the_group_again_from_a_copy_of_the_file() {
+    assert!(!is_founded_again(true), "there are two groups");
+}
+
+#[test]
+#[should_panic(expected = "he is in the private group")]
+fn known_issue_a_list_with_no_id_seats_nobody_in_a_private_group_of_the_same_name_and_people() {
+    let office = Office::open();
+    let (roster, [ana, ben, _base]) = team(&office);
+    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics"];
+    roster.write(&rows);
+    roster.made(&chartered("kit2"));
+    forget_groups(&office);
+    create(&ben, "Medics");
+    ben.cli(&["group", "add", "Medics", &ana.me().card]);
+    rows.push("Luis,,Medics");
+    roster.write(&rows);
+    roster.made(&chartered("kit3"));
+    tidewater(&ben.data).args(["group", "admit", &roster.joins("kit3")]).output().unwrap();
+    assert_eq!(sizes(&ben), [2, 3], "he is in the private group");
+}
+
+#[test]
+#[should_panic(expected = "she has a second identity")]
+fn known_issue_someone_with_a_wholly_new_name_and_no_address_gets_no_second_identity() {
+    let office = Office::open();
+    for (name, kit) in [("Ana Ruiz", "kit"), ("Nita Vega", "kit2")] {
+        fs::write(office.0.path().join("people.csv"), format!("Name,Groups\nBen,All\n{name},All"))
+            .unwrap();
+        office
+            .run(&["provision", "people.csv", "--charter", "relief", "--out", kit])
+            .output()
+            .unwrap();
+    }
+    assert!(!office.0.path().join("kit2").exists(), "she has a second identity");
+}
+
+#[test]
+fn a_card_that_is_given_twice_counts_once() {
+    let (base, card) = (Node::start(), Node::start().me().card);
+    create(&base, "River");
+    assert_eq!(base.cli(&["group", "add", "River", &card, &card]), "People invited: 1.");
+}

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -29,7 +29,7 @@ use crate::{
     client::Client,
     names::one_line,
     roster::{
-        joins::{Clue, Join, Known},
+        joins::{Clue, Join, Known, Listing, listed_as},
         key, some_of,
     },
     tables::{read_csv, write_csv},
@@ -38,6 +38,8 @@ use crate::{
 const NOT_IN_IT: &str = "this node is not in it; run this on a member's too";
 
 pub const FILE: &str = "joins.csv";
+/// Beside that, the groups that it has had founded. Their founder may lose the disk that knows so.
+const FOUNDED: &str = "founded.csv";
 
 /// What became of one group's joins.
 #[derive(Default, Serialize)]
@@ -55,21 +57,28 @@ struct Admitted {
 /// Writes the file into a kit, if there is anyone to add. The register gains the groups that it has members found.
 pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Result<()> {
     let Register { people, groups, .. } = register;
-    let mut known =
-        HashMap::<_, _>::from_iter(groups.iter().map(|it| (key(&it.name), (it.id, it.founder_id))));
+    let mut known = HashMap::<_, _>::from_iter(groups.iter().map(|it| key(&it.name)).zip(0..));
     let mut joins = Vec::new();
     for (group, seats) in plan.groups.iter().filter(|it| !it.1.to_add.is_empty()) {
         let is_new = !seats.is_earlier && seats.founding.is_empty();
-        if is_new {
+        if is_new || !known.contains_key(&key(group)) {
             let (first, members) = (&people[seats.to_add[0]], seats.to_add.len());
-            let (founder, founder_id) = (first.name.clone(), Some(first.id));
-            groups.push(Founded { name: group.clone(), id: None, founder, members, founder_id });
-            known.insert(key(group), (None, founder_id));
+            let added = Vec::from_iter(seats.to_add.iter().map(|&it| people[it].id));
+            let named = Founded { name: group.clone(), ..Founded::default() };
+            known.insert(key(group), groups.len());
+            groups.push(match is_new {
+                true => Founded {
+                    founder: first.name.clone(),
+                    members,
+                    founder_id: Some(first.id),
+                    ..named
+                },
+                // Those whom this kit and later ones add may not be in it yet, and so show nothing.
+                false => Founded { listed: listed_before(people, group, &added), ..named },
+            });
         }
-        let recorded = known.get(&key(group)).copied();
-        let (group_id, founder_id) = recorded.unwrap_or_default();
-        let added = Vec::from_iter(seats.to_add.iter().map(|&it| people[it].id));
-        let mut listed = recorded.is_none().then(|| listed_before(people, group, &added));
+        let Founded { id: group_id, founder_id, mut listed, .. } =
+            groups[known[&key(group)]].clone();
         joins.extend(seats.to_add.iter().enumerate().map(|(at, &place)| Join {
             group: group.clone(),
             group_id,
@@ -77,16 +86,19 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             name: people[place].name.clone(),
             card: people[place].card.clone(),
             founder_id,
-            listed: listed.take().unwrap_or_default(),
+            listed: std::mem::take(&mut listed),
         }));
     }
     if joins.is_empty() { Ok(()) } else { write_csv(&kit.join(FILE), joins) }
 }
 
-/// The names of those whom a register has in a group, but for these who are yet to be added.
-fn listed_before(people: &[Entry], group: &str, added: &[PersonId]) -> String {
+/// Those whom a register has in a group, but for these who are yet to be added.
+fn listed_before(people: &[Entry], group: &str, added: &[PersonId]) -> Listing {
     let listed = people.iter().filter(|it| it.groups().any(|it| key(it) == key(group)));
-    Vec::from_iter(listed.filter(|it| !added.contains(&it.id)).map(|it| &*it.name)).join(";")
+    Vec::from_iter(
+        listed.filter(|it| !added.contains(&it.id)).map(|it| listed_as(Some(it.id), &it.name)),
+    )
+    .join(";")
 }
 
 pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
@@ -112,7 +124,7 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
         groups: client.get("/v1/groups")?,
         origins: client.get("/v1/roster-groups")?,
     };
-    let here = Here { client, known };
+    let here = Here { client, known, founded: file.with_file_name(FOUNDED), out };
     let admit = |(group, joins): (String, Vec<_>)| {
         let outcome = here.admit(&joins);
         let left = |error| Admitted { left: Some(format!("{error:#}")), ..Admitted::default() };
@@ -128,6 +140,8 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
 struct Here<'a> {
     client: &'a Client,
     known: Known,
+    founded: PathBuf,
+    out: Output,
 }
 
 impl Here<'_> {
@@ -175,15 +189,21 @@ impl Here<'_> {
         };
         let founders = self.with_replacements(founder)?;
         let marked = self.known.meant(name, Clue::FoundedBy(&founders));
-        match (marked.or_else(|| self.with_all(joins)), first) {
+        if let Some(id) = marked {
+            return Ok(id);
+        }
+        let is_founder = founders.contains(&self.known.me);
+        let mut noted = if is_founder { self.founded()? } else { Vec::new() }.into_iter();
+        let noted = noted.find(|it| it.founder_id == Some(founder) && key(&it.name) == key(name));
+        match (noted.and_then(|it| it.id).or_else(|| self.with_all(joins)), first) {
             (Some(id), _) => Ok(id),
-            (None, Some((_, first))) if !founders.contains(&self.known.me) => bail!(
+            (None, Some((_, first))) if !is_founder => bail!(
                 "it is new; run this on the node of {}, who founds it. If that is gone, create the \
                  group, and write its ID in the file's column group_id",
                 first.name
             ),
             (None, Some(_)) if self.is_unfounded(name, &founders, founder_id.is_some()) => {
-                self.found(name)
+                self.found(name, founder)
             }
             _ => bail!(self.doubt(name)),
         }
@@ -191,7 +211,7 @@ impl Here<'_> {
 
     /// The group in which all of a new group's people have had a seat, so that it gains nobody.
     fn with_all(&self, joins: &[(PersonId, Join)]) -> Option<GroupId> {
-        let names = Vec::from_iter(joins.iter().map(|it| it.1.name.clone()));
+        let names = Vec::from_iter(joins.iter().map(|it| listed_as(Some(it.0), &it.1.name)));
         let id = self.known.meant(&joins[0].1.group, Clue::Lists(&names))?;
         let Group { members, former, .. } = self.known.own().find(|it| it.id == id)?;
         let is_done =
@@ -208,7 +228,11 @@ impl Here<'_> {
             && self.known.namesakes(name).is_empty()
     }
 
-    fn found(&self, name: &str) -> Result<GroupId> {
+    fn founded(&self) -> Result<Vec<Founded>> {
+        if self.founded.exists() { read_csv(&self.founded) } else { Ok(Vec::new()) }
+    }
+
+    fn found(&self, name: &str, founder: PersonId) -> Result<GroupId> {
         ensure!(
             !self.known.groups.iter().any(|it| it.is_in_doubt),
             "this node has lost data, and may have founded it before; run this again once its groups \
@@ -217,7 +241,20 @@ impl Here<'_> {
         // The key outlasts the group, which its founder may leave and delete.
         let once = data_encoding::HEXLOWER.encode(&Sha256::digest(key(name))[..16]);
         let path = format!("/v1/roster-groups?retry_key=roster-{once}");
-        Ok(self.client.post::<Created>(&path, Name { name: name.to_owned() })?.id)
+        let Created { id, .. } = self.client.post(&path, Name { name: name.to_owned() })?;
+        let mut all = self.founded()?;
+        all.push(Founded {
+            name: name.to_owned(),
+            id: Some(id),
+            founder_id: Some(founder),
+            ..Founded::default()
+        });
+        if let Err(error) = write_csv(&self.founded, all) {
+            self.out.note(&format!(
+                "Write {id} as the group_id of {name} in the file, so that it is never founded again: {error:#}"
+            ));
+        }
+        Ok(id)
     }
 
     /// A device, and those that have replaced it in turn.

@@ -177,7 +177,14 @@ fn found_groups<'a>(
                 )?;
                 let founder_id = Some(people[founder].id);
                 let (name, founder) = (name.clone(), people[founder].name.clone());
-                Ok(Founded { name, id: Some(id), founder, members: 1 + others.len(), founder_id })
+                Ok(Founded {
+                    name,
+                    id: Some(id),
+                    founder,
+                    members: 1 + others.len(),
+                    founder_id,
+                    listed: String::new(),
+                })
             };
             groups.into_iter().map(found).collect()
         })

@@ -76,6 +76,11 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
         let register = earlier_register(&args)?;
         return preview(&Plan::of(roster, &register)?, &register, out);
     };
+    ensure!(
+        !Draft::resume(into)?,
+        "the kit that an earlier try had made in {} is whole now, and no other was made",
+        into.display()
+    );
     let advice = if args.charter.is_none() && Register::is_in(into) {
         format!(", and to add to this kit give --earlier {}", into.display())
     } else {
