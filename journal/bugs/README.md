@@ -8,14 +8,12 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | kind | bug |
 |---|---|
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | security | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
 | security | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
-| security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
 | security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
 | security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
@@ -45,35 +43,25 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
-| wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
 | wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
-| wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
 | wrong answer | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
-| wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
-| wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
 | wrong answer | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
-| wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
 | wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
 | wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
 | wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
-| wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
-| wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
 | wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
-| wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
 | wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
 | wrong answer | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
-| wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
 | hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
-| hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -148,6 +136,20 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
+| wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
+| wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
+| wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
+| wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
+| wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
+| wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
+| hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
+| wrong answer | [Small faults of the tools](bug-small-faults-of-the-tools.md) |
+| wrong answer | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | security | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md) |
 | security | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
@@ -750,7 +752,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | N1 | partly fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
 | N2 | fixed | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | N3 | fixed | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
-| N4 | partly fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
+| N4 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
 | N5 | fixed | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | N6 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | N7 | fixed | [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
@@ -792,6 +794,8 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
+| U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | M4 | open | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |

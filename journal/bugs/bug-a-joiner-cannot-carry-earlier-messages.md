@@ -12,7 +12,10 @@ A joiner rightly holds nothing from before its join, and the other camp's invent
 
 ## Fix
 
-None has been tried. Older members would have to write bundles for it over the camp's link.
+None has been built. Two designs were weighed:
+
+- An older member writes and loads the stick over the camp's link. But in a group of any age nearly everyone joined after someone, and a joiner can't tell which sealed bundles are news. So most sticks would send their whole history over the radio, and wait for that.
+- The joiner becomes a courier by itself. That has a personal device serve anyone unasked. `mail carry on` does so with its user's word.
 
 ## Cost
 

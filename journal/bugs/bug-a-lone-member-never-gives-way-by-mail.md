@@ -1,6 +1,6 @@
 # A lone member never learns by mail that admins refuse its update
 
-**Open.** N4. Hang. Found by an outside test of the core with admins, organisations and mail.
+**Fixed.** N4. Hang. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A node gives way only to a peer who has been seen to refuse it for a while. A le
 
 ## Fix
 
-None has been tried. A letter would have to name the one that it refuses.
+An inventory now comes with the digests of the ledgers that its writer has read whole and refused. A reader whose ledger is still that one gives way, as over a link, unless a member whom the writer knows is in its reach and could vouch. See `group/mail/refusals.rs`.
 
 ## Cost
 
-None.
+One more kind of enclosure.
 
 ## Tests
 
-`sticks::known_issue_a_lone_member_learns_by_mail_that_admins_refuse_its_join`.
+`sticks::a_lone_member_learns_by_mail_that_admins_refuse_its_join`.

@@ -28,3 +28,9 @@ Found by an outside test that compared the tools with those of 0.2.0. A restored
 A node now notes which contacts it has heard, and its papers name the others. Those are awaited only if fewer than two colleagues would be, as with a backup from before the first start.
 So a revocation is missed if only devices hold it that the node first heard after the backup, and that share no group with it. Papers of 0.2.0 don't say who was heard, and all in them are awaited.
 The case is `restores/restored_waits_for_strangers`.
+
+## Narrowed again
+
+Each copy of a keepsake now says which of the kit's contacts its owner has heard, in 37 bytes at most, and a restored node waits for those too. The test is `forgotten_notices::a_wiped_node_waits_for_a_contact_whom_its_keepsake_shows_that_it_had_heard`.
+
+A contact who was first heard in the last ten minutes, or while no trustee was in reach, leaves no trace on any disk in reach. That story looks just like the spare that was never started, for which a node must not wait. A copy can also come only after the first message has been sealed, and a user who has accepted and read nothing has no keepsake.

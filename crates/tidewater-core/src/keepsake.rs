@@ -19,6 +19,10 @@ pub type ReadMarks = BTreeMap<[u8; 6], (u64, u64)>;
 /// The start of a node's card tag, which changes whenever it knows that it has lost something.
 pub type Life = [u8; 2];
 
+/// Follows a keepsake in each copy: the start of the ID of each contact from its kit whom its owner has heard.
+pub(crate) type Heard = Vec<[u8; 6]>;
+pub(crate) const MOST_HEARD_BYTES: usize = 1 + 6 * tuning::CONTACTS;
+
 /// The hash of a sealed copy.
 pub type CopyId = [u8; 4];
 

@@ -10,7 +10,7 @@ use crate::{
     epochs::{header::EpochTag, key::ReadKey, leaf::SignedLeaf, proof::Proof},
     identity::CardTag,
     ids::{FileId, GroupId, PersonId, UpdateId},
-    ledger::Offer,
+    ledger::{LedgerDigest, Offer},
     lives::RunMark,
     messages::sealed::Sealed,
     organisation::notice::Notice,
@@ -53,6 +53,8 @@ pub enum Enclosure {
     Messages(Vec<Sealed>),
     /// All the pieces of a file that a message of that epoch names.
     File(FileId, Vec<Bytes>),
+    /// The ledgers that the writer has read whole and would not take, and the heads of its own. It is none of the goods.
+    Refused(Vec<LedgerDigest>, Vec<UpdateId>),
 }
 
 /// A letterhead, and some enclosures.

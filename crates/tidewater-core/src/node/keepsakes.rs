@@ -18,7 +18,8 @@ use crate::{
     context::Context,
     disk::SyncMark,
     ids::{GroupId, PersonId},
-    keepsake::{Block, CopyId, Deposit, Keepsake, Life, Notes, ReadMarks},
+    keepsake::{Block, CopyId, Deposit, Heard, Keepsake, Life, Notes, ReadMarks},
+    papers,
     records::{Key, Records, Table},
     seam::{Demand, Reach, View},
     time::{Instant, Now},
@@ -129,6 +130,11 @@ impl Keepsakes {
                     self.send_at_leisure(cx.now);
                 }
             }
+            Frame::Bulletin(_)
+                if cx.spread.has_chosen(peer) && !papers::has_heard(&cx.records, peer) =>
+            {
+                self.send_at_leisure(cx.now);
+            }
             Frame::Keepsake(life, deposit) if !cx.organisation.is_revoked(peer) => {
                 if let Some(answer) = self.on_deposit(cx, groups, (peer, *life), deposit) {
                     self.answers.insert(peer, (cx.records.sync_soon(), answer));
@@ -185,8 +191,15 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let (trustee, copy): (PersonId, _) = cx.identity.open_own("keepsake", copy)?;
+                // Those of 0.2.0 end before the contacts.
+                let older = || Some((cx.identity.open_own("keepsake", copy)?, Heard::new()));
+                let ((trustee, copy), heard): ((PersonId, _), _) =
+                    cx.identity.open_own("keepsake", copy).or_else(older)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
+                // The papers may be from before it had first heard them.
+                let mut met = papers::strangers(&cx.records);
+                met.retain(|it| heard.contains(&codec::prefix(&it.0)));
+                cx.await_colleagues(met);
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
@@ -253,8 +266,11 @@ impl Keepsakes {
     /// Sends the latest copy to the trustees who lack it, and to colleagues in reach in place of those who are gone.
     fn send(&mut self, cx: &mut Context, groups: &Groups) {
         let own = self.own.abridged();
+        let heard = cx.spread.contacts.iter().filter(|&&it| papers::has_heard(&cx.records, it));
+        let heard = BTreeSet::from_iter(heard.map(|it| codec::prefix(&it.0)));
+        let heard = Heard::from_iter(heard.into_iter().take(tuning::CONTACTS));
         let copy_for = |cx: &Context, trustee| {
-            Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own)))
+            Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard)))
         };
         let is_fit = |it| {
             groups.is_with(cx.me, it)

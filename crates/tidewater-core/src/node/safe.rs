@@ -9,7 +9,7 @@ use crate::{
     codec::Bytes,
     context::Context,
     ids::PersonId,
-    keepsake::{Deposit, Life},
+    keepsake::{Deposit, Life, MOST_HEARD_BYTES},
     records::{Key, Records, Table},
     seam::{Class, Output, Reach, View},
     time::Instant,
@@ -47,8 +47,10 @@ impl Safe {
             it.owners.len() >= tuning::MOST_KEEPSAKES && !it.owners.contains_key(&owner)
         };
         // Each copy also names its trustee.
-        let most_bytes =
-            tuning::MOST_KEEPSAKE_BYTES + size_of::<PersonId>() + crate::identity::SEAL_BYTES;
+        let most_bytes = tuning::MOST_KEEPSAKE_BYTES
+            + size_of::<PersonId>()
+            + crate::identity::SEAL_BYTES
+            + MOST_HEARD_BYTES;
         if copy.len() > most_bytes
             || records.spare_bytes() == 0
             || records.is_backed_up()

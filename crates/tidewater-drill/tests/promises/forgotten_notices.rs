@@ -121,3 +121,41 @@ fn a_wiped_node_waits_for_the_colleagues_in_its_papers() {
     assert!(mesh.inbox(1, direct).is_empty(), "the revoked device has read it");
     pass_over(&mut mesh, 0, direct, &[2]);
 }
+
+/// Node 0 first hears the officer 4 after its papers were kept, and loses its disk so much later. Only
+/// those two hold the revocation of node 1.
+fn writes_to_a_device_that_a_later_contact_has_revoked(later_s: u64) -> bool {
+    let mut mesh = tidewater_drill::sim::Script::start_with(1, 5, crate::quick_link());
+    mesh.partition([0..4, 4..5]);
+    mesh.enrol(0..5, [4]);
+    let direct = mesh.create_group(0..2);
+    (0..2).for_each(|it| mesh.command(it, |node, now| node.accept(now, direct)));
+    mesh.run_for(secs(900));
+    mesh.keep_papers(0);
+    mesh.heal();
+    mesh.run_for(secs(later_s));
+    mesh.partition([[0, 4].into(), tidewater_drill::scenario::NodeSet::from(1..4)]);
+    mesh.revoke(4, 1, 0);
+    mesh.wait_for(secs(300), |mesh| !mesh.node(0).unwrap().0.revocations().is_empty());
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.heal();
+    mesh.wait_for(secs(300), |mesh| mesh.group(0, direct).is_some());
+    mesh.send(0, direct, "secret");
+    mesh.run_for(secs(60));
+    !mesh.inbox(1, direct).is_empty()
+}
+
+#[test]
+fn a_wiped_node_waits_for_a_contact_whom_its_keepsake_shows_that_it_had_heard() {
+    assert!(!writes_to_a_device_that_a_later_contact_has_revoked(3600));
+}
+
+#[test]
+#[should_panic(expected = "the revoked device has read it")]
+fn known_issue_a_wiped_node_waits_for_a_contact_whom_it_had_only_just_heard() {
+    assert!(
+        !writes_to_a_device_that_a_later_contact_has_revoked(0),
+        "the revoked device has read it"
+    );
+}

@@ -147,11 +147,11 @@ fn add(path: &str, people: Vec<String>, client: &Client, out: Output) -> Result<
             }
         }
     }
+    let people = cards.iter().flat_map(|it| tidewater_core::read_card(it)).map(|it| it.id);
+    let invited = std::collections::BTreeSet::from_iter(people).len();
     let joins: Joins = client.post(path, Cards { cards })?;
-    out.show(joins, |Joins { updates, moved }| {
+    out.show(joins, |Joins { moved, .. }| {
         let moved = moved.iter().map(|&id| format!("\n{} has a new address.", short(id)));
-        // A card that is given twice has one update.
-        let invited = std::collections::BTreeSet::from_iter(updates).len();
         format!("People invited: {invited}.{}", String::from_iter(moved))
     })
 }

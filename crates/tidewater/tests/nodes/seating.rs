@@ -208,19 +208,20 @@ fn forget_groups(office: &Office) {
 #[test]
 fn a_group_whose_id_no_register_has_is_known_though_most_of_its_people_are_not_in_yet() {
     let office = Office::open();
-    let (roster, [_ana, ben, _base]) = team(&office);
-    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics"];
-    rows.reverse();
+    let (roster, [ana, _ben, _base]) = team(&office);
+    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"];
     roster.write(&rows);
     roster.made(&chartered("kit2"));
-    ben.cli(&["group", "admit", &roster.joins("kit2")]);
+    ana.cli(&["group", "admit", &roster.joins("kit2")]);
     forget_groups(&office);
-    for (kit, more) in [("kit3", &["Di,,Medics", "Ed,,Medics"][..]), ("kit4", &["Cy,,Medics"])] {
-        rows.extend(more);
-        roster.write(&rows);
+    rows[2] = "Base,yes,All;Medics";
+    for (kit, newcomer) in [("kit3", "Di,,Medics"), ("kit4", "Cy,,Medics")] {
+        rows.push(newcomer);
+        let text = format!("Name,Officer,Groups\n{}", rows.join("\n"));
+        fs::write(office.0.path().join("people.csv"), text).unwrap();
         roster.made(&chartered(kit));
     }
-    assert!(ben.cli(&["group", "admit", &roster.joins("kit4")]).contains("invited Cy"));
+    assert!(ana.cli(&["group", "admit", &roster.joins("kit4")]).contains("invited Cy"));
 }
 
 /// Ana founds a roster's group, and is replaced. The file is run again before the new device is in any group.
@@ -257,7 +258,7 @@ fn known_issue_a_founders_replacement_does_not_found_the_group_again_from_a_copy
 fn known_issue_a_list_with_no_id_seats_nobody_in_a_private_group_of_the_same_name_and_people() {
     let office = Office::open();
     let (roster, [ana, ben, _base]) = team(&office);
-    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics"];
+    let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"];
     roster.write(&rows);
     roster.made(&chartered("kit2"));
     forget_groups(&office);

@@ -7,12 +7,14 @@
 //! | [`plan`] | Who is written to, and what each lacks |
 //! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
 //! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
+//! | [`refusals`] | Has a lone member drop what the others have said that they refuse |
 //!
 //! All that it knows is on the disk or with its caller, so a group without mail pays nothing.
 
 pub(crate) mod correspondents;
 mod plan;
 mod reading;
+pub(crate) mod refusals;
 mod stock;
 mod writing;
 

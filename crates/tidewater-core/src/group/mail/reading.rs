@@ -1,14 +1,15 @@
 //! Taking in a letter, an enclosure at a time.
 //!
 //! A letter proves who wrote it, and never when. So **mail only adds**: by it nobody is heard, and
-//! nothing is saved, settled, dropped or written off. Its writer vouches for something only while they
+//! nothing is saved, settled or written off, nor dropped but by [`refusals`].
+//! Its writer vouches for something only while they
 //! are cleared, in the very seat that they name.
 
 use super::{
     correspondents::{self, Word},
     mail_key,
     plan::{self, Left},
-    stock,
+    refusals, stock,
 };
 use crate::{
     api::{Loaded, MAX_MEMBERS},
@@ -159,6 +160,9 @@ impl Group {
                 Taken::news_if(common.keys.take_leaves(&mut cx.local(), leaves, source) > 0)
             }
             Enclosure::Inventory(inventory) => take_inventory(cx, common, &head, &inventory),
+            Enclosure::Refused(ledgers, heads) => {
+                Taken::news_if(refusals::take(cx, common, &head, (&ledgers, heads)))
+            }
             Enclosure::Epoch(proof, key) => {
                 common.keys.learn_carried(&cx.local(), &proof, &key);
                 Taken::Nothing
@@ -269,6 +273,7 @@ fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Of
                 && !common.keys.book.has_all(&cx.records, &heads)
                 && let Some(theirs) = common.keys.book.theirs(cx.now, me, &whole)
             {
+                is_in_seat.then(|| refusals::note(cx, common.id, writer, Some(whole.digest())));
                 ask(cx, common, &theirs);
             }
         }
@@ -283,6 +288,7 @@ fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Of
     common.on_updates(cx, &new);
     it.updates += new.len() as u64;
     if !heads.is_empty() && common.keys.book.has_all(&cx.records, &heads) {
+        refusals::note(cx, common.id, writer, None);
         Taken::Nothing
     } else if !new.is_empty() || is_trimmed || common.keys.book.puts_off(cx.now, me, voucher) {
         Taken::Short

@@ -10,6 +10,7 @@ use std::{
 use super::{
     identity_keys, is_reader, mail_key,
     plan::{Class, Left},
+    refusals,
 };
 use crate::{
     codec,
@@ -86,6 +87,7 @@ impl Group {
             given_to.iter().filter_map(|&it| Some((it, mail_key(common, it)?))).collect()
         } else {
             let (to, inventory) = it.inventory.take()?;
+            refusals::enclosure(cx, common).inspect(|it| letter.enclose(it));
             letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
             is_standing = true;
             // The writer's own slot is for an old image of its disk.

@@ -265,8 +265,7 @@ fn a_removal_crosses_on_its_authors_sticks_though_the_other_camp_has_chosen_admi
 }
 
 #[test]
-#[should_panic(expected = "it has not given way")]
-fn known_issue_a_lone_member_learns_by_mail_that_admins_refuse_its_join() {
+fn a_lone_member_learns_by_mail_that_admins_refuse_its_join() {
     let (mut mesh, group) = team(start(4), 3);
     mesh.partition([0..2, 2..4]);
     mesh.add(2, group, 3);

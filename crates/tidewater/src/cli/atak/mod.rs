@@ -6,10 +6,11 @@ mod feed;
 mod package;
 mod told;
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_core::codec;
 use tokio::{io, net::TcpListener, sync::watch, task::JoinSet, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -60,19 +61,24 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
     std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
     let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
     out.line(&if out.json { json!({ "address": address }).to_string() } else { words })?;
+    // A reader may have a member from another feed too, and this one must not take that off.
+    let own =
+        format!("-{:08x}", u32::from_be_bytes(codec::hash("feed", &BTreeSet::from_iter(&groups))));
     loop {
         // The node may be restarted meanwhile, on another port.
         let look = Client::of(folder).and_then(|client| {
             let read = |&group| {
-                let (_, spots) = map::read(group, map::unix_s(), &client)?;
+                let (_, mut spots) = map::read(group, map::unix_s(), &client)?;
+                spots.iter_mut().filter(|it| it.symbol.is_none()).for_each(|it| it.id += &own);
                 if let Err(error) = told.add(group, &spots) {
                     out.note(&format!("A later feed will not know of these markers: {error:#}"));
                 }
                 Ok(spots)
             };
-            // A group that has been deleted has an empty map.
+            // A group that has been deleted has an empty map, even if it has come back as a request.
             let listed = lookup::groups(&client)?;
-            let left = groups.iter().filter(|&&id| listed.iter().any(|it| it.id == id));
+            let left =
+                groups.iter().filter(|&&id| listed.iter().any(|it| it.id == id && !it.is_request));
             left.map(read).collect::<Result<Vec<_>>>()
         });
         // After the look, so that nothing which is later than a renewal goes out under the old keys.
