@@ -714,7 +714,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | G1 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
 | G2 | fixed | [A replacement keeps what was withdrawn](bug-a-replacement-keeps-what-was-withdrawn.md) |
 | G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
-| G4 | open | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| G4 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
 | G6 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
@@ -764,7 +764,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | P4 | open | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | P5 | fixed | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
-| P7 | open | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| P7 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | P8 | open | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
 | B1 | partly fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B2 | fixed | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
@@ -792,10 +792,10 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | H2 | fixed | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
 | H3 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| H5 | open | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| H5 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
-| M4 | open | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| M4 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |

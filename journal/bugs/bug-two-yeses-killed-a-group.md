@@ -29,4 +29,5 @@ Both were found by an outside test of it.
 M3. Security. Fixed. Someone who was removed in earnest let everyone in, and so moved to the one-tap list of a member who had applied that removal. `is_asked_singly` heeded another's crossed removal only while the seat was `Removed`.
 It now heeds every removal that no sound join answers, once anyone has tapped with no seat. In other groups a crossed removal by someone else still does not single out its person. The case is `seats/removed_member_revives_group`.
 
-M4. Wrong answer. Open. A tap that names nobody seats only its author, after which `crossed_out` is empty there. Two such taps make two groups of one. No fix has been tried. The case is `seats/plain_let_in_makes_groups_of_one`.
+M4. Wrong answer. Fixed. A tap that named nobody seated only its author, after which `crossed_out` was empty there. Two such taps made two groups of one.
+`group let-in` now asks for names there, and the rest wait on while a user has let in only themselves. The test is `cures::someone_who_has_let_in_only_themselves_can_still_let_in_the_rest`, and the case is `seats/plain_let_in_makes_groups_of_one`.

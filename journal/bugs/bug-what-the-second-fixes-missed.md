@@ -13,3 +13,7 @@
 [H1](bug-a-typed-position-is-overridden.md), [H3](bug-admit-went-by-a-groups-name.md) and [H4](bug-a-waking-node-skipped-the-box.md) have been fixed since.
 
 Two smaller things have no case: `roll-call --wait` ends once all have the message, while some still fetch its file; and by reading, 0.2.0 can't read the cards in a backup of this release.
+
+## H5, fixed
+
+`Node::add` overrules removals for cause only for those who had no seat in that group. The test is `admitting::adding_someone_who_is_in_already_does_not_overrule_their_removal_for_cause_elsewhere`.

@@ -71,6 +71,7 @@ impl From<Error> for Problem {
             Error::NotYourCertificate => (StatusCode::BAD_REQUEST, "not_your_certificate"),
             Error::Revoked => (StatusCode::CONFLICT, "revoked"),
             Error::ReportedLost => (StatusCode::CONFLICT, "reported_lost"),
+            Error::AdminsLost => (StatusCode::FORBIDDEN, "admins_lost"),
             Error::RemovedForCause => (StatusCode::CONFLICT, "removed_for_cause"),
             Error::WouldLoseOffice => (StatusCode::CONFLICT, "would_lose_office"),
             Error::NotLost => (StatusCode::CONFLICT, "not_lost"),

@@ -26,7 +26,7 @@ export function adminsAction(group) {
   const action = (words, command) => [words.title, () => open(words, command)];
   if (isMe(chooser)) return action(t.admins.only, choose(group, [state.me.id]));
   if (admins.some(isMe)) return action(t.admins.anyone, choose(group, []));
-  if (admins.length > 0 && !isMe(claimant))
+  if ((admins.length > 0 || group.admins_lost) && !isMe(claimant))
     return action(t.admins.claim, () => api.post(`/groups/${group.id}/admins/claim`));
 }
 

@@ -1080,6 +1080,8 @@ export default {
       "This code was made for another device. Show the officer this one's card.",
     other_organisation: "This is from another organisation than yours.",
     revoked: "That device has been reported lost. Ask an officer for a replacement.",
+    admins_lost:
+      "This group’s admins have lost their devices. Confirm a replacement, or ask whoever has been here longest to choose admins.",
     reported_lost: "You have reported that device lost. Add the card of their new one.",
     removed_for_cause:
       "That person was removed from one of your groups as not to be trusted. Their device may be lost.",

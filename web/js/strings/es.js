@@ -1102,6 +1102,8 @@ export default {
       "Este código es para otro equipo. Muestra al responsable la tarjeta de este.",
     other_organisation: "Esto es de una organización que no es la tuya.",
     revoked: "Ese equipo se ha dado por perdido. Pide un reemplazo a un responsable.",
+    admins_lost:
+      "Quienes administran este grupo han perdido sus equipos. Confirma un reemplazo, o pide a quien lleva más tiempo aquí que elija administradores.",
     reported_lost: "Has dado ese equipo por perdido. Añade la tarjeta de su equipo nuevo.",
     removed_for_cause:
       "Se quitó a esa persona de uno de tus grupos por desconfianza. Puede que su equipo se haya perdido.",

@@ -291,6 +291,12 @@ impl Reckoning {
                 !it.is_amends || ledger.seats.stands(it.key) || case.lost.contains_key(&it.key);
             let is_due = match &mut it.action {
                 Action::Rename(name) => is_time && name != ledger.name(),
+                // With none of them left, it still says whether the group is open, and whose replacement is an admin.
+                Action::Set(Setting::Admins(seats))
+                    if seats.iter().all(|it| case.lost.contains_key(&it.0)) =>
+                {
+                    !it.is_amends && admins.is_empty() && ledger.settings.admins() != Some(seats)
+                }
                 Action::Set(Setting::Admins(seats)) => {
                     *seats = seats.iter().filter_map(seat_now).collect();
                     let present = BTreeSet::from_iter(admins.iter().filter(|it| !is_enemy(it)));

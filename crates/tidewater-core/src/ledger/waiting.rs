@@ -78,13 +78,15 @@ impl Ledger {
     /// The seats of those who are out and open to a tap, whoever brought them, as far as the updates in
     /// memory show.
     pub(super) fn waiting(&self, me: PersonId) -> Vec<(PersonId, u32)> {
-        [self.overturned_guests(me), self.crossed_out()].concat()
+        [self.overturned_guests(me), self.crossed_out(me)].concat()
     }
 
     /// If nobody stands: the next seats of those who are out only by ordinary removals that were themselves
-    /// crossed. Not of someone who has left, or whom a member had removed before that.
-    fn crossed_out(&self) -> Vec<(PersonId, u32)> {
-        if !self.seats.standing().is_empty() {
+    /// crossed. Not of someone who has left, or whom a member had removed before that. They wait on
+    /// while `me` has let in only itself.
+    fn crossed_out(&self, me: PersonId) -> Vec<(PersonId, u32)> {
+        let standing = self.seats.standing();
+        if !(standing.is_empty() || standing == [me] && self.seats.is_revived()) {
             return Vec::new();
         }
         let is_crossed_out = |&(person, seat): &(PersonId, Seat)| {

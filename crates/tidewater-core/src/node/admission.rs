@@ -17,7 +17,7 @@ type Removal = (GroupId, Option<u32>);
 impl Node {
     /// Refuses a device that is lost or revoked, as every route to a seat does. It also refuses one that
     /// any of the user's groups has removed for cause, which is all that shows of another member's report.
-    /// That ends once the user has added it by hand, or said that it is found.
+    /// That ends once the user has given it a seat by hand, or said that it is found.
     pub fn may_seat(&self, person: PersonId) -> Result<(), Error> {
         bar::check(&self.cx, person)?;
         let overruled: Vec<Removal> =

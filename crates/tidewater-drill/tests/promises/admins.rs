@@ -14,7 +14,7 @@ use tidewater_drill::{
 
 use crate::{secs, settled};
 
-fn choose(mesh: &mut Script, by: NodeIndex, group: GroupId, admins: &[NodeIndex]) {
+pub fn choose(mesh: &mut Script, by: NodeIndex, group: GroupId, admins: &[NodeIndex]) {
     let admins: Vec<_> = admins.iter().map(|&node| mesh.person(node)).collect();
     mesh.command(by, |node, now| node.choose_admins(now, group, &admins));
 }
@@ -345,4 +345,46 @@ fn a_second_claimant_waits_a_whole_hour_and_no_longer_for_asking_twice() {
         assert_eq!(admins(&mesh, 3, group), 1);
     }
     mesh.wait_for(secs(40), |mesh| admins(mesh, 3, group) == 2);
+}
+
+/// Node 0 unmakes node 1, while node 2, who is junior to both, makes node 3 an admin.
+fn chosen_on_both_sides(longer: NodeIndex) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(5, 2);
+    (2..5).for_each(|guest| _ = mesh.add(0, group, guest));
+    choose(&mut mesh, 0, group, &[0, 1, 2]);
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([0, 1, 4]), NodeSet::from(2..4)]);
+    mesh.command(longer, |node, now| node.rename(now, group, "one update more"));
+    choose(&mut mesh, 0, group, &[0, 2]);
+    choose(&mut mesh, 2, group, &[0, 1, 2, 3]);
+    mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+fn choices_of_admins_on_two_sides_of_a_split_both_hold() {
+    for longer in [0, 2] {
+        let (mut mesh, group) = chosen_on_both_sides(longer);
+        let check = |mesh: &mut Script, chosen: &[NodeIndex]| {
+            mesh.run_for(secs(10));
+            let chosen = Vec::from_iter(chosen.iter().map(|&it| mesh.person(it)));
+            (0..5)
+                .for_each(|it| assert_eq!(mesh.group(it, group).unwrap().authority.admins, chosen));
+        };
+        mesh.heal();
+        check(&mut mesh, &[0, 2, 3]);
+        choose(&mut mesh, 0, group, &[0, 1]);
+        check(&mut mesh, &[0, 1]);
+    }
+}
+
+#[test]
+fn an_admin_who_was_unmade_removes_nobody_while_no_senior_one_is_there_to_say_it_again() {
+    let (mut mesh, group) = chosen_on_both_sides(2);
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(20));
+    let senior = mesh.person(0);
+    let error = crate::refusal(&mut mesh, 1, |node, now| node.remove(now, group, senior));
+    assert_eq!(error, Error::NotAnAdmin);
 }

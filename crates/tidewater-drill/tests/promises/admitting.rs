@@ -54,3 +54,13 @@ fn a_backup_from_before_someones_seat_does_not_admit_them_over_their_removal() {
     mesh.run_for(secs(30));
     mesh.converge(group, 0..3);
 }
+
+#[test]
+fn adding_someone_who_is_in_already_does_not_overrule_their_removal_for_cause_elsewhere() {
+    let (mut mesh, group) = settled(3, 3);
+    let [camp, boats] = [[0, 2], [0, 1]].map(|it| mesh.create_group(it));
+    mesh.remove_for_cause(1, group, 2);
+    mesh.converge(group, 0..2);
+    mesh.add(0, camp, 2);
+    assert_eq!(admit(&mut mesh, 0, boats, &[2]), []);
+}

@@ -112,15 +112,21 @@ fn a_side_that_has_lost_its_keys_does_not_wait_for_those_of_a_guest_who_is_with_
     assert_eq!(mesh.roster(0, group), NodeSet::from([0, 2]));
 }
 
-#[test_case(&[0])]
-#[test_case(&[3])]
-#[test_case(&[0, 2])]
-fn two_sides_that_have_removed_each_other_become_one_group_again(revivers: &[NodeIndex]) {
+/// Two sides have removed each other, and each has said yes to the other.
+fn all_out() -> (Script, GroupId) {
     let (mut mesh, group) = crossed(4, Script::remove, Script::remove);
     mesh.heal();
     mesh.run_for(secs(30));
     [0, 2].into_iter().for_each(|node| _ = unite(&mut mesh, node, group));
     mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test_case(&[0])]
+#[test_case(&[3])]
+#[test_case(&[0, 2])]
+fn two_sides_that_have_removed_each_other_become_one_group_again(revivers: &[NodeIndex]) {
+    let (mut mesh, group) = all_out();
     revivers.iter().for_each(|&node| let_in_all(&mut mesh, node, group));
     check_all_talk(&mut mesh, group);
 }
@@ -147,4 +153,21 @@ fn a_group_where_nobody_stands_is_offered_only_to_those_whom_the_split_put_out()
         assert_eq!(view.waiting_singly, Vec::from_iter(other));
         assert_eq!(view.waiting_list, Vec::from_iter(other.map(|_| mesh.person(node))));
     }
+}
+
+/// Two who have done so are two sides again.
+#[test_case(&[0])]
+#[test_case(&[0, 1])]
+#[test_case(&[0, 2])]
+fn someone_who_has_let_in_only_themselves_can_still_let_in_the_rest(first: &[NodeIndex]) {
+    let (mut mesh, group) = all_out();
+    for &node in first {
+        let me = [mesh.person(node)];
+        _ = mesh.call(node, |node, now| node.let_in(now, group, &me));
+        mesh.run_for(secs(12));
+    }
+    assert_eq!(mesh.group(0, group).unwrap().waiting_singly.len(), 3);
+    let_in_all(&mut mesh, 0, group);
+    first[1..].iter().for_each(|&node| _ = unite(&mut mesh, node, group));
+    check_all_talk(&mut mesh, group);
 }

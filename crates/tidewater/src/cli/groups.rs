@@ -164,13 +164,15 @@ fn let_in(
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let people =
-        if people.is_empty() { group.waiting_list.clone() } else { everyone(people, client)? };
+    // Where nobody is left, the user is on the list too.
+    let lists_others = group.waiting_list.len() > usize::from(group.members.is_empty());
     anyhow::ensure!(
-        !people.is_empty() || group.waiting_singly.is_empty(),
+        !people.is_empty() || lists_others || group.waiting_singly.is_empty(),
         "name those of them whom you mean: {}",
         names(group, &group.waiting_singly)
     );
+    let people =
+        if people.is_empty() { group.waiting_list.clone() } else { everyone(people, client)? };
     anyhow::ensure!(!people.is_empty(), "nobody waits to be let in");
     let told = format!("Let in {}.", names(group, &people));
     out.show(client.post(path, Guests { people })?, |_: &Joins| told.clone())

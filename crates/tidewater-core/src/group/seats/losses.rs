@@ -155,7 +155,34 @@ impl Losses {
         (has_right && ledger.organisation() == organisation.id()).then_some((revocation, warrant))
     }
 
-    /// The replacements that a member could confirm: of keys that would have a seat, were they not lost.
+    /// Whether a key would have a seat, were it not lost.
+    pub fn would_stand(&self, records: &Records, book: &Book, old: PersonId) -> bool {
+        let was_only_revoked = book.seats().get(old).is_some_and(|seat| {
+            let removals: Vec<_> = book.all_removals(records, old, seat.generation).collect();
+            // A join that is folded away is taken to have held. Whoever came later lacks the
+            // removals too, and leaves this to those who were there.
+            (seat.join == UpdateId::default()
+                || book.seats().outcome(old, seat.join) == Outcome::Ended)
+                && !removals.is_empty()
+                && removals.iter().all(|it| it.notices().any(|notice| notice.lost == old))
+        });
+        let Reckoning { wronged, forestalled, .. } = &self.reckoning;
+        was_only_revoked || wronged.contains_key(&old) || forestalled.contains(&old)
+    }
+
+    /// Whether a thief has changed a choice of some admins, which has yet to be put back.
+    pub fn has_admins_to_put_back(&self) -> bool {
+        let mut all = self.reckoning.undoings.iter().filter(|it| !it.is_amends);
+        all.any(|it| matches!(&it.action, Action::Set(Setting::Admins(it)) if !it.is_empty()))
+    }
+
+    /// Whether nothing that may be a thief's is left.
+    pub fn is_over(&self) -> bool {
+        let Reckoning { puppets, suspects, undoings, .. } = &self.reckoning;
+        puppets.is_empty() && suspects.is_empty() && undoings.is_empty()
+    }
+
+    /// The replacements that a member could confirm: of keys that [would stand](Self::would_stand).
     /// Either those that the user has declined, or the rest.
     pub fn replacements<'a>(
         &'a self,
@@ -163,19 +190,7 @@ impl Losses {
         ledger: &'a Book,
         is_declined: bool,
     ) -> impl Iterator<Item = (&'a Notice, &'a Signed<Profile>)> {
-        let (seats, Reckoning { wronged, forestalled, .. }) = (ledger.seats(), &self.reckoning);
-        let was_only_revoked = move |old| {
-            seats.get(old).is_some_and(|seat| {
-                let removals: Vec<_> =
-                    ledger.all_removals(&cx.records, old, seat.generation).collect();
-                // A join that is folded away is taken to have held. Whoever came later lacks the
-                // removals too, and leaves this to those who were there.
-                (seat.join == UpdateId::default()
-                    || seats.outcome(old, seat.join) == Outcome::Ended)
-                    && !removals.is_empty()
-                    && removals.iter().all(|it| it.notices().any(|notice| notice.lost == old))
-            })
-        };
+        let seats = ledger.seats();
         cx.organisation.replacements().filter(move |&(notice, new)| {
             let old = notice.lost;
             let is_ours = ledger.organisation() == cx.organisation.id();
@@ -190,9 +205,7 @@ impl Losses {
             // The officer who has named the new key lets it in only where nobody else could.
             let is_mine_to_confirm = notice.signer != cx.me || seats.standing() == [cx.me];
             seats.stands(cx.me)
-                && (was_only_revoked(old)
-                    || wronged.contains_key(&old)
-                    || forestalled.contains(&old))
+                && self.would_stand(&cx.records, ledger, old)
                 && (ledger.is_revoked(old) || !is_ours)
                 && !is_done
                 && new.person != cx.me

@@ -25,4 +25,5 @@ pub(super) mod presence;
 pub(crate) mod reported;
 pub(crate) mod reports;
 pub(super) mod taps;
+pub(super) mod vacancy;
 pub(crate) mod vintage;

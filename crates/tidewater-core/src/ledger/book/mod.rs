@@ -475,7 +475,7 @@ impl Book {
     }
 
     /// The next update that the ledger itself calls for from a member: word of a removal that has
-    /// fallen, or a merge. A merge is due if an epoch could not name all the heads that matter, or
+    /// fallen, a choice of admins, or a merge. A merge is due if an epoch could not name all the heads that matter, or
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
     pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
         self.seats().stands(me).then_some(())?;
@@ -485,6 +485,9 @@ impl Book {
         let recall = recall.or(claim.map(Action::Set));
         if recall.is_some() || self.checked == Some(self.digest()) {
             return recall;
+        }
+        if let amendment @ Some(_) = self.amendment(me) {
+            return amendment;
         }
         let is_due = self.hides_seats()
             || self.settings.admins().is_some()

@@ -1,0 +1,85 @@
+//! What choices of admins have changed, where they were made without knowledge of each other.
+//!
+//! Each carries a whole list, and only the latest holds. So what the others changed is made again by an admin who has
+//! the right, and until then whoever was unmade is refused. An unmaking beats a making that has not seen it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Ledger,
+    admins::SeatId,
+    graph::{Graph, Past},
+    settings::{Setting, Settings},
+    update::Action,
+};
+use crate::ids::PersonId;
+
+/// Those of the updates in memory.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Appointments {
+    /// Where the choices are.
+    choices: Vec<usize>,
+    /// For each seat, the changes that no other follows.
+    latest: BTreeMap<SeatId, Vec<Change>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Change {
+    at: usize,
+    makes: bool,
+}
+
+impl Appointments {
+    /// The next update of the graph has this past, and this list. The `base` is what the ledger began with.
+    pub fn on_choice(
+        &mut self,
+        graph: &Graph,
+        base: Option<&Settings>,
+        past: &Past,
+        list: &[SeatId],
+    ) {
+        let seen = self.choices.iter().filter(|&&at| past.has(at)).map(|&at| &graph.entries[at]);
+        let before = match seen.max_by_key(|it| (it.depth, it.id)).map(|it| &it.update.action) {
+            Some(Action::Set(Setting::Admins(before))) => before,
+            _ => base.and_then(Settings::admins).unwrap_or_default(),
+        };
+        let [before, list] = [before, list].map(BTreeSet::from_iter);
+        let at = graph.entries.len();
+        self.choices.push(at);
+        // To open the group is to doubt nobody.
+        for seat in before.symmetric_difference(&list).filter(|_| !list.is_empty()) {
+            let latest = self.latest.entry(**seat).or_default();
+            graph.meter.add(64 + latest.len());
+            latest.retain(|it| !past.has(it.at));
+            latest.push(Change { at, makes: list.contains(seat) });
+        }
+    }
+}
+
+impl Ledger {
+    /// Whether a member is an admin only by lists that had not seen their unmaking.
+    pub(super) fn is_unmade(&self, member: PersonId) -> bool {
+        let seat = self.seats.standing_seat(member).map(|it| (member, it.generation));
+        let listed = seat.filter(|it| self.settings.admins().is_some_and(|all| all.contains(it)));
+        let mut changes =
+            listed.and_then(|it| self.appointments.latest.get(&it)).into_iter().flatten();
+        changes.any(|it| !it.makes && !self.is_revoked(self.author_of(it)))
+    }
+
+    /// These `admins` with the changes that their list has missed, if there are any.
+    pub(super) fn amended(&self, admins: &[SeatId]) -> Option<Vec<SeatId>> {
+        let kept = Vec::from_iter(admins.iter().copied().filter(|it| !self.is_unmade(it.0)));
+        let is_made = |&(seat, changes): &(&SeatId, &Vec<Change>)| {
+            !admins.contains(seat)
+                && self.seats.standing_seat(seat.0).is_some_and(|it| it.generation == seat.1)
+                && changes.iter().all(|it| it.makes)
+                && changes.iter().any(|it| kept.iter().any(|by| by.0 == self.author_of(it)))
+        };
+        let made = Vec::from_iter(self.appointments.latest.iter().filter(is_made).map(|it| *it.0));
+        (kept.len() < admins.len() || !made.is_empty()).then(|| [kept, made].concat())
+    }
+
+    fn author_of(&self, change: &Change) -> PersonId {
+        self.graph.entries[change.at].update.author
+    }
+}
