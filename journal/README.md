@@ -8,6 +8,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 |---|---|---|
 | members | [ledger](ledger.md) | Who is in the group, whatever the order of arrival? |
 | | [membership](membership.md) | Why do long splits end as two groups, and what would end that without letting a thief read? |
+| | [strikes](strikes.md) | Can an ordinary removal be safe, and long splits still heal? |
 | | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
 | | [summaries](summaries.md) | How does a group last without its ledger growing, and how may it have admins? |
 | | [listening](listening.md) | How long does a restarted node wait before it seals? |

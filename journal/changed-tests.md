@@ -1182,3 +1182,15 @@ Another found that the plain tests of K37 no longer check that the attack has la
 
 `marks::a_thief_who_has_started_as_often_is_marked_all_the_same` removed its thief without cause, and demanded that two members mark what a third had unmarked. That is S6, and [no node can tell the two apart](present.md#what-was-written-just-before-going).
 It now removes for cause, and demands the same. `marks::what_is_written_once_all_have_applied_a_removal_without_cause_is_marked_by_all` keeps the other removal, with as many starts.
+
+## Tests that asserted a bug of removals
+
+| test | it asserted | now |
+|---|---|---|
+| `ledger::someone_removed_without_cause_reads_nothing_through_a_later_joiner` | With all six removed by the thief, nobody could write (K37). | Nobody is out, in two orders and with the remover as a victim too. A member then refuses the thief, and the members write. |
+| `…through_a_joiner_who_hears_it_first` | Two of three wrote, with the victim out. | Nobody is out. After a member's no, all three write. |
+| `…through_a_second_key_and_a_later_joiner`, without cause | The puppet was a doubted member. | Nobody is out, as for cause. |
+| `out::a_leave_that_no_member_takes_…` | It was called refused (K64). | It is applied, and settled only later. |
+| Three set-ups in `out` | A member listed the person whose removal fell (K31). | That member is asked about them. |
+| `ledger::recruit_a_later_joiner`, `camps::both_sides_report_a_schism_…` | There was a schism (K35, K73). | They are one group, or say that they are not. |
+| The judge of `--example splits` | Only invitations from before the heal seat anyone. | [Also their author's later yes](strikes.md#the-judge-of-the-splits). |

@@ -548,7 +548,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | K20 | open | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | K21 | open | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
-| K22 | open | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
+| K22 | fixed | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | K23 | open | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | K24 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
 | K25 | open | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
@@ -557,13 +557,13 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K28 | open | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
 | K29 | open | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
 | K30 | open | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
-| K31 | open | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
-| K32 | open | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
+| K31 | partly fixed | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
+| K32 | partly fixed | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | K33 | open | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
 | K34 | open | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | K35 | open | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
 | K36 | open | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
-| K37 | open | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| K37 | partly fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | K38 | open | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
 | K39 | open | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | K40 | open | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
@@ -576,11 +576,11 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K47 | open | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | K48 | open | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | K50 | open | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
-| K51 | open | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
+| K51 | fixed | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
 | K52 | open | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | K53 | open | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | K54 | partly fixed | [Someone who was out kept to a side that was gone](bug-someone-out-kept-to-a-side-that-was-gone.md) |
-| K55 | partly fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
+| K55 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | K56 | open | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
 | K57 | open | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | K58 | open | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
@@ -589,7 +589,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K61 | fixed | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
 | K62 | open | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | K63 | open | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
-| K64 | open | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
+| K64 | partly fixed | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | K65 | open | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | K66 | partly fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | K67 | open | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
@@ -604,7 +604,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | K78 | open | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | K79 | open | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
-| K80 | open | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
+| K80 | partly fixed | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | K81 | open | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
 | K83 | open | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
@@ -799,3 +799,4 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | M4 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| Q5 | fixed | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |

@@ -1,6 +1,6 @@
 # A settled removal falls if all who hold it are removed first
 
-**No fix is possible.** Security. Found by the review of cd740aa.
+**Partly fixed.** K31. Security. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -28,3 +28,9 @@ None.
 ## Attempts to break it
 
 A second reader tried the argument, and found no way round it.
+
+## Every member is asked
+
+It still falls, but nobody writes to its person unasked: a recall by someone who is not cleared is [an allegation](bug-nothing-waits-for-the-question-about-the-other-side.md). That costs each member one answer for a thief's removals.
+Those of a revoked device are exempt, since `thefts::` demands that talk goes on, and so is the removal of its starter's own remover. Only 16 by one starter are recalled, as an attack test demands.
+The test is `out::a_settled_removal_holds_although_its_starter_is_removed_for_cause`.

@@ -18,7 +18,7 @@ To let any removal that was seen answer the others would silently undo one made 
 
 ## Cost
 
-It takes a tap, and the guest's waiting messages are handed back unsent. A join that a removal for cause outweighs is still called applied, and nobody is asked.
+It takes a tap, and the guest's waiting messages are handed back unsent. A join that a removal for cause outweighs is refused, with a new reason (`answers::an_invitation_that_a_removal_for_cause_outweighs_is_not_called_applied`).
 
 ## Tests
 

@@ -1,15 +1,23 @@
 # "Refused" can turn into "applied"
 
-**Open.** K64. Wrong answer. Found by a reading of the documents, the tests and the journal.
+**Partly fixed.** K64. Wrong answer. Found by a reading of the documents, the tests and the journal.
 
-## How it shows
+## How it showed
 
-A starter who is out says the first after 4 s of silence. An update that only later joiners hold can also be dropped after 3 s.
+A leave with nobody in reach was called refused after 4 s, and applied once a member was back.
 
-## Likely cause
+## Cause
 
-A node that is out can't tell silence from refusal.
+A starter who is out can't tell members who are out of reach from none being left.
 
-## Test
+## Fix
 
-`out::known_issue_a_leave_that_is_called_refused_is_not_applied_later`.
+A leave is called applied and unsettled, which is true either way. Any other update has to end with some word, as `out::an_update_ends_refused_if_its_starter_is_out…` demands, so that is left.
+
+## Cost
+
+None.
+
+## Tests
+
+`out::a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_does`. What is left: `out::known_issue_a_leavers_last_update_that_is_called_refused_is_not_applied_later`.

@@ -1,15 +1,23 @@
 # Someone who was removed without cause can put members out
 
-**Open.** K37. Security. Found by a reading of the documents, the tests and the journal.
+**Partly fixed.** K37. Security. Found by a reading of the documents, the tests and the journal.
 
-## How it shows
+## How it showed
 
-A tampered device does so through a newcomer or a former member. Remove with `--for-cause` whomever you don't trust.
+They did so through any newcomer or former member whom they met first.
 
-## Likely cause
+## Cause
 
-A later joiner may vouch for what someone did after an ordinary removal, since the other side of an honest split looks the same.
+A later joiner could vouch for what someone did after an ordinary removal.
 
-## Test
+## Fix
 
-`ledger::known_issue_someone_removed_without_cause_puts_nobody_out_through_a_later_joiner`.
+That takes a member who was there, or a user's yes. [The design](../strikes.md) has the attempt that failed, and the two exceptions that are left.
+
+## Cost
+
+More long splits need a yes, and a heal can have one more update. The misled newcomer keeps another ledger until a member has answered.
+
+## Tests
+
+`ledger::someone_removed_without_cause_…`, three of them. What is left: `ledger::known_issue_someone_removed_without_cause_does_not_put_out_a_remover_who_has_no_witness`.

@@ -471,6 +471,7 @@ export default {
     group_full: "others filled the group first",
     already_done: "it had been done already",
     not_an_admin: "only admins may do that now",
+    removed_for_cause: "another member had removed them as not to be trusted",
   },
   changeRefused: (what, why) => `${what} was refused, because ${why}.`,
   changeOutlived: (what) => `${what} does not hold, because they have left or been removed.`,
@@ -502,7 +503,7 @@ export default {
   unheardInDoubt: (names) =>
     `This device has lost data, so your messages wait for an answer from ${names}. They may know of a removal that it has forgotten. If you go on without them, someone who was removed could read what you send. Look over the members first.`,
   startedAlone:
-    "No member has answered since this device started, so your messages wait. If it was put back from a backup, it may have forgotten a removal. Look over the members first.",
+    "No member has answered since this device started, so your messages wait. They go by themselves once one does, so go on only to send them by mail. If it was put back from a backup, it may have forgotten a removal. Look over the members first.",
   readers: (names) => `What you send can be read by ${names}.`,
   passOver: "Go on without them",
   passOverEverywhere: "Go on in all groups",

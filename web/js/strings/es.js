@@ -474,6 +474,7 @@ export default {
     group_full: "otros llenaron antes el grupo",
     already_done: "ya estaba hecha",
     not_an_admin: "ahora solo pueden hacerlo quienes administran",
+    removed_for_cause: "otro miembro había quitado a esa persona por no ser de confianza",
   },
   changeRefused: (what, why) => `${what} fue rechazada, porque ${why}.`,
   changeOutlived: (what) => `${what} no tiene efecto, porque salió o se le dio de baja.`,
@@ -506,7 +507,7 @@ export default {
   unheardInDoubt: (names) =>
     `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien y este equipo lo haya olvidado. Si sigues sin esperar, esa persona podría leer lo que envíes. Revisa antes los miembros.`,
   startedAlone:
-    "Ningún miembro ha respondido desde que arrancó este equipo, así que tus mensajes esperan. Si se restauró de una copia, quizá haya olvidado que se quitó a alguien. Revisa antes los miembros.",
+    "Ningún miembro ha respondido desde que arrancó este equipo, así que tus mensajes esperan. Saldrán solos en cuanto alguno responda, así que sigue solo para enviarlos por correo. Si se restauró de una copia, quizá haya olvidado que se quitó a alguien. Revisa antes los miembros.",
   readers: (names) => `Lo que envíes lo puede leer: ${names}.`,
   passOver: "Seguir sin esperar",
   passOverEverywhere: "Seguir en todos los grupos",

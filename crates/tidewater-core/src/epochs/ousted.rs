@@ -24,15 +24,26 @@ pub type SeatPrint = [u8; 4];
 pub(crate) struct Ousted(BTreeMap<PersonId, SeatPrint>);
 
 impl Ousted {
-    /// A proof has come.
-    pub fn hear(&mut self, book: &Book, proof: &Proof) {
+    /// The proof of this epoch has come. If its list may have been cut short of news, then whomever the epoch
+    /// leaves out may be among the rest.
+    pub fn hear(&mut self, book: &Book, proof: &Proof, epoch: &Epoch) {
         let People::Explained { out, .. } = &proof.roster.people else { return };
         let prints = &out[..out.len().min(tuning::MOST_OUSTED_NAMED)];
         self.0.retain(|&person, _| book.seats().stands(person));
         let members = book.seats().standing().iter();
         let seats =
             members.filter_map(|&it| Some((it, print(it, book.seats().standing_seat(it)?))));
-        self.0.extend(seats.filter(|it| prints.contains(&it.1)));
+        let is_old_news = |last: &SeatPrint| {
+            book.people()
+                .iter()
+                .any(|(&it, &seat)| print(it, seat) == *last && !book.seats().stands(it))
+        };
+        let is_cut_short =
+            prints.get(tuning::MOST_OUSTED_NAMED - 1).is_some_and(|it| !is_old_news(it))
+                && !book.holds_all(&epoch.header.ledger);
+        self.0.extend(
+            seats.filter(|it| prints.contains(&it.1) || is_cut_short && !epoch.roster.lists(it.0)),
+        );
     }
 
     /// Whether it has been told so of this member's present seat.

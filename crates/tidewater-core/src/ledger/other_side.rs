@@ -27,6 +27,9 @@ pub struct Petition {
     /// The updates of this node's ledger that they follow.
     anchors: Vec<UpdateId>,
     pub weight: u64,
+    /// The ledger that they are from, and its members.
+    pub ledger: super::LedgerDigest,
+    pub standing: Vec<PersonId>,
 }
 
 impl Petition {
@@ -66,10 +69,15 @@ impl Ledger {
             let is_answered = removals.all(|it| theirs.holds(self.graph.entries[it.at].id));
             theirs.seats.stands(person) && is_answered && !self.is_distrusted(person)
         };
+        let struck = BTreeSet::from_iter(new.iter().filter_map(|it| Some(it.1.ends()?.0)));
         let [mut adds, mut removes] = [Vec::new(), Vec::new()];
         for (person, is_invited) in is_invited {
             match (is_invited, self.seats.stands(person)) {
                 (true, false) if would_stand(person) => adds.push(person),
+                // Their new seat would be doubted.
+                (true, true) if struck.contains(&person) && self.seats.clears(person) => {
+                    removes.push(person)
+                }
                 (false, _) => removes.push(person),
                 _ => {}
             }
@@ -125,6 +133,8 @@ impl Book {
                 names: BTreeMap::new(),
             },
             anchors,
+            ledger: theirs.digest(),
+            standing: theirs.seats.standing().to_vec(),
             weight: new.iter().map(|it| it.1.weight()).sum(),
             updates: new.iter().map(|it| it.1.clone()).collect(),
         })

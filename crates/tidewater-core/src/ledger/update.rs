@@ -98,6 +98,8 @@ pub enum Action {
     /// Sets aside the joins of these seats that it has seen, so that their people wait for a tap. A node
     /// signs it unasked, for those whom it [doubts](super::seats::cleared). It ends no seat.
     Hold(Vec<(PersonId, u32)>),
+    /// Changes nothing. Its author has a witness's word, or its user's, for the removals by former members before it.
+    Vouch,
 }
 
 /// Why someone is removed.
@@ -378,7 +380,11 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         Action::Rename(name) => is_name(name),
         Action::Introduce(profile) => profile.person == update.author,
         Action::Set(Setting::Admins(seats)) => seats.len() <= MAX_MEMBERS,
-        Action::Merge | Action::Recall { .. } | Action::Set(_) | Action::Summary(_) => true,
+        Action::Merge
+        | Action::Vouch
+        | Action::Recall { .. }
+        | Action::Set(_)
+        | Action::Summary(_) => true,
     };
     makes_sense
         && update.under.is_none() == matches!(update.action, Action::Found { .. })

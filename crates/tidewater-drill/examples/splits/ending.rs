@@ -30,14 +30,20 @@ impl Ending {
         for violation in report.violations.iter().rev() {
             faults.insert(violation.clause.to_string(), violation.detail.clone());
         }
-        let (expected, removals) = last_words(records, half);
+        let (mut expected, removals) = last_words(records, half);
+        let back = asked_back(records, expected.is_empty());
+        expected.extend(back.keys());
         let rosters = last_rosters(records);
         if rosters.len() > 1 {
             faults.insert("two_groups".into(), format!("{rosters:?}"));
         } else if rosters.first().unwrap_or(&BTreeSet::new()) != &expected {
             faults.insert("other_members".into(), format!("{rosters:?}, and not {expected:?}"));
         }
-        if let Some(leak) = removals.iter().find_map(|removal| leaks::first(records, removal)) {
+        let until =
+            |it: &Removal| &records[..back.get(&it.person).copied().unwrap_or(records.len())];
+        if let Some(leak) =
+            removals.iter().find_map(|removal| leaks::first(until(removal), removal))
+        {
             faults.insert("written_to_unasked".into(), leak);
         }
         let is_take =
@@ -83,6 +89,26 @@ fn last_words(records: &[Record], half: Node) -> (BTreeSet<Node>, Vec<Removal>) 
     }
     people.retain(|&person| last.values().all(|removal| removal.person != person));
     (people, last.into_values().collect())
+}
+
+/// Those whose own inviter has let them in after the heal, and so in knowledge of the other side's removals, each with
+/// the line of that. If the split has left nobody, anyone may have.
+fn asked_back(records: &[Record], is_nobody_left: bool) -> BTreeMap<Node, usize> {
+    let (mut invited, mut back, mut is_healed) = (BTreeSet::new(), BTreeMap::new(), false);
+    for (line, Record(_, entry)) in records.iter().enumerate() {
+        is_healed |= *entry == Entry::Fault(Fault::Heal);
+        let Entry::Call(call) = entry else { continue };
+        if let Command::Join(person) = call.command {
+            invited.insert((call.node, person));
+        } else if is_healed && call.command == Command::Tap {
+            let named = call
+                .named
+                .iter()
+                .filter(|&&it| is_nobody_left || invited.contains(&(call.node, it)));
+            named.for_each(|&it| _ = back.entry(it).or_insert(line));
+        }
+    }
+    back
 }
 
 /// One for each epoch that a node with a seat ends in.

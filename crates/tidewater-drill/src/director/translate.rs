@@ -124,6 +124,7 @@ fn update_state(state: api::UpdateState) -> history::UpdateState {
             api::Refusal::StarterLostSeat | api::Refusal::NotAnAdmin => {
                 history::Refusal::StarterLostSeat
             }
+            api::Refusal::RemovedForCause => history::Refusal::RemovedForCause,
             api::Refusal::GroupFull => history::Refusal::GroupFull,
             api::Refusal::AlreadyDone => history::Refusal::AlreadyDone,
         }),

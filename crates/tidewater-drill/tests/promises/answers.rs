@@ -80,8 +80,7 @@ fn an_invitation_that_a_removal_outweighs_is_pending_until_its_author_answers() 
 }
 
 #[test]
-#[should_panic(expected = "it is called applied")]
-fn known_issue_an_invitation_that_a_removal_for_cause_outweighs_is_not_called_applied() {
+fn an_invitation_that_a_removal_for_cause_outweighs_is_not_called_applied() {
     let (mut mesh, group) = missed_by(5, Script::remove_for_cause);
     let join = mesh.node(2).unwrap().0.updates(group).unwrap().last().unwrap().id;
     mesh.heal();
@@ -185,4 +184,23 @@ fn a_removal_is_called_applied_only_if_it_holds_though_another_has_ended_that_se
         UpdateState::Applied
     };
     assert_eq!(mesh.update(1, group, removal), word);
+}
+
+#[test_case(0)]
+#[test_case(700)]
+fn someone_who_was_kept_out_and_deleted_the_group_is_back_at_the_next_invitation(updates: u32) {
+    let (mut mesh, group) = missed(5);
+    mesh.heal();
+    mesh.converge(group, 0..4);
+    mesh.command(4, |node, now| node.delete(now, group));
+    mesh.run_for(secs(60));
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.add(0, group, 4);
+    for count in 0..updates {
+        mesh.command(1, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(ms(50));
+    }
+    mesh.inflict(4, NodeFault::Start);
+    mesh.run_for(secs(120));
+    mesh.converge(group, 0..5);
 }

@@ -168,6 +168,7 @@ fn someone_who_has_let_in_only_themselves_can_still_let_in_the_rest(first: &[Nod
     }
     assert_eq!(mesh.group(0, group).unwrap().waiting_singly.len(), 3);
     let_in_all(&mut mesh, 0, group);
+    mesh.run_for(secs(10));
     first[1..].iter().for_each(|&node| _ = unite(&mut mesh, node, group));
     check_all_talk(&mut mesh, group);
 }

@@ -173,8 +173,7 @@ fn a_message_from_a_side_that_has_not_heard_of_a_joiner_raises_no_question() {
 }
 
 #[test]
-#[should_panic(expected = "the removed member reads")]
-fn known_issue_the_removal_of_the_newest_member_holds_for_an_answer_behind_sixteen_later_ones() {
+fn the_removal_of_the_newest_member_holds_for_an_answer_behind_sixteen_later_ones() {
     for seed in 0..12 {
         let (mut mesh, group) = settled_on(Script::start_with(seed, 21, thin_link()), OUT);
         mesh.add(2, group, OUT);

@@ -170,12 +170,21 @@ fn every_member_is_told_once_when_a_settled_removal_falls() {
     mesh.run_for(secs(10));
 
     assert_eq!(mesh.update(2, group, removal), LOST_SEAT);
+    (0..2).for_each(|member| assert_is_asked_about_4(&mesh, member, group));
     let told = Happening::RemovalFell(FallenRemoval { person: mesh.person(4), by: mesh.person(2) });
     for member in [0, 1, 4] {
         assert_eq!(mesh.events(member, group).iter().filter(|it| **it == told).count(), 1);
     }
     let is_back = |what: &Happening| matches!(what, Happening::Seat(it) if it.is_undone && it.person == mesh.person(4));
     assert!(mesh.events(3, group).iter().any(is_back), "nobody has added node 4 anew");
+}
+
+#[track_caller]
+fn assert_is_asked_about_4(mesh: &Script, member: NodeIndex, group: GroupId) {
+    assert!(
+        mesh.group(member, group).unwrap().questions.contains(&mesh.person(4)),
+        "it is not asked"
+    );
 }
 
 /// By whom a node has been told that this person's fallen removals were.
@@ -212,13 +221,12 @@ fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, Grou
     mesh.run_for(secs(5));
     mesh.partition([0..4, 4..6]);
     mesh.run_for(secs(20));
-    assert!(mesh.roster(0, group).contains(4));
+    (0..2).for_each(|member| assert_is_asked_about_4(&mesh, member, group));
     (mesh, group)
 }
 
 #[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_a_settled_removal_holds_although_its_starter_is_removed_for_cause() {
+fn a_settled_removal_holds_although_its_starter_is_removed_for_cause() {
     let (mut mesh, group) = a_side_falls([0, 0], 0, false);
     mesh.send(0, group, "secret");
     mesh.heal();
@@ -276,7 +284,7 @@ fn it_is_told_if_its_starter_is_gone_and_had_a_seat_that_no_member_has_heard_of(
     mesh.inflict(2, NodeFault::Destroy);
     mesh.partition([0..4, 4..5]);
     mesh.run_for(secs(30));
-    assert!(mesh.roster(1, group).contains(4));
+    assert_is_asked_about_4(&mesh, 1, group);
     assert_eq!(fell(&mesh, 1, group, 4), [mesh.person(2)], "nobody was told");
 }
 
@@ -362,36 +370,33 @@ fn a_member_does_not_sign_merges_without_end() {
     assert_eq!(rows(&mesh), before, "rows on all disks, after 30 s in which nobody did anything");
 }
 
-fn leaves_out_of_reach() -> (Script, GroupId, UpdateId) {
+#[test]
+fn a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_does() {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([0..1, 1..3]);
     let leave = mesh.remove(0, group, 0);
     mesh.run_for(secs(10));
-    (mesh, group, leave)
-}
-
-#[test]
-fn a_leave_that_no_member_takes_ends_refused_and_is_applied_once_one_does() {
-    let (mut mesh, group, leave) = leaves_out_of_reach();
-    assert_eq!(mesh.update(0, group, leave), LOST_SEAT);
+    let word = |mesh: &Script| (mesh.update(0, group, leave), is_settled(mesh, 0, group));
+    assert_eq!(word(&mesh), (UpdateState::Applied, false));
     assert_eq!(mesh.standing(0, group), Some(Standing::Out));
     mesh.heal();
     mesh.converge(group, 1..3);
-    assert_eq!(mesh.update(0, group, leave), UpdateState::Applied);
+    assert_eq!(word(&mesh), (UpdateState::Applied, true));
 }
 
+/// It can't tell members who are out of reach from none being left, and has to give a last word.
 #[test]
 #[should_panic(expected = "it was called refused")]
-fn known_issue_a_leave_that_is_called_refused_is_not_applied_later() {
-    let (mut mesh, group, leave) = leaves_out_of_reach();
-    let first = mesh.update(0, group, leave);
+fn known_issue_a_leavers_last_update_that_is_called_refused_is_not_applied_later() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..1, 1..4]);
+    let [removal, _] = [3, 0].map(|whom| mesh.remove(0, group, whom));
+    mesh.run_for(secs(10));
+    let first = mesh.update(0, group, removal);
     mesh.heal();
     mesh.converge(group, 1..3);
-    assert_ne!(
-        [first, mesh.update(0, group, leave)],
-        [LOST_SEAT, UpdateState::Applied],
-        "it was called refused"
-    );
+    let words = [first, mesh.update(0, group, removal)];
+    assert_ne!(words, [LOST_SEAT, UpdateState::Applied], "it was called refused");
 }
 
 /// Nodes 3 and 4 are out of a side that has died, whose ledger knows node 0 by an older join.
@@ -444,9 +449,7 @@ fn a_settled_removal_outlasts_the_removal_of_all_who_hold_it() {
 }
 
 #[test]
-#[should_panic(expected = "the removed member has read it")]
-fn known_issue_a_member_who_is_asked_about_the_other_side_writes_nothing_to_those_whom_it_removed()
-{
+fn a_member_who_is_asked_about_the_other_side_writes_nothing_to_those_whom_it_removed() {
     let (mut mesh, group) = all_who_hold_a_removal_are_removed();
     mesh.send(0, group, "secret");
     mesh.run_for(secs(5));
@@ -661,8 +664,7 @@ fn a_fallen_removal_is_not_called_applied_by_a_starter_who_came_back_at_a_summar
 }
 
 #[test]
-#[should_panic(expected = "it is called applied")]
-fn known_issue_a_fallen_removal_is_not_called_applied_before_the_past_has_come() {
+fn a_fallen_removal_is_not_called_applied_before_the_past_has_come() {
     let (mesh, group, removal) = a_starter_comes_back_at_a_summary();
     assert!(mesh.roster(2, group).contains(4));
     assert_ne!(mesh.update(2, group, removal), UpdateState::Applied, "it is called applied");

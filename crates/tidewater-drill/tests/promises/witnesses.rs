@@ -498,6 +498,30 @@ fn known_issue_a_user_who_passes_over_the_witness_gives_nothing_away() {
     judge(&mut mesh, group, 3);
 }
 
+#[test]
+fn a_node_that_starts_alone_sends_without_a_tap_once_one_member_is_in_reach() {
+    let (mut mesh, group) = settled(4, 4);
+    cut_off(&mut mesh, &[0]);
+    mesh.restart(0, NodeFault::Kill);
+    write(&mut mesh, group);
+    mesh.run_for(secs(300));
+    cut_off(&mut mesh, &[0, 1]);
+    mesh.wait_for(secs(10), |mesh| mesh.inbox(1, group) == [SECRET]);
+}
+
+/// It meets just what it would if that member were a witness who is cut off.
+#[test]
+#[should_panic(expected = "it waits for a tap")]
+fn known_issue_a_restored_node_sends_without_a_tap_although_a_member_is_dead() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(WITNESS, NodeFault::Destroy);
+    mesh.restart(0, NodeFault::Restore);
+    write(&mut mesh, group);
+    mesh.run_for(secs(600));
+    assert_eq!(mesh.inbox(3, group), [SECRET], "it waits for a tap");
+}
+
 /// Each of them asks all the others, twice, and that fills the network.
 #[test]
 #[should_panic(expected = "they were late")]

@@ -112,7 +112,10 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
     let mut siege = meet_a_later_joiner_first(members, wait);
     let (id, colleague) = (siege.id, members + 1);
     assert_nobody_is_out(&siege, 0..members);
-    // The colleague can't tell which side is the thief's. Both say that something is wrong.
+    if siege.agree(id, [1, colleague]) {
+        return;
+    }
+    // If the colleague can't tell which side is the thief's, both say that something is wrong.
     assert_eq!([1, colleague].map(|node| siege.standing(node, id)), [Some(Standing::Schism); 2]);
     let is_told = |&node: &u32| siege.group(node, id).unwrap().parted == [siege.person(colleague)];
     let told = (0..members).find(is_told).expect("no member is told");
@@ -163,10 +166,7 @@ fn a_removed_thief_does_not_read_again_through_a_second_key_and_a_later_joiner(i
     siege.send(0, id, "the safe house is at 12 Mill Lane");
     siege.run_for(SETTLE);
     assert_eq!(siege.inbox(spare, id), [""; 0]);
-    match is_for_cause {
-        true => assert_nobody_is_out(&siege, 0..stolen),
-        false => assert!(siege.group(0, id).unwrap().doubted.contains(&second.id())),
-    }
+    assert_nobody_is_out(&siege, 0..stolen);
 }
 
 /// The thief greets a joiner before any member does, with the real ledger and one removal more.
@@ -212,46 +212,94 @@ fn check_nothing_is_read(siege: &mut Siege, writers: NodeSet, thieves: [u32; 2])
     sealers.len()
 }
 
-/// What an ordinary removal gives away. The thief puts out the `victims` through a colleague whom it has met
-/// first, and brings a puppet.
-fn strike_through_a_later_joiner(members: u32, victims: Range<u32>) -> (Siege, Enemy) {
-    let (mut siege, mut thief) = after_a_removal(members, 2, false);
-    let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
-    siege.people(victims).into_iter().for_each(|person| _ = thief.forger.remove(person));
-    thief.forger.update(invite(&siege, [colleague, puppet]));
-    hand_over(&mut siege, &mut thief, colleague, &[]);
-    siege.run_for(SETTLE);
-
-    siege.add(1, id, colleague);
+/// Node 1 is asked about the thief's changes, and says no.
+fn refuse_the_thief(siege: &mut Siege) {
+    let (id, side) = (siege.id, siege.group(1, siege.id).unwrap().other_side.unwrap());
+    siege.command(1, |node, now| node.shut_out(now, id, side.id));
     siege.run_for(3 * SETTLE);
-    (siege, thief)
 }
 
+/// Each of these users says that all stay about whom they are asked.
+fn let_all_stay(siege: &mut Siege, nodes: impl IntoIterator<Item = u32>) {
+    let id = siege.id;
+    for node in nodes {
+        let asked = siege.group(node, id).unwrap().questions;
+        siege.command(node, |node, now| node.answer_questions(now, id, &asked, &[]));
+    }
+}
+
+/// The thief removes the `victims`, brings a puppet, and meets a colleague before the group invites that.
 #[test_case(6, 2..3; "one of six")]
+#[test_case(6, 0..1; "its remover")]
 #[test_case(6, 0..6; "all of six")]
 #[test_case(100, 2..3; "one of a hundred")]
-fn someone_removed_without_cause_reads_nothing_through_a_later_joiner(
+fn someone_removed_without_cause_reads_nothing_and_puts_nobody_out_through_a_later_joiner(
     members: u32,
     victims: Range<u32>,
 ) {
-    let (mut siege, thief) = strike_through_a_later_joiner(members, victims.clone());
-    let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
-    // With no member left in the thief's ledger, the colleague can't tell which is the real one.
-    let asked = siege.group(colleague, id).unwrap().other_side;
-    assert_eq!(asked.is_some(), victims.contains(&0));
-    if let Some(side) = asked {
-        assert_eq!(side.removes, [thief.forger.id()]);
-        siege.command(colleague, |node, now| node.unite(now, id, side.id));
+    for invites_first in [false, true] {
+        let (mut siege, mut thief) = after_a_removal(members, 2, false);
+        let (id, colleague, puppet) = (siege.id, members + 1, members + 2);
+        let join = invite(&siege, [colleague, puppet]);
+        invites_first.then(|| thief.forger.update(join.clone()));
+        siege.people(victims.clone()).into_iter().for_each(|it| _ = thief.forger.remove(it));
+        (!invites_first).then(|| thief.forger.update(join));
+        hand_over(&mut siege, &mut thief, colleague, &[]);
+        siege.run_for(SETTLE);
+        assert!(siege.is_seated(colleague, siege.person(puppet)), "it was not taken in");
+
+        siege.add(1, id, colleague);
+        siege.run_for(3 * SETTLE);
+        // The colleague may be unable to tell which group is the real one.
+        let asked = siege.group(colleague, id).unwrap().other_side;
+        if let Some(side) = asked.filter(|it| it.removes.contains(&thief.forger.id())) {
+            siege.command(colleague, |node, now| node.unite(now, id, side.id));
+            siege.run_for(3 * SETTLE);
+        }
+        assert_nobody_is_out(&siege, 0..members);
+        refuse_the_thief(&mut siege);
+        assert_nobody_is_out(&siege, 0..members);
+        let_all_stay(&mut siege, [0, 1, colleague]);
+        let writers = [0, 1, colleague].into();
+        let sealed = check_nothing_is_read(&mut siege, writers, [members, puppet]);
+        // With no member left in its ledger, the colleague may still be asked whom it knows.
+        assert!(sealed == 3 || sealed == 2 && victims == (0..members));
     }
-    let sealed = check_nothing_is_read(&mut siege, [0, 1, colleague].into(), [members, puppet]);
-    assert_eq!(sealed, if victims.contains(&0) { 0 } else { 3 });
 }
 
+/// Two founders who have removed each other, and have invited the same people, sign just this.
 #[test]
-#[should_panic(expected = "the victim is out")]
-fn known_issue_someone_removed_without_cause_puts_nobody_out_through_a_later_joiner() {
-    let (siege, _) = strike_through_a_later_joiner(6, 2..3);
-    assert!(siege.is_seated(1, siege.person(2)), "the victim is out");
+#[should_panic(expected = "the remover is out")]
+fn known_issue_someone_removed_without_cause_does_not_put_out_a_remover_who_has_no_witness() {
+    let (mut siege, mut thief) = after_a_removal(1, 2, false);
+    let id = siege.id;
+    thief.forger.remove(siege.person(0));
+    thief.forger.update(invite(&siege, [2]));
+    hand_over(&mut siege, &mut thief, 2, &[]);
+    siege.add(0, id, 2);
+    siege.run_for(3 * SETTLE);
+    assert!(siege.is_seated(0, siege.person(0)), "the remover is out");
+}
+
+/// The former member has heard only of its own removal, and takes the thief's invitation.
+#[test]
+fn someone_removed_without_cause_puts_nobody_out_through_a_former_member() {
+    let mut siege = Siege::start(6, 6);
+    let (id, former) = (siege.id, 4);
+    siege.remove(0, id, former);
+    siege.run_for(SETTLE);
+    siege.partition([0..4, 4..6]);
+    siege.remove(0, id, 5);
+    siege.remove(5, id, 2);
+    siege.add(5, id, former);
+    siege.run_for(SETTLE);
+    assert!(!siege.is_seated(former, siege.person(2)), "it was not taken in");
+    siege.add(1, id, former);
+    siege.heal();
+    siege.run_for(6 * SETTLE);
+    assert_nobody_is_out(&siege, 0..4);
+    refuse_the_thief(&mut siege);
+    assert_nobody_is_out(&siege, 0..5);
 }
 
 #[test]
@@ -272,7 +320,10 @@ fn someone_removed_without_cause_reads_nothing_through_a_joiner_who_hears_it_fir
 
         siege.heal();
         siege.run_for(6 * SETTLE);
-        assert!(check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]) >= 2);
+        assert_nobody_is_out(&siege, 0..4);
+        refuse_the_thief(&mut siege);
+        let_all_stay(&mut siege, [0, 3, joiner]);
+        assert_eq!(check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]), 3);
     }
 }
 

@@ -183,6 +183,8 @@ pub enum Refusal {
     GroupFull,
     /// The person was already in, or already out.
     AlreadyDone,
+    /// The joiner had been removed for cause.
+    RemovedForCause,
 }
 
 /// The states of a seat.

@@ -256,7 +256,7 @@ pub fn describe_unheard(group: &Group) -> Option<String> {
         )),
         Group { is_alone: true, .. } => Some(format!(
             "Messages wait until any member answers, since a device that was put back from an image \
-             could have forgotten a removal. {way_on}"
+             could have forgotten a removal. They then go by themselves, so pass over only to send mail. {way_on}"
         )),
         _ if names.is_empty() => None,
         _ => Some(format!("Messages wait for an answer from {names}. The network may be busy.")),
@@ -456,6 +456,9 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
         UpdateState::Refused(Refusal::GroupFull) => "refused, because the group is full",
         UpdateState::Refused(Refusal::AlreadyDone) => "refused, because it was already done",
         UpdateState::Refused(Refusal::NotAnAdmin) => "refused, because only admins may do that now",
+        UpdateState::Refused(Refusal::RemovedForCause) => {
+            "refused, because they had been removed for cause"
+        }
     };
     format!("{}  {what}: {state}", short(update.id))
 }

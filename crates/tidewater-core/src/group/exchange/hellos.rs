@@ -261,6 +261,7 @@ impl Hellos {
         if hello.ledger == common.keys.book.digest() {
             common.asked.on_held(peer);
         }
+        crate::group::taps::on_hello(cx, common, peer, hello.ledger);
         if self.presence.is_stranded_with(cx, &common.keys, peer) && !was_stranded
             || self.presence.is_lagging(cx, peer)
         {

@@ -258,7 +258,7 @@ fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Of
     let voucher = if is_in_seat || is_invitation { writer } else { PersonId::default() };
     let room = common.quota.room_to_unfold(cx, &common.keys.book);
     let heads = offer.heads.clone();
-    let ask = |cx: &Context, common: &mut Common, theirs: &Ledger| {
+    let ask = |cx: &mut Context, common: &mut Common, theirs: &Ledger| {
         taps::on_refused(cx, common, (writer, false), theirs);
     };
     let (mut new, mut is_trimmed) = (Vec::<SignedUpdate>::new(), false);

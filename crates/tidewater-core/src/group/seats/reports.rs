@@ -452,7 +452,7 @@ impl Reports {
             // To remove the last other member puts that removal on no other disk.
             let is_of_another = matches!(row.report.kind, UpdateKind::Remove(it) if it != cx.me);
             let (settled, said) = (is_held || is_alone && !is_of_another, row.report.state);
-            let state = match judge(keys, row) {
+            let state = match judge(&cx.records, keys, row) {
                 Some(state) => state,
                 None if seats.stands(cx.me) && said == UpdateState::Applied => said,
                 None if seats.stands(cx.me) => UpdateState::Pending,
@@ -467,9 +467,12 @@ impl Reports {
                 // A member who holds it may be in no epoch, so it goes on asking even once it is settled.
                 None => {
                     self.is_in_doubt = true;
-                    let has_hope = witness.is_some() || said != LOST_SEAT && cx.now < hopes_until;
+                    // A leave has done its work here, and only has yet to be settled.
+                    let is_leave = row.report.kind == UpdateKind::Remove(cx.me);
+                    let unheard = if is_leave { UpdateState::Applied } else { LOST_SEAT };
+                    let has_hope = witness.is_some() || said != unheard && cx.now < hopes_until;
                     self.hopes_until = self.hopes_until.or(has_hope.then_some(hopes_until));
-                    if has_hope { UpdateState::Pending } else { LOST_SEAT }
+                    if has_hope { UpdateState::Pending } else { unheard }
                 }
             };
             if (state, settled) != (said, row.report.settled) {
@@ -484,12 +487,18 @@ impl Reports {
 }
 
 /// The word on an update, unless that takes an epoch and this node is in none.
-fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
+fn judge(records: &Records, keys: &Keys, row: &Row) -> Option<UpdateState> {
     let (seats, head) = (keys.book.seats(), keys.head.epoch());
     let is_applied = match (row.carrier, fate(&keys.book, row)) {
         (Carrier::Closed(state), _) => return Some(state),
         (Carrier::Leaf(serial), _) => keys.is_refreshed(serial)?,
         (_, Some(Fate::Seated(person))) => head?.roster.lists(person),
+        // A summary does not say whose removal ended the seat, and so whether the later one has seen this.
+        (Carrier::Ledger { id, .. }, Some(Fate::Unseated(person)))
+            if seats.stands(person) && keys.book.may_have_fallen(records, id) =>
+        {
+            false
+        }
         // The listing of someone who has been back and is out again is the later removal's business.
         (Carrier::Ledger { generation, .. }, Some(Fate::Unseated(person)))
             if row.report.state == UpdateState::Applied
@@ -500,6 +509,7 @@ fn judge(keys: &Keys, row: &Row) -> Option<UpdateState> {
         (_, Some(Fate::Unseated(person))) => !head?.roster.lists(person) || seats.stands(person),
         (_, Some(Fate::Outlived)) => true,
         (_, Some(Fate::NoRoom)) => return Some(UpdateState::Refused(Refusal::GroupFull)),
+        (_, Some(Fate::Barred)) => return Some(UpdateState::Refused(Refusal::RemovedForCause)),
         (_, Some(Fate::Fallen)) => return Some(LOST_SEAT),
         (_, Some(Fate::Undone | Fate::Held) | None) => false,
     };
@@ -517,6 +527,8 @@ enum Fate {
     /// A hold has set it aside, and not the join that this node acted under. Or an ordinary removal that it had
     /// not seen keeps its guest out. It waits for a tap.
     Held,
+    /// A removal for cause that it had not seen keeps its guest out.
+    Barred,
     /// The group is full.
     NoRoom,
     /// It has fallen, the seat is as it found it, and this node may ask again.
@@ -534,11 +546,10 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
     // Of an entry that is folded away, a summary keeps only that the seat has ended.
     let has_counted = ids.clone().any(|id| ledger.has_counted(id));
     let is_past = |person| has_counted && seats.has_ended(person, generation);
-    let is_outweighed = |person| {
+    let is_outweighed = |person, cause| {
         seats.is_kept_out(person)
             && !seats.has_ended(person, generation)
-            && seats.unanswered_cause(person) == Some(Cause::Ordinary)
-            && !row.is_forfeit()
+            && seats.unanswered_cause(person) == Some(cause)
     };
     Some(match row.report.kind {
         _ if ledger.is_refused(id) => Fate::Fallen,
@@ -546,7 +557,12 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
         UpdateKind::Join(person) => {
             match ids.map(|id| seats.outcome(person, id)).find(|&found| found != Outcome::Void) {
                 Some(Outcome::Stands) => Fate::Seated(person),
-                Some(Outcome::Ended) if is_outweighed(person) => Fate::Held,
+                Some(Outcome::Ended)
+                    if is_outweighed(person, Cause::Ordinary) && !row.is_forfeit() =>
+                {
+                    Fate::Held
+                }
+                Some(Outcome::Ended) if is_outweighed(person, Cause::Distrust) => Fate::Barred,
                 Some(Outcome::Ended) => Fate::Outlived,
                 Some(_) => Fate::NoRoom,
                 None if is_past(person) => Fate::Outlived,

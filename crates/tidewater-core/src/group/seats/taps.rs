@@ -1,6 +1,8 @@
 //! The two things that a user is asked after a split: whether to take the other side's updates, and
 //! whether to trust those who wait.
 
+use std::collections::BTreeMap;
+
 use crate::{
     api::{Error, Happening, OtherSide},
     context::Context,
@@ -22,6 +24,8 @@ pub struct Asked {
     /// One side at a time, so that a yes to colleagues is none to a thief. Its peer shows it again after
     /// a restart, as the others do theirs after the answer.
     petition: Option<Petition>,
+    /// The ledgers that former members have said that they go by, if those were not this one. Each is fetched only once.
+    holders: BTreeMap<PersonId, LedgerDigest>,
     /// The ledger that it was last held against.
     checked: Option<LedgerDigest>,
     /// Those whom the user has invited on a disk that did not know of their removal or leave, or who have been held.
@@ -132,9 +136,15 @@ pub fn carry_guests(
 }
 
 /// A peer's ledger has been refused, in part at least.
-pub fn on_refused(cx: &Context, common: &mut Common, peer: (PersonId, bool), theirs: &Ledger) {
+pub fn on_refused(cx: &mut Context, common: &mut Common, peer: (PersonId, bool), theirs: &Ledger) {
     let Common { keys, quota, asked, .. } = common;
     let new = keys.book.petition(&cx.records, peer, theirs);
+    if let Some(new) = &new {
+        let others = asked.holders.iter().filter(|it| *it.1 == new.ledger).map(|it| *it.0);
+        for holder in others.filter(|&it| it != peer.0).take(1).chain([peer.0]) {
+            keys.book.allege_petitioned(&mut cx.records, new, holder);
+        }
+    }
     let is_later = |new: &Petition, old: &Petition| {
         old.question.from == peer.0 || new.updates.len() >= old.updates.len()
     };
@@ -142,6 +152,22 @@ pub fn on_refused(cx: &Context, common: &mut Common, peer: (PersonId, bool), the
         && asked.petition.as_ref().is_none_or(|old| is_later(&new, old))
     {
         asked.petition = Some(new);
+    }
+}
+
+/// A peer has said that it goes by this ledger, which may have been fetched from another.
+pub fn on_hello(cx: &mut Context, common: &mut Common, peer: PersonId, ledger: LedgerDigest) {
+    let Common { keys, asked, .. } = common;
+    if keys.book.seats().stands(peer)
+        || ledger == keys.book.digest()
+        || !keys.book.was_trusted(peer)
+    {
+        asked.holders.remove(&peer);
+        return;
+    }
+    asked.holders.insert(peer, ledger);
+    if let Some(petition) = asked.petition.as_ref().filter(|it| it.ledger == ledger) {
+        keys.book.allege_petitioned(&mut cx.records, petition, peer);
     }
 }
 

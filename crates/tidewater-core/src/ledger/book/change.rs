@@ -50,6 +50,9 @@ impl Book {
         let roots = self.roots.clone();
         let old = change(&mut self.ledger, records);
         self.ledger.set_roots(roots);
+        if std::mem::take(&mut self.ledger.owes_word) {
+            self.owed_under = before.my_seat.map(|it| it.join);
+        }
         if old.is_none() && self.len() == before.len {
             return Vec::new();
         }
@@ -108,6 +111,7 @@ impl Book {
         self.ask_about_missed(records, me, (old.as_ref(), before.len), &new);
         if before.len > 0 {
             self.ask_about_fallen(records, me, &new);
+            self.follow_allegations(records, &new);
         }
         self.ask_about_unseen_guests(records, me, &new);
         self.note_recalls(records, &new);

@@ -1,5 +1,6 @@
 //! A ledger on disk, with what belongs beside it: profiles and open questions.
 
+pub(crate) mod allegations;
 mod change;
 mod linking;
 mod marks;
@@ -87,6 +88,7 @@ pub struct Book {
     group: GroupId,
     ledger: Ledger,
     aside: Aside,
+    allegations: allegations::Allegations,
     unrecalled: Unrecalled,
     /// The fallen removals that a recall of an earlier seat has stood for.
     told: Vec<UpdateId>,
@@ -101,6 +103,8 @@ pub struct Book {
     /// The ledger in which a chore was last looked for.
     checked: Option<LedgerDigest>,
     doubts_own_word: bool,
+    /// The join under which it has yet to vouch for the strikes that it has taken.
+    owed_under: Option<UpdateId>,
     /// The claim to be an admin that is open, and since when in this run no admin has signed anything.
     claimed_at: Option<(UpdateId, Instant)>,
     believes_claim: bool,
@@ -159,6 +163,7 @@ impl Book {
         Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
+            allegations: allegations::load(group, records),
             unrecalled: Unrecalled::load(group, records),
             told: records.get(&recalls::told_key(group)).unwrap_or_default(),
             unlinked: Unlinked::load(group, records),
@@ -170,6 +175,7 @@ impl Book {
             backfill: Backfill::default(),
             checked: None,
             doubts_own_word: false,
+            owed_under: None,
             claimed_at: None,
             believes_claim: false,
             rulings: Rulings::default(),
@@ -196,9 +202,11 @@ impl Book {
         join.invites().iter().any(|it| it.profile.person == person).then_some(join.author)
     }
 
-    /// The first joins on the disk of this person's seats before the latest, each with its generation.
+    /// The first joins on the disk of this person's seats before the latest, each with its generation. Of that too if
+    /// they are kept out of it, since the next invitation is then to the same.
     pub fn earlier_joins(&self, records: &Records, person: PersonId) -> Vec<(u32, UpdateId)> {
-        let latest = self.seats.get(person).map_or(0, |it| it.generation);
+        let latest = self.seats.get(person).map_or(0, |it| it.generation)
+            + u32::from(self.seats.is_kept_out(person));
         let join = |update: SignedUpdate| {
             let invite = update
                 .invites()
@@ -208,6 +216,12 @@ impl Book {
         };
         let updates = (latest > 0).then(|| self.history.updates(records)).into_iter().flatten();
         updates.filter_map(join).take(tuning::MOST_REPORTS).collect()
+    }
+
+    /// All the joins by which this person stands, each with that seat's generation.
+    pub fn present_joins(&self, person: PersonId) -> impl Iterator<Item = (u32, UpdateId)> {
+        let seat = self.seats.standing_seat(person);
+        self.seats.live_joins(person).filter_map(move |it| Some((seat?.generation, it)))
     }
 
     /// Those who have lately lost a seat, the latest first, and some of them twice.
@@ -379,6 +393,11 @@ impl Book {
         !self.holds(id) && self.aside.own.contains_key(&id)
     }
 
+    /// Whether such a removal left with a whole ledger, and the past of this one has yet to show whether it has it.
+    pub fn may_have_fallen(&self, records: &Records, id: UpdateId) -> bool {
+        self.has_counted(id) && records.has(&self.dropped_key(id)) && !self.has_all(records, &[id])
+    }
+
     /// The last join that this node stood under and lost.
     #[cfg(test)]
     pub fn lost(&self) -> Option<UpdateId> {
@@ -478,7 +497,10 @@ impl Book {
     /// fallen, a choice of admins, or a merge. A merge is due if an epoch could not name all the heads that matter, or
     /// to [vouch](Ledger::needs_word_of). A large group has earlier members enough to do without that.
     pub fn next_chore(&mut self, now: Instant, me: PersonId) -> Option<Action> {
-        self.seats().stands(me).then_some(())?;
+        // Under another join it may have come from the other side, with anything that it was told there.
+        if self.owed_under.take() == Some(self.seats.standing_seat(me)?.join) {
+            return Some(Action::Vouch);
+        }
         let claim = self.claim_chore(me, self.lasted_claim(now, tuning::CLAIM_WAITS.1).is_some());
         let recall = |removal: &SignedUpdate| self.recall_at_any_seat(removal);
         let recall = self.unrecalled.all().chain(self.untold()).find_map(recall);
@@ -539,7 +561,11 @@ impl Book {
         updates: &[SignedUpdate],
     ) -> Vec<SignedUpdate> {
         self.change(records, me, |ledger, _| {
-            ledger.insert_all(updates);
+            let new = Vec::from_iter(
+                updates.iter().map(|it| (it.id(), it)).filter(|it| !ledger.holds(it.0)),
+            );
+            ledger.owes_word = !ledger.strikes(&new).is_empty();
+            ledger.extend(new, u64::MAX);
             None
         })
     }

@@ -80,13 +80,7 @@ impl Book {
             if let Action::Recall { person, generation, by } = update.action
                 && ![person, by].contains(&me)
                 && self.may_remove(by)
-                && !self
-                    .aside
-                    .untold
-                    .iter()
-                    .any(|it| it.removes(person) && records.has(&self.dropped_key(it.id())))
-                && !self.seats.has_ended(person, generation)
-                && self.graph.entries[self.recalled[&(person, generation)]].update == *update
+                && self.is_first_word_of_fall(records, update, (person, generation))
             {
                 self.raise_question((person, generation));
                 records.put(&Key::of(Table::Aside, self.group), &self.aside);
@@ -94,7 +88,21 @@ impl Book {
         }
     }
 
-    /// The same for the guests of those whose removal these new updates repeat. A repeat follows a summary
+    /// Whether a new recall of a seat that has not ended is the first, and this node never held that removal.
+    pub(super) fn is_first_word_of_fall(
+        &self,
+        records: &Records,
+        recall: &SignedUpdate,
+        seat: (PersonId, u32),
+    ) -> bool {
+        let was_held =
+            |it: &SignedUpdate| it.removes(seat.0) && records.has(&self.dropped_key(it.id()));
+        !self.aside.untold.iter().any(was_held)
+            && !self.seats.has_ended(seat.0, seat.1)
+            && self.graph.entries[self.recalled[&seat]].update == *recall
+    }
+
+    /// Makes questions of the guests of those whose removal these new updates repeat. A repeat follows a summary
     /// that its author had not seen, so it seems to bear out joins that the first removal overturned.
     pub(super) fn ask_about_unseen_guests(
         &mut self,
@@ -114,7 +122,7 @@ impl Book {
         }
     }
 
-    fn may_remove(&self, person: PersonId) -> bool {
+    pub(super) fn may_remove(&self, person: PersonId) -> bool {
         self.seats.clears(person) && self.may_invite(person)
     }
 

@@ -79,7 +79,7 @@ impl Book {
 
     /// Whether nothing is sealed until the user has answered about some member.
     pub fn awaits_user(&self) -> bool {
-        self.questions().next().is_some()
+        self.questions().chain(self.alleged()).next().is_some()
             || self.roots.viewer.is_some_and(|me| !self.seats.to_ask_about(me).is_empty())
     }
 

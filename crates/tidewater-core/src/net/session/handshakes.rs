@@ -29,6 +29,8 @@ pub struct Proven {
 struct Answered {
     unproven: Proven,
     opening: [u8; 16],
+    /// Whether that had come by another way too.
+    is_repeat: bool,
     answer: Vec<u8>,
     until: Instant,
 }
@@ -40,6 +42,8 @@ pub struct Handshakes {
     /// Newest first.
     answered: VecDeque<Answered>,
     answers: Allowance,
+    /// The part of that for openings that come again by other ways, so that replays leave room for new ones.
+    repeats: Allowance,
 }
 
 impl Handshakes {
@@ -50,6 +54,7 @@ impl Handshakes {
             rng,
             answered: VecDeque::new(),
             answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
+            repeats: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
         }
     }
 
@@ -67,22 +72,28 @@ impl Handshakes {
         (remote, noise): (Index, &[u8]),
         is_taken: impl Fn(Index) -> bool,
     ) -> Option<Vec<u8>> {
-        let opening = codec::hash("opening", &(noise, way));
+        let opening = codec::hash("opening", &noise);
+        let mut earlier = self.answered.iter().filter(|it| it.opening == opening).peekable();
+        let is_repeat = earlier.peek().is_some();
         let is_same =
-            |known: &&Answered| known.opening == opening && known.unproven.session.remote == remote;
-        if let Some(known) = self.answered.iter().find(is_same) {
+            |it: &&Answered| it.unproven.way == *way && it.unproven.session.remote == remote;
+        if let Some(known) = earlier.find(is_same) {
             return Some(known.answer.clone());
         }
-        self.answers.take(now).then_some(())?;
+        ((!is_repeat || self.repeats.take(now)) && self.answers.take(now)).then_some(())?;
         let index = self.free_index(is_taken);
         let own = Greeting { seen_at: way.address(), ..self.greeting };
         let (greeting, session, answer) =
             noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
         way.may_end_at(greeting.person).then_some(())?;
-        self.answered.truncate(tuning::MOST_ANSWERED - 1);
+        if self.answered.len() == tuning::MOST_ANSWERED {
+            let repeat = self.answered.iter().rposition(|it| it.is_repeat);
+            self.answered.remove(repeat.unwrap_or(tuning::MOST_ANSWERED - 1));
+        }
         self.answered.push_front(Answered {
             unproven: Proven { session, greeting, way: way.clone() },
             opening,
+            is_repeat,
             answer: answer.clone(),
             until: now + tuning::OPENING_LIFE,
         });

@@ -1,0 +1,165 @@
+//! Removals that this node has only been shown, by people who are no members here.
+//!
+//! The other side of a split may have made one in earnest, so nothing is sealed until the user has answered. But
+//! anyone who was ever a member can sign any number. So unlike the other [questions](super::questions) these mark no
+//! message, and one "they stay" mutes all later ones until a member next removes someone.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Book;
+use crate::{
+    api::{Happening, OtherSide},
+    ids::{GroupId, PersonId, UpdateId},
+    ledger::{
+        other_side::Petition,
+        update::{Action, SignedUpdate},
+    },
+    records::{Key, Records, Table},
+};
+
+/// One group's.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Allegations {
+    /// The last against each member.
+    against: BTreeMap<PersonId, Allegation>,
+    is_muted: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Allegation {
+    /// That of their seat here.
+    generation: u32,
+    by: PersonId,
+    /// If a petition has shown it: the removal, and one of those who are removed for cause by a no to that.
+    petition: Option<(UpdateId, PersonId)>,
+    is_open: bool,
+}
+
+impl Book {
+    /// The members about whom the user is asked for that.
+    pub fn alleged(&self) -> impl Iterator<Item = PersonId> {
+        self.allegations.against.iter().filter(|it| it.1.is_open).map(|it| *it.0)
+    }
+
+    /// Asks about those whom a petition removes. It is not kept itself, and only an admin could answer it.
+    ///
+    /// One former member alone holds up nobody, so another who was trusted here must be its `holder`, as one is of a
+    /// settled removal. Nor does a side that has removed everyone here, which is another group.
+    pub fn allege_petitioned(
+        &mut self,
+        records: &mut Records,
+        petition: &Petition,
+        holder: PersonId,
+    ) {
+        let OtherSide { authors, removes, .. } = &petition.question;
+        if !self.roots.viewer.is_some_and(|me| self.seats.stands(me))
+            || !self.was_trusted(holder)
+            || *authors == [holder]
+            || self.seats.standing().iter().all(|it| removes.contains(it))
+        {
+            return;
+        }
+        let removals = petition.updates.iter().filter_map(|it| Some((it.ends()?.0, it)));
+        let mut last = BTreeMap::from_iter(removals);
+        last.retain(|person, _| removes.contains(person) && !petition.standing.contains(person));
+        let mut all = self.allegations.clone();
+        for (person, removal) in last {
+            let shown_by = Some((removal.id(), authors[0]));
+            self.allege(&mut all, (person, removal.author), shown_by);
+        }
+        self.set_allegations(records, all);
+    }
+
+    /// The user lets this member stay.
+    pub fn dismiss_allegation(&mut self, records: &mut Records, person: PersonId) {
+        let mut all = self.allegations.clone();
+        if let Some(it) = all.against.get_mut(&person).filter(|it| it.is_open) {
+            (it.is_open, all.is_muted) = (false, true);
+        }
+        self.set_allegations(records, all);
+    }
+
+    /// Ends those that a change of the ledger has answered, and asks about the removals that it is the first to recall.
+    pub(super) fn follow_allegations(&mut self, records: &mut Records, new: &[SignedUpdate]) {
+        let mut all = self.allegations.clone();
+        let seat = |it| self.seats.standing_seat(it).map(|it| it.generation);
+        all.against.retain(|&person, it| seat(person) == Some(it.generation));
+        for it in all.against.values_mut() {
+            it.is_open &= !self.is_thief(it.by)
+                && it.petition.is_none_or(|(removal, author)| {
+                    !self.is_distrusted(author) && !self.has_all(records, &[removal])
+                });
+        }
+        let is_by_member = |it: &SignedUpdate| {
+            it.ends().is_some_and(|(person, _)| person != it.author) && self.seats.clears(it.author)
+        };
+        all.is_muted &= !new.iter().any(is_by_member);
+        for update in new {
+            if let Action::Recall { person, generation, by } = update.action
+                && !self.may_remove(by)
+                && self.is_first_word_of_fall(records, update, (person, generation))
+            {
+                self.allege(&mut all, (person, by), None);
+            }
+        }
+        self.set_allegations(records, all);
+    }
+
+    /// Nobody is asked about a lost device's doings, nor about the removal of its author's own remover.
+    fn allege(
+        &self,
+        all: &mut Allegations,
+        (person, by): (PersonId, PersonId),
+        petition: Option<(UpdateId, PersonId)>,
+    ) {
+        let removal = |it: Option<(UpdateId, _)>| it.map(|it| it.0);
+        let is_known = all.against.get(&person).is_some_and(|it| {
+            it.is_open
+                || it.by == by && (petition.is_none() || removal(it.petition) == removal(petition))
+        });
+        if let Some(seat) = self.seats.standing_seat(person)
+            && !(all.is_muted || is_known || self.roots.viewer == Some(person))
+            && !self.is_thief(by)
+            && !self
+                .seats
+                .unanswered(by)
+                .any(|it| self.graph.entries[it.at].update.author == person)
+        {
+            all.against.insert(
+                person,
+                Allegation { generation: seat.generation, by, petition, is_open: true },
+            );
+        }
+    }
+
+    /// Whether this person had their last seat by a sound join.
+    pub fn was_trusted(&self, person: PersonId) -> bool {
+        self.seats.get(person).is_some_and(|it| self.seats.has_sound_seat(person, it.generation))
+    }
+
+    /// Whether this is a lost key, or may be the puppet of one.
+    fn is_thief(&self, person: PersonId) -> bool {
+        self.is_revoked(person) || !self.was_trusted(person) && self.revoked().next().is_some()
+    }
+
+    fn set_allegations(&mut self, records: &mut Records, all: Allegations) {
+        if self.allegations != all {
+            let asked = Vec::from_iter(self.alleged());
+            records.put(&key(self.group), &all);
+            self.allegations = all;
+            if !self.alleged().eq(asked) {
+                records.emit_latest(self.group, "asked", Happening::Asked);
+            }
+        }
+    }
+}
+
+pub(super) fn load(group: GroupId, records: &Records) -> Allegations {
+    records.get(&key(group)).unwrap_or_default()
+}
+
+fn key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("alleged")
+}

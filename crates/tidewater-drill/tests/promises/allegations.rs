@@ -1,0 +1,116 @@
+//! A removal that a member has only been shown holds its messages until its user has answered, and does no more.
+
+use tidewater_core::{GroupId, api::Happening};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{admins::choose, has, secs, settled};
+
+fn questions(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
+    let asked = mesh.group(node, group).unwrap().questions;
+    (0..mesh.nodes()).filter(|&it| asked.contains(&mesh.person(it))).collect()
+}
+
+/// Nodes 3 and 4 have gone on by themselves, and have removed node 2. Node 0 has removed them, and is now the admin.
+fn petitioned() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..3, 3..5]);
+    (3..5).for_each(|whom| _ = mesh.remove(0, group, whom));
+    choose(&mut mesh, 0, group, &[0]);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+fn the_wait_outlasts_a_restart_and_holds_for_a_member_who_is_no_admin() {
+    let (mut mesh, group) = petitioned();
+    mesh.partition([0..3, 3..5]);
+    mesh.restart(1, NodeFault::PowerLoss);
+    mesh.send(1, group, "secret");
+    mesh.run_for(secs(30));
+    assert!(!has(&mesh, 2, group, "secret"), "the removed member has read it");
+    let person = mesh.person(2);
+    mesh.command(1, |node, now| node.withdraw(now, group, person));
+    mesh.wait_for(secs(5), |mesh| has(mesh, 2, group, "secret"));
+}
+
+#[test]
+fn one_answer_about_the_other_side_ends_the_wait_for_all_members() {
+    for is_taken in [true, false] {
+        let (mut mesh, group) = petitioned();
+        mesh.send(1, group, "secret");
+        let side = mesh.group(0, group).unwrap().other_side.unwrap().id;
+        mesh.command(0, |node, now| match is_taken {
+            true => node.unite(now, group, side),
+            false => node.shut_out(now, group, side).map(drop),
+        });
+        mesh.run_for(secs(30));
+        assert_eq!([0, 2].map(|it| has(&mesh, it, group, "secret")), [true, !is_taken]);
+        assert!((0..2).all(|it| questions(&mesh, it, group).is_empty()));
+    }
+}
+
+#[test]
+fn a_thiefs_removals_mark_no_message_and_cost_one_answer_until_a_member_removes_someone() {
+    let (mut mesh, group) = settled(8, 8);
+    mesh.partition([0..5, 5..6, 6..7, 7..8]);
+    for thief in 5..8 {
+        mesh.remove_for_cause(0, group, thief);
+        mesh.remove(thief, group, thief - 3);
+    }
+    mesh.run_for(secs(5));
+    mesh.partition([0..6, 6..7, 7..8]);
+    mesh.run_for(secs(30));
+    assert_eq!(questions(&mesh, 1, group), [2].into());
+    mesh.send(2, group, "an order");
+    mesh.wait_for(secs(5), |mesh| has(mesh, 1, group, "an order"));
+    assert!(
+        mesh.events(1, group).iter().filter_map(Happening::message).all(|it| !it.after_removal)
+    );
+
+    let person = mesh.person(2);
+    mesh.command(1, |node, now| node.withdraw(now, group, person));
+    mesh.partition([0..7, 7..8]);
+    mesh.run_for(secs(60));
+    assert_eq!([0, 1].map(|it| questions(&mesh, it, group).iter().count()), [2, 0]);
+    mesh.remove(0, group, 3);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(questions(&mesh, 1, group), [4].into());
+}
+
+/// Anyone who was ever removed could sign this, and such a one must not hold up the group.
+#[test]
+#[should_panic(expected = "the removed member has read it")]
+fn known_issue_a_removal_that_only_its_removed_starter_holds_is_waited_for() {
+    let (mut mesh, group) = settled(4, 4);
+    mesh.partition([0..3, 3..4]);
+    mesh.remove(0, group, 3);
+    mesh.remove(3, group, 2);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(10), |mesh| mesh.group(1, group).unwrap().other_side.is_some());
+    mesh.send(1, group, "secret");
+    mesh.run_for(secs(10));
+    assert!(!has(&mesh, 2, group, "secret"), "the removed member has read it");
+}
+
+#[test]
+#[should_panic(expected = "some are not asked about")]
+fn known_issue_each_of_seventeen_fallen_removals_by_one_starter_is_asked_about() {
+    let (mut mesh, group) = settled(20, 20);
+    mesh.partition([0..18, 18..20]);
+    (18..20).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
+    (1..18).for_each(|whom| _ = mesh.remove(18, group, whom));
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert!(questions(&mesh, 0, group).iter().count() >= 16);
+    assert_eq!(questions(&mesh, 0, group), (1..18).into(), "some are not asked about");
+}
