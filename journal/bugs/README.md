@@ -9,11 +9,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
-| security | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
-| security | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
 | security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
 | security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
@@ -543,11 +541,11 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K8 | open | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
 | K9 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | K10 | open | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
-| K11 | open | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
+| K11 | no bug | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | K12 | open | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
-| K20 | open | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
-| K21 | open | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
+| K20 | fixed | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
+| K21 | no bug | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
 | K22 | fixed | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | K23 | open | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | K24 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |

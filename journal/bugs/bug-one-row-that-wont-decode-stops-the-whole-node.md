@@ -12,4 +12,4 @@ A failed decoding fails the store, and no group can be set aside alone.
 
 ## Test
 
-None.
+`formats::known_issue_a_row_that_will_not_decode_stops_only_its_own_group` is expected to fail. No fix was tried: it needs [a way to undo one group's writes](../migrations.md).

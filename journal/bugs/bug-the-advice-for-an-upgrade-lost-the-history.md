@@ -25,3 +25,7 @@ None.
 ## Attempts to break it
 
 A tester followed the advice with 700 messages, on real processes, with one program standing for both versions. It held.
+
+## The refusal itself
+
+K11 is no bug. The first release wrote format 8, so no user has an older folder, and the promise is that another format's folder is left untouched. The test above compares its files before and after.

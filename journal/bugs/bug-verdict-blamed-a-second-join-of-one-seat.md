@@ -15,6 +15,9 @@ A starter that is out names no epoch, so the verdict wanted one that lists the j
 `words::was_made_before` also accepted a seat that another had given, if others had taken any join or removal from the starter since the call, and the group listed the joiner in the end.
 A second reader found that looser: an unrelated update then excuses a join that reached nobody. The history does not show who holds a second join, and would have to.
 
+A later update of the same starter would prove it, since whoever takes that has the earlier ones. But in this seed the only one that others report was begun two seconds before the tap.
+
 ## Test
 
-None. `tidewater-drill swarm --from 51200075 --seeds 1` showed it at eaf4b825.
+`order::known_issue_a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied` is expected to fail. Its story will need that record too.
+`tidewater-drill swarm --from 51200075 --seeds 1` showed it at eaf4b825.

@@ -55,9 +55,14 @@ STORIES = {
     "signed_names": 73, "theft": 51, "first_strike": 51, "admins": 35, "time_to_keep": 28, "files": 81, "corrections": 82, "slow_story": 7,
     "handover": 84, "forwards": 88, "whereabouts": 91, "dated_loss": 95, "backlog": 96, "by_stick": 98, "by_box": 99,
 }
-CLAUSES |= STORIES
+# Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
+KNOWN: dict[str, tuple[int, str]] = {
+    "kept_apart": (7, "K72"), "apart_until_answered": (7, "K73"), "witness_passed_over": (9, "K29"), "holder_passed_over": (12, "K56"),
+    "outweighed_and_applied": (14, "K55"), "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"),
+}
+CLAUSES |= STORIES | {clause: promise for clause, (promise, _) in KNOWN.items()}
 # These say only that something took too long, so a late relay makes them worthless.
-TIMED = {"slow_story", "agreed_late", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
+TIMED = {"slow_story", "agreed_late", "apart_until_answered", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
@@ -120,7 +125,7 @@ class Judge:
 
     def breaks(self, clause, group, words):
         assert clause in CLAUSES
-        self.broken[clause].append((f"group {group}: " if group else "") + words)
+        self.broken[clause].append((f"group {group}: " if group else "") + words + (f" (known as {KNOWN[clause][1]})" if clause in KNOWN else ""))
 
     def at(self, moment):
         return f"{moment - self.zero:.2f} s"
@@ -503,7 +508,7 @@ class Judge:
             if near:
                 self.breaks("out_of_order_after_lost_disk", group, f"{what}{waited}, while nodes {near[:6]} held the earlier one and were in reach")
             elif holders and self.were_passed_over(holders, life, group, sealed):
-                self.excused["out of order, when the user had passed over all who held the earlier one"] += 1
+                self.breaks("holder_passed_over", group, f"{what}{waited}, when the user had passed over all who held the earlier one")
             elif holders:
                 self.breaks("out_of_order_holder_away", group, f"{what}{waited}, while nodes {sorted(holders)[:6]} held the earlier one and were away")
             else:
@@ -546,7 +551,7 @@ class Judge:
                 apply(begin)
                 running = {n for n in ever if self.is_running(n, begin + SLACK_S) and not any(a <= begin + SLACK_S < b for a, b in self.full[n])}
                 moments = sorted({begin, begin + CALM_S, *(t for _, t in asking if begin < t < end), *(change[0] for change in changes[index:] if change[0] < end)})
-                settled, evidence, parts, is_judged = begin, None, {}, False
+                settled, evidence, parts, is_judged, was_asked = begin, None, {}, False, False
                 for moment, following in zip(moments, moments[1:] + [math.inf]):
                     apply(moment)
                     now = {n: epoch.get(n) if standing.get(n) in SEATED else None for n in running}
@@ -566,7 +571,9 @@ class Judge:
                     is_judged |= moment >= begin + CALM_S
                     if others := {n: now[n] or f"`{standing.get(n, 'no group')}`" for n in sorted(members) if now[n] != most}:
                         settled = following
-                        if moment >= begin + CALM_S and not evidence and not any(a <= moment < b for a, b in asking):
+                        is_asked = any(a <= moment < b for a, b in asking)
+                        was_asked |= moment >= begin + CALM_S and is_asked
+                        if moment >= begin + CALM_S and not evidence and not is_asked:
                             evidence = f"at {self.at(moment)}, {counts[most]} were in {most}, and {len(others)} were not: {dict(list(others.items())[:5])}"
                 if not is_judged:
                     continue
@@ -583,6 +590,8 @@ class Judge:
                 elif evidence:
                     took = f"they agreed after {settled - begin:.1f} s" if settled < end else f"they still differed after {end - begin:.1f} s"
                     self.breaks("agreed_late", group, f"calm from {self.at(begin)} ({why}); {took}; {evidence}")
+                elif was_asked:
+                    self.breaks("apart_until_answered", group, f"calm from {self.at(begin)} ({why}); ten seconds later they differed, and a user was asked about the other side")
             seated = [self.lives[n][-1] for n, view in self.final[group].items() if view["standing"] in SEATED]  # Those who are out hear slowly.
             flips = [t for life in seated for (g, _), seats in life.seats.items() if g == group for t, _ in seats]
             # A commit by the clock is its own cause, and there are marks only for those before the end. It does not come soon after another.
@@ -644,7 +653,7 @@ class Judge:
             apart = {n: view for n, view in views.items() if n not in roster and view["standing"] in SEATED and n not in self.revoked}
             split = sorted(n for n, view in apart.items() if view["standing"] == "schism")
             if self.is_kept_apart(group):
-                self.excused["removals for cause keep two sides apart"] += 1
+                self.breaks("kept_apart", group, f"removals for cause keep two sides apart, of which one is {sorted(roster)} in {winner['ep']}")
             elif split:
                 self.breaks("schism", group, f"it ends as two: {sorted(roster)} in {winner['ep']} (`{winner['standing']}`), and {split} in {sorted({str(apart[n]['ep']) for n in split})}")
             for n in sorted(set(apart) - set(split)):
@@ -720,7 +729,7 @@ class Judge:
                 return
             is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))
             if is_called_removed and any(not self._had_seen(life, call["first"], removal) for removal in self._removals(group, person)):
-                self.excused["a join that is called applied was outweighed by a removal that it had not seen"] += 1
+                self.breaks("outweighed_and_applied", group, f"{what} is called applied, and a removal that it had not seen keeps them out{where}")
             else:
                 self.breaks("untrue_word", group, f"{what} is called applied; they have no seat at the end, and nobody removed them{where}")
         elif call["op"] == "refresh" and not is_out:
@@ -864,7 +873,7 @@ class Judge:
                             if near:
                                 self.breaks("sealed_for_removed_after_lost_disk", group, f"{what}, with {len(near)} witnesses running and linked")
                             elif witnesses and self.were_passed_over(witnesses, life, group, moment):
-                                self.excused["sealed for someone removed, when the user had passed over every witness"] += 1
+                                self.breaks("witness_passed_over", group, f"{what}, when the user had passed over every witness")
                             elif witnesses and not self._was_ended_only_later(group, person, generation, life):
                                 self.breaks("sealed_for_removed_witness_away", group, f"{what}, with all {len(witnesses)} witnesses paused, down or cut off")
                             else:
@@ -894,7 +903,7 @@ class Judge:
                 if not view.get("is_in_doubt") or life.l:
                     continue
                 if self._may_have_a_hidden_seat(life, view["g"], entry["asked"], entry["t"]):
-                    self.excused["a joiner with an earlier seat was in doubt"] += 1
+                    self.breaks("joiner_in_doubt", view["g"], f"{life} says at {self.at(entry['t'])} that it has lost its disk, and has only had an earlier seat")
                 else:
                     self.breaks("false_doubt", view["g"], f"{life} says at {self.at(entry['t'])} that it has lost its disk")
 
@@ -968,8 +977,9 @@ class Judge:
                         fault = f"whose inviters {sorted(inviters)}, or theirs, were removed for cause"
                     else:
                         continue
-                    if person in view.get("doubted", ()) and self._is_new_to_a_returner(self.lives[entry["n"]][entry["l"]], group, person, entry["t"]):
-                        self.excused["someone who had been out doubted a member whom they did not know"] += 1
+                    if (person in view.get("doubted", ()) and not is_distrusted(person)
+                            and self._is_new_to_a_returner(self.lives[entry["n"]][entry["l"]], group, person, entry["t"])):
+                        self.breaks("member_doubted", group, f"node {entry['n']}, which had been out, doubts node {person} at {self.at(entry['t'])}")
                         continue
                     self.breaks("wrong_waiting_list", group, f"node {entry['n']} offers node {person} at {self.at(entry['t'])}, {fault}")
         self.checked["ledgers taken"] += sum(call["status"] == 200 for call in self.calls if call["op"] == "take")
@@ -1227,6 +1237,7 @@ class Judge:
     def report(self):
         status = 1 if self.broken else 2 if self.unusable else 0
         return {**{key: self.kinds["run"][0][key] for key in ("profile", "seed", "nodes")}, "status": status, "seconds": round(self.end - self.zero),
+                "status_but_for_known": 1 if self.broken.keys() - KNOWN.keys() else 2 if self.unusable else 0,
                 "unusable": self.unusable, "figures": self.figures, "checked": dict(+self.checked), "excused": dict(+self.excused),
                 "set_aside": {clause: {"count": len(found), "first": varied(found)[:12]} for clause, found in self.set_aside.items()},
                 "broken": {clause: {"promise": CLAUSES[clause], "count": len(found), "first": varied(found)[:12]} for clause, found in self.broken.items()}}

@@ -554,6 +554,13 @@ FORGERIES = {
     "removed_and_back": invited_again,
     "sealed_for_overturned": overturns_and_seals,
     "wrong_waiting_list": lambda r: waits(r, for_cause=True),
+    "kept_apart": ends_as_two,
+    "apart_until_answered": lambda r: late_while_asking(r, 26),
+    "witness_passed_over": lambda r: passes_over(r, forgets_removal),
+    "holder_passed_over": lambda r: passes_over(r, forgets_message),
+    "outweighed_and_applied": lambda r: invited_again(r, is_back=False),
+    "joiner_in_doubt": doubts_as_a_joiner,
+    "member_doubted": lambda r: doubts(r, 5, True),
     "wrong_logbook": lambda r: prints(r, lambda lines: lines[1:]),
     "false_warning": lambda r: r.add(301, "warnings", n=2, warnings={"is_on_two_devices": True, "wrong_clocks": []}),
     "saved_without_holders": lambda r: r.find(0, "delivery", id="c", st="saved")["x"].update(holders=[1, 4]),
@@ -580,6 +587,7 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a returner who doubts someone removed for cause": ("wrong_waiting_list", True, lambda r: (waits(r, own_removal=True), doubts(r, 5, True))),
     "a fall of which all are told": ("fall_untold", False, removes_in_vain),
     "a message past one's own removal that is later refused": ("sealed_for_removed", True, lambda r: removes_in_vain(r, writes=True)),
     "a new disk that seals past a removal that only others had": ("sealed_for_removed_after_lost_disk", True, misses_a_removal),
@@ -737,7 +745,7 @@ def faults_with_passes():
             passes_over(record := Record(), forgets, **changes)
             report = record.verdict()
             is_caught = any(found.startswith(clause) for found in report["broken"])
-            is_counted = any("passed over" in excuse for excuse in report["excused"])
+            is_counted = any(found.endswith("_passed_over") for found in report["broken"])
             if (is_caught, is_counted, bool(report["unusable"])) != (bool(name), not name, is_unlawful):
                 yield f"{forgets.__name__} is misjudged when {name or 'the user passes over every holder'}"
 
@@ -783,6 +791,12 @@ def main():
         if (clause in record.verdict()["broken"]) != is_forged:
             failures.append(f"{name} is misjudged")
     failures += faults_with_passes()
+    for clauses, status in ((["outweighed_and_applied"], 0), (["outweighed_and_applied", "two_keys"], 1)):
+        record = Record()
+        for clause in clauses:
+            FORGERIES[clause](record)
+        if ((report := record.verdict())["status"], report["status_but_for_known"]) != (1, status):
+            failures.append(f"a run that breaks {clauses} has the wrong status")
     forged = sum(is_forged for _, is_forged, _ in EDGES.values())
     print(*failures or [f"All {8 + len(HONEST_DUTIES) + len(EDGES) - forged} controls pass, and all {len(FORGERIES) + 2 * len(BAD_PASSES) + len(UNREST) + len(NOT_ONLY_LATER) + 1 + forged} forgeries are caught."], sep="\n")
     return 1 if failures else 0

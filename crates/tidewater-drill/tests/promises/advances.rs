@@ -197,3 +197,20 @@ fn a_returner_writes_nothing_in_advance_to_the_guest_of_a_key_that_it_knows_to_b
     assert!(has_ledger(&mesh, group));
     assert!(!has(&mesh, 4, group, "back"), "the puppet reads");
 }
+
+#[test_case::test_matrix([0, 1], [0, 2])]
+fn a_returner_writes_nothing_to_someone_from_the_moment_that_its_roster_lacks_them(
+    remover: NodeIndex,
+    delay_s: u64,
+) {
+    let (mut mesh, group) = after_a_change_of_members();
+    mesh.wait_for(secs(10), |mesh| mesh.group(AWAY, group).unwrap().waiting.is_none());
+    mesh.run_for(secs(delay_s));
+    assert_eq!(mesh.roster(AWAY, group), NodeSet::from([0, 1, AWAY, 4]));
+    mesh.remove(remover, group, 4);
+    mesh.wait_for(secs(10), |mesh| mesh.roster(AWAY, group) == NodeSet::from([0, 1, AWAY]));
+    assert!(!has_ledger(&mesh, group));
+    mesh.send(AWAY, group, "secret");
+    mesh.run_for(secs(60));
+    assert!(has(&mesh, 1, group, "secret") && !has(&mesh, 4, group, "secret"));
+}

@@ -177,26 +177,44 @@ fn check_a_removal_holds_on_each_side(remove: Remove) {
 }
 
 /// The other side's ledger is long and changes all the while, and node 3 has restarted since.
+/// Node `late` goes on renaming for the ten seconds after the heal.
+fn removed_beside_a_busy_side(seed: u64, remove: Remove, late: NodeIndex) -> (Script, GroupId) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 4, crate::reference_link()), 2);
+    mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
+    for (founder, other) in [(0, 1), (1, 0)] {
+        remove(&mut mesh, founder, group, other);
+        (2..4).for_each(|guest| _ = mesh.add(founder, group, guest));
+    }
+    mesh.run_for(secs(20));
+    mesh.remove(3, group, 2);
+    let rename = |mesh: &mut Script, by, count| {
+        mesh.command(by, |node, now| node.rename(now, group, &format!("name {count}")));
+        mesh.run_for(secs(1) / 2);
+    };
+    (0..500).for_each(|count| rename(&mut mesh, count % 2, count));
+    mesh.restart(3, NodeFault::PowerLoss);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    (0..20).for_each(|count| rename(&mut mesh, late, count));
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the other side lists both")]
+fn known_issue_an_applied_removal_holds_on_the_busy_side_of_a_schism_within_ten_seconds() {
+    let failed = Vec::from_iter((1..=4).filter(|&seed| {
+        let (mesh, group) = removed_beside_a_busy_side(seed, Script::remove_for_cause, 0);
+        assert!(mesh.agree(group, [1, 3]) && !mesh.roster(3, group).contains(2), "seed {seed}");
+        let other = mesh.roster(0, group);
+        other.contains(3) && other.contains(2)
+    }));
+    assert!(failed.is_empty(), "the other side lists both, with seeds {failed:?}");
+}
+
 #[test]
 fn an_applied_removal_holds_on_its_side_within_ten_seconds_on_a_busy_side_and_lossy_links() {
     for seed in 1..=4 {
-        let (mut mesh, group) = settled_on(Script::start_with(seed, 4, crate::reference_link()), 2);
-        mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1, 3])]);
-        for (founder, other) in [(0, 1), (1, 0)] {
-            mesh.remove(founder, group, other);
-            (2..4).for_each(|guest| _ = mesh.add(founder, group, guest));
-        }
-        mesh.run_for(secs(20));
-        mesh.remove(3, group, 2);
-        let rename = |mesh: &mut Script, by, count| {
-            mesh.command(by, |node, now| node.rename(now, group, &format!("name {count}")));
-            mesh.run_for(secs(1) / 2);
-        };
-        (0..500).for_each(|count| rename(&mut mesh, count % 2, count));
-        mesh.restart(3, NodeFault::PowerLoss);
-        mesh.run_for(secs(30));
-        mesh.heal();
-        (0..20).for_each(|count| rename(&mut mesh, 3, count));
+        let (mesh, group) = removed_beside_a_busy_side(seed, Script::remove, 3);
         for node in [0, 2] {
             let members = mesh.group(node, group).unwrap().members.into_iter().map(|it| it.id);
             assert_eq!(Vec::from_iter(members), [mesh.person(3)], "at {node}, with seed {seed}");

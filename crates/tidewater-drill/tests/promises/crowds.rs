@@ -102,3 +102,23 @@ fn a_wiped_member_fetches_little_more_than_the_ledger_and_the_leaves() {
     let bytes = mesh.node(5).unwrap().0.stats().bytes_received;
     assert!(bytes < 50_000, "{bytes} bytes");
 }
+
+#[test]
+fn a_removed_author_who_alone_has_the_key_to_its_message_gives_it_to_all() {
+    let (mut mesh, group) = crowd(reference_link());
+    mesh.partition([0..1, 1..MEMBERS]);
+    mesh.commit(0, group, 2);
+    mesh.run_for(secs(1));
+    assert_ne!(head(&mesh, 0, group), head(&mesh, 1, group));
+    let id = mesh.send(0, group, "under its own epoch");
+    mesh.remove(2, group, 0);
+    mesh.run_for(secs(2));
+    assert_eq!(mesh.delivery(0, group, id).epoch, Some(head(&mesh, 0, group)));
+    mesh.heal();
+    mesh.run_for(secs(10));
+
+    assert!(mesh.agree(group, 1..MEMBERS));
+    for node in 1..MEMBERS {
+        assert_eq!(mesh.inbox(node, group), ["under its own epoch"], "node {node}");
+    }
+}

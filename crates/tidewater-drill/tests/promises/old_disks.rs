@@ -86,8 +86,7 @@ fn check_is_found_after_a_wipe_and_a_move(has_papers: bool) {
 }
 
 /// Node 1 never hears of the removal, so by its ledger node 0 has a member in reach.
-#[test]
-fn a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap() {
+fn started_beside_the_removed() -> (Script, GroupId, MessageId) {
     let (mut mesh, group) = settled(3, 3);
     mesh.partition([NodeSet::from([0, 2]), NodeSet::from([1])]);
     mesh.remove(0, group, 2);
@@ -95,6 +94,20 @@ fn a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap() {
     mesh.restart(0, NodeFault::Kill);
     let message = mesh.send(0, group, "for node 1");
     mesh.run_for(secs(120));
+    (mesh, group, message)
+}
+
+#[test]
+#[should_panic(expected = "the message still waits")]
+fn known_issue_a_node_that_starts_in_reach_only_of_someone_whom_it_has_removed_sends() {
+    let (mesh, group, message) = started_beside_the_removed();
+    let state = mesh.delivery(0, group, message).state;
+    assert!(!matches!(state, DeliveryState::Waiting(_)), "the message still waits");
+}
+
+#[test]
+fn a_node_that_starts_with_no_member_in_reach_says_so_and_sends_at_one_tap() {
+    let (mut mesh, group, message) = started_beside_the_removed();
     let waits =
         |mesh: &Script| matches!(mesh.delivery(0, group, message).state, DeliveryState::Waiting(_));
     assert!(waits(&mesh) && mesh.group(0, group).unwrap().is_alone);

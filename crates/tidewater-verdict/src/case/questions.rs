@@ -10,10 +10,12 @@ use crate::{
 impl Case<'_> {
     /// Whether two nodes may differ by a schism: a running node in their reach asks its user about it,
     /// or was answered in the last ten seconds. No group is in one unless someone has been removed, and
-    /// a node that merely lags behind its own side is not.
+    /// a node that merely lags behind its own side is not. Nor does a third node's question excuse two
+    /// that were on one side when it was put.
     pub fn are_in_schism(&self, (a, b): (Node, Node), at: Micros) -> bool {
         let is_near = |node| self.reach.at(at).may_join(node, a);
-        let mut askers = self.group.questions.keys().filter(|&&node| self.is_asking(node, at));
+        let askers = self.group.questions.keys().filter(|&&node| self.is_asking(node, at));
+        let mut askers = askers.filter(|&&node| self.may_ask_about(node, (a, b), at));
         let mut takes = self.group.takes.iter().filter(|take| self.is_recent(take, at));
         let mut reports = self.group.seat_reports.values().flatten();
         (askers.any(|&node| is_near(node)) || takes.any(|take| is_near(take.node)))
@@ -74,6 +76,12 @@ impl Case<'_> {
                         .is_some_and(|it| (it.1, it.2) == (life, Some(id)))
                 })
         })
+    }
+
+    fn may_ask_about(&self, asker: Node, (a, b): (Node, Node), at: Micros) -> bool {
+        let put = self.group.questions[&asker].iter().rfind(|it| it.0.at <= at);
+        let then = |node| self.group.view(node, put?.0.at).claim();
+        [a, b].contains(&asker) || then(a).is_none() || then(a) != then(b)
     }
 
     /// The end of a run is judged whatever came just before it.

@@ -76,12 +76,8 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
     let mut reports = case.group.reports_on(person).iter().filter(|report| report.said.at <= by);
     match update.kind {
         UpdateKind::Join(_) => {
-            // A removal of an earlier seat that comes after the join was not seen by it.
-            let is_unseen =
-                |r: &SeatReport| r.reporter == update.starter && r.said > update.started;
-            let removed = reports.any(|r| {
-                r.state == SeatState::Removed && (r.generation >= generation || is_unseen(r))
-            });
+            let removed =
+                reports.any(|r| r.state == SeatState::Removed && r.generation >= generation);
             require(listed || removed, "that epoch lacks the joiner, whom nobody had removed")
         }
         // A member who leaves never enters the epoch that carries it out.

@@ -196,6 +196,18 @@ fn a_question_excuses_no_member_who_only_lags_behind_its_own_side() {
 }
 
 #[test]
+fn a_question_excuses_no_fork_between_two_others_who_were_on_one_side() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.wait(1);
+    story.ask(0, Some(1));
+    story.wait(1);
+    story.commit(1, &[0, 1, 2]);
+    story.commit(2, &[0, 1, 2]);
+    story.breaks(&[Clause::DifferentEpochs]);
+}
+
+#[test]
 fn calling_a_fork_a_schism_does_not_make_it_one() {
     let mut story = Story::new();
     let epoch = story.commit(0, &MEMBERS);

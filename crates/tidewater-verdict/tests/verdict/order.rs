@@ -368,6 +368,20 @@ fn applied_is_untrue_of_a_join_repeated_by_a_starter_who_is_out_and_forgot_nothi
 }
 
 #[test]
+fn applied_is_untrue_of_a_join_that_the_removal_of_an_earlier_seat_has_outweighed() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.wait(1);
+    let join = story.start(1, Command::Join(3));
+    story.seat(&[1], (3, 1), SeatState::Standing, 1);
+    story.wait(1);
+    story.seat(&[1], (3, 0), SeatState::Removed, 2);
+    story.seat(&[1], (3, 1), SeatState::Overturned, 2);
+    story.say(join, UpdateState::Applied);
+    assert!(story.judge().diagnostics.broken.contains_key(&Clause::UntrueWord));
+}
+
+#[test]
 fn a_tap_of_someone_who_stays_listed_is_applied_although_its_starter_is_then_in_no_epoch() {
     let mut story = Story::new();
     let epoch = story.epoch(3);
@@ -425,4 +439,20 @@ fn a_new_life_keeps_order_with_the_messages_that_it_had_got_back_or_that_a_membe
         story.show(first, &[3]);
         story.breaks(if got_back_first || is_in_reach { &[Clause::OutOfOrder] } else { &[] });
     }
+}
+
+/// Node 3 has heard neither of the first join nor of its own removal.
+#[test]
+#[should_panic(expected = "that epoch lacks the joiner")]
+fn known_issue_a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied() {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[1, 2, 4]);
+    story.remove(0, 3, &[1, 2, 4]);
+    story.wait(1);
+    let second = story.start(3, Command::Join(4));
+    story.seat(&[3], (4, 0), SeatState::Standing, 3);
+    story.wait(100);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.say(second, UpdateState::Applied);
+    story.holds();
 }

@@ -208,3 +208,19 @@ fn events_in_an_earlier_layout_do_not_end_the_log() {
     b.start_again();
     assert_eq!(b.inbox(), ["after the joins"]);
 }
+
+#[test]
+#[should_panic(expected = "in the table Head can't be read")]
+fn known_issue_a_row_that_will_not_decode_stops_only_its_own_group() {
+    let (mut a, b) = (Node::start(), Node::start());
+    let [spoilt, sound] = [(); 2].map(|()| a.found(&[&b]));
+    assert!(a.stop().success());
+    rows_after(&a.data, |disk| {
+        let heads = disk.scan(&[12], &[13], usize::MAX);
+        let (key, row) = heads.iter().find(|(key, _)| key[1..].starts_with(&spoilt.0)).unwrap();
+        disk.put(key, &[&row[..], &[0]].concat());
+    });
+    a.start_again();
+    a.send(sound, "still here");
+    b.await_inbox(&["still here"]);
+}

@@ -206,3 +206,20 @@ fn a_users_files_push_none_of_their_messages_out_of_a_box_even_after_its_restart
     assert!(mail(&mesh, 2).bag.unwrap().bytes > 31 << 20);
     assert_eq!(groups.map(|it| mesh.inbox(1, it).len()), [57; 3]);
 }
+
+#[test]
+fn a_member_who_streams_on_a_link_to_the_others_is_removed_in_ten_seconds() {
+    let (mut mesh, group) = team(start(5), 4);
+    appoint(&mut mesh, 4, 0..4);
+    let stream = |mesh: &mut Script| {
+        for _ in 0..10 {
+            mesh.call(3, |node, now| node.refresh(now, group));
+            pour(mesh, 3, group);
+        }
+    };
+    stream(&mut mesh);
+    assert!(mesh.inbox(0, group).len() > 10);
+    mesh.remove_for_cause(1, group, 3);
+    stream(&mut mesh);
+    assert!(mesh.agree(group, 0..3) && mesh.epoch(0, group).unwrap().roster.len() == 3);
+}
