@@ -202,7 +202,8 @@ fn a_question_excuses_no_fork_between_two_others_who_were_on_one_side() {
     story.wait(1);
     story.ask(0, Some(1));
     story.wait(1);
-    story.commit(1, &[0, 1, 2]);
+    let epoch = story.commit(1, &[0, 1, 2]);
+    story.enter(&[0], epoch);
     story.commit(2, &[0, 1, 2]);
     story.breaks(&[Clause::DifferentEpochs]);
 }

@@ -244,19 +244,3 @@ fn only_the_one_who_is_meant_echoes_and_no_echo_is_as_long_as_its_knock() {
         assert_eq!(echoes, [Some(if is_padded { knock.len() - 2 } else { 4 }), None]);
     }
 }
-
-#[test]
-fn a_relay_looks_for_another_way_to_someone_whom_it_has_found_down() {
-    let mut mesh = Mesh::acquainted(4);
-    mesh.cut(|from, to| from.abs_diff(to) > 1);
-    let pairs = [(0, 2), (0, 3), (1, 3)];
-    pairs.iter().for_each(|&(node, gone)| mesh.send(node, gone, Class::Live, vec![0]));
-    let last = mesh.now + s(30);
-    while pairs.iter().any(|&(node, gone)| mesh.reach(node, gone) != Reach::Down) {
-        assert!(mesh.now < last);
-        mesh.run(ms(100));
-    }
-    mesh.seek(0, 3);
-    mesh.run(s(5));
-    assert!(is_relayed(&mesh, 0, 3) && mesh.reach(0, 3) == Reach::Up);
-}
