@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { blankPage, readFiles, writeFiles } from "./harness/inside.js";
+import { knownIssue } from "./harness/known.js";
 import { until } from "./harness/mesh.js";
 import { camp, textsAt } from "./harness/own.js";
 
@@ -61,4 +62,23 @@ test("a store that is lost to a bad first page is announced", async (t) => {
 test("a changed bit in the log beside the identity does not destroy it", async (t) => {
   const scene = await reopenAfter(t, "own.db-wal", (it) => (it[HEAD + 2000] ^= 1));
   await until("it has its messages", () => has(scene, "Before"));
+});
+
+for (const [what, name, spoil] of [
+  ["a changed bit in the identity", "own.db", (it) => (it[it.indexOf("secret") + 10] ^= 1)],
+  ["a bad page under the identity", "own.db", (it) => it.fill(0, 2 * HEAD, 3 * HEAD)],
+  ["a changed bit in the spare identity", "spare.db", (it) => (it[it.length - 20] ^= 1)],
+]) {
+  test(`${what} does not destroy it`, async (t) => {
+    const scene = await reopenAfter(t, name, spoil);
+    await until("it has its messages", () => has(scene, "Before"));
+  });
+}
+
+knownIssue("P3: a bad page in the store's log costs no confirmed message", async (t) => {
+  const spoil = (it) => it.fill(0, 2 * HEAD, 3 * HEAD);
+  const scene = await reopenAfter(t, "rows.db-wal", spoil, writeAlone);
+  await until("it has started", () => has(scene, "Before"));
+  const isKept = await has(scene, "Confirmed");
+  return () => assert.ok(isKept, "the message is gone");
 });

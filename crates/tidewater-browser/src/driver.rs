@@ -58,15 +58,7 @@ pub fn with<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
 
 /// Opens the node, and gives its disk's mark too. The first time, it makes an identity.
 pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
-    let secret = match files::kept::<[u8; 32]>("secret")? {
-        Some(secret) => secret.into(),
-        None if files::has_store()? => bail!("this phone's identity can't be read"),
-        None => {
-            let secret = random_bytes();
-            files::keep("secret", &secret[..]).map(|()| secret)?
-        }
-    };
-    let identity = Identity::from_secret(&secret);
+    let identity = Identity::from_secret(&crate::secret::load(*random_bytes())?);
     let open = |store: PlainStore| {
         let clock = Clock::start(&store.mark_and_note()?.1);
         anyhow::Ok((open_node(&identity, &store, clock.now())?, store, clock))

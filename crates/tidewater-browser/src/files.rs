@@ -3,6 +3,7 @@
 //! | file | has |
 //! |---|---|
 //! | `own.db` | The identity, its papers and a few settings. They outlast a damaged store. |
+//! | `spare.db` | [The identity once more](crate::secret). |
 //! | `rows.db` | The store. |
 //! | `tally.db` | [How often that has been synced](crate::tally). |
 //! | `conversations.db` | The index. |
@@ -18,17 +19,18 @@ use tidewater_api::host::SetAside;
 use tidewater_store::plain::{self, PlainStore};
 use wasm_bindgen::prelude::*;
 
-use crate::{browser, clock, tally};
+use crate::{browser, clock, secret, tally};
 
+const OWN_FILE: &str = "own.db";
 const STORE: &str = "rows.db";
 const ASIDE: (&str, &str) = ("damaged-", ".db");
 /// Under these is kept when the store last lost its latest writes, and all of them, with nothing to set aside.
 const LOSSES: [(&str, bool); 2] = [("rows.db-wal", true), (STORE, false)];
 /// A database's file, and its log.
 const ENDINGS: [&str; 2] = ["", "-wal"];
-/// Files can only be made ahead of time: four databases, their logs, the tally, and a journal while one is new.
+/// Files can only be made ahead of time: four databases, their logs, the tally, the spare, and a journal while one is new.
 /// Stores that were set aside before come on top.
-const MOST_FILES: usize = 11;
+const MOST_FILES: usize = 12;
 
 thread_local! {
     static POOL: OnceCell<OpfsSAHPoolUtil> = const { OnceCell::new() };
@@ -45,11 +47,27 @@ pub async fn take() -> Result<(), JsError> {
     // With a full quota the node must still show what it has.
     pool.ensure_capacity(MOST_FILES + set_aside).await.ok();
     POOL.with(|it| drop(it.set(pool)));
-    let own = connect("own.db")?;
-    own.execute_batch("CREATE TABLE IF NOT EXISTS own (name TEXT PRIMARY KEY, value)")?;
+    // A disk may give wrong bytes once.
+    let own = match open_own().or_else(|_| open_own()) {
+        Err(error) if plain::is_damage(&error) && secret::spare().is_some() => {
+            delete(OWN_FILE)?;
+            let own = open_own()?;
+            own.execute("INSERT INTO own VALUES ('has run', true)", [])?;
+            own
+        }
+        own => own?,
+    };
     empty_log(&own);
     OWN.with(|it| drop(it.set(own)));
     Ok(())
+}
+
+fn open_own() -> rusqlite::Result<Connection> {
+    let own = connect(OWN_FILE)?;
+    own.execute_batch("CREATE TABLE IF NOT EXISTS own (name TEXT PRIMARY KEY, value)")?;
+    let is_sound = "SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'
+        AND (SELECT group_concat(name) FROM pragma_table_info('own')) = 'name,value'";
+    own.query_one(is_sound, [], |_| Ok(())).map(|()| own)
 }
 
 fn pool<T>(work: impl FnOnce(&OpfsSAHPoolUtil) -> T) -> T {

@@ -12,6 +12,7 @@ mod driver;
 mod files;
 mod index;
 mod line;
+mod secret;
 mod tally;
 
 use std::{cell::OnceCell, sync::Arc};

@@ -37,7 +37,7 @@ impl<'a> Reader<'a> {
         Reader { key: name.to_vec(), bytes }
     }
 
-    /// The next row. A block's page is authenticated, so it is as [`encode`] made it.
+    /// The next row. A block has been checked, so it is as [`encode`] made it.
     pub fn next(&mut self) -> Option<(&[u8], Value<'a>)> {
         let (Coded { shared, rest, value }, bytes) = postcard::take_from_bytes(self.bytes).ok()?;
         self.bytes = bytes;

@@ -2,6 +2,7 @@
 
 use zeroize::Zeroizing;
 
+#[derive(Clone)]
 pub(crate) struct Keys {
     pub database: Zeroizing<[u8; 32]>,
     pub journal: Zeroizing<[u8; 32]>,

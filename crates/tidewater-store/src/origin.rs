@@ -3,15 +3,23 @@
 //! It goes by what no program can set: the numbers of inodes, and the times at which they were born
 //! and last changed. A backup that is written over the files in place keeps most of those. But each
 //! start and each fold moves on to a new journal, so the backup's own has to be born again.
+//!
+//! A change of mode or owner sets the time of change too. That time is needed only for a backup of the present
+//! journal, and a store that was closed has nothing in that. So for such a one the births alone count.
 
 use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use crate::database::Folded;
 use crate::error::{At, Error};
+use crate::folder::open_private;
 use crate::tuning::TIME_STAMP_SLACK;
 use crate::{database, header, journal};
+
+/// Has a hash of the last fold before the store was closed, and of the births of its files.
+const CLOSING_NOTE: &str = "closed";
 
 /// Which files a store was opened from.
 #[derive(Clone, Copy)]
@@ -38,6 +46,34 @@ pub(crate) fn is_backdated(dir: &Path, file: u64) -> Result<bool, Error> {
     let journal = about(&journal::file_path(dir, file))?;
     let written_ns = nanoseconds(journal.mtime(), journal.mtime_nsec());
     Ok(written_ns.abs_diff(changed_ns(&journal)) > TIME_STAMP_SLACK.as_nanos())
+}
+
+/// Notes that the journal after this fold is empty, and stays so.
+pub(crate) fn note_closing(dir: &Path, last: &Folded) -> Result<(), Error> {
+    let (path, Some(hash)) = (dir.join(CLOSING_NOTE), closing(dir, last)?) else { return Ok(()) };
+    open_private(&path)?.write_all_at(hash.as_bytes(), 0).at(&path)
+}
+
+/// Whether that was noted in these very files.
+pub(crate) fn is_as_closed(dir: &Path, last: &Folded) -> Result<bool, Error> {
+    let noted = fs::read(dir.join(CLOSING_NOTE)).unwrap_or_default();
+    Ok(closing(dir, last)?.is_some_and(|hash| hash == noted[..]))
+}
+
+/// None on a file system that keeps no times of birth.
+fn closing(dir: &Path, last: &Folded) -> Result<Option<blake3::Hash>, Error> {
+    let (mut hasher, journal) =
+        (blake3::Hasher::new_keyed(&last.origin), journal::file_path(dir, last.next.file));
+    for path in [dir.join(header::FILE_NAME), dir.join(database::FILE_NAME), journal] {
+        let file = about(&path)?;
+        // A backup made of hard links has the same births.
+        if file.created().is_err() || file.nlink() > 1 {
+            return Ok(None);
+        }
+        hasher.update(birth(&file).as_flattened());
+    }
+    hasher.update(birth(&about(dir)?).as_flattened());
+    Ok(Some(hasher.finalize()))
 }
 
 fn about(path: &Path) -> Result<Metadata, Error> {

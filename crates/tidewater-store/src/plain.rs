@@ -8,12 +8,12 @@ use std::mem::take;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rusqlite::{Connection, OptionalExtension, Result, config::DbConfig, ffi};
+use rusqlite::{Connection, OptionalExtension, Result, config::DbConfig};
 use tidewater_core::{Blobs, Disk, FileId, Row};
 
 use crate::changes::{Change, Changes};
 use crate::recent::Recent;
-use crate::tables::{self, Tables};
+use crate::tables::{self, Tables, damage};
 
 /// A write into a file rewrites whole chunks.
 const CHUNK_BYTES: usize = 32 << 10;
@@ -54,6 +54,7 @@ impl PlainStore {
         if !db.prepare("SELECT 1 FROM sqlite_schema")?.exists([])? {
             db.execute_batch(&format!("BEGIN; {} {SCHEMA} COMMIT;", tables::SCHEMA))?;
         }
+        db.execute_batch(tables::SUMS)?;
         let (open, recent, failure) = Default::default();
         Ok(PlainStore(Arc::new(Mutex::new(Inner { db, open, recent, has_traces: true, failure }))))
     }
@@ -105,7 +106,7 @@ impl PlainStore {
         inner.has_traces |= changes.has_erased;
         inner.db.execute_batch("PRAGMA synchronous = FULL")?;
         let db = inner.db.transaction()?;
-        let digest = kept_digest(&db)?.wrapping_add(Tables(&db).apply(&changes)?);
+        let digest = kept_digest(&db)?.wrapping_add(Tables::with_sums(&db).apply(&changes)?);
         // The count makes it a write, and so the chunks before it in the log durable.
         db.prepare_cached("UPDATE synced SET count = count + 1, digest = ?, note = ?")?
             .execute((digest, note))?;
@@ -149,7 +150,8 @@ impl PlainStore {
         let db = &self.lock().db;
         let sql = "SELECT 1 FROM pragma_integrity_check WHERE integrity_check != 'ok'
             UNION SELECT 1 FROM blocks JOIN slots ON id = slot WHERE used > length(bytes)";
-        let fits = !db.prepare(sql)?.exists([])? && Tables(db).digest()? == kept_digest(db)?;
+        let fits =
+            !db.prepare(sql)?.exists([])? && Tables::with_sums(db).digest()? == kept_digest(db)?;
         fits.then_some(()).ok_or_else(|| damage("its pages do not fit together"))
     }
 
@@ -175,13 +177,13 @@ fn check_schema(db: &Connection) -> Result<()> {
         db.prepare(sql)?.query_map([], |row| row.try_into())?.collect()
     };
     let (found, new) = (columns(db)?, Connection::open_in_memory()?);
-    new.execute_batch(&format!("{} {SCHEMA}", tables::SCHEMA))?;
+    new.execute_batch(&format!("{} {} {SCHEMA}", tables::SCHEMA, tables::SUMS))?;
     let is_whole = columns(&new)?.iter().all(|it| found.contains(it));
     is_whole.then_some(()).ok_or_else(|| damage("it lacks a column"))
 }
 
 /// Whether an error is about what the database holds, and not about reaching it.
-fn is_damage(error: &rusqlite::Error) -> bool {
+pub fn is_damage(error: &rusqlite::Error) -> bool {
     use rusqlite::{Error::*, ErrorCode::*};
     matches!(error.sqlite_error_code(), Some(DatabaseCorrupt | NotADatabase))
         || matches!(
@@ -195,21 +197,18 @@ fn is_damage(error: &rusqlite::Error) -> bool {
         )
 }
 
-fn damage(detail: &str) -> rusqlite::Error {
-    rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail.into()))
-}
-
 impl Disk for PlainStore {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.read(|it| match it.open.get(key) {
             Some(change) => Ok(change.value().map(<[u8]>::to_vec)),
-            None => Tables(&it.db).get(key, &mut it.recent),
+            None => Tables::with_sums(&it.db).get(key, &mut it.recent),
         })
     }
 
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
         self.read(|it| {
-            Tables(&it.db).scan(from, to, |rows| it.open.over(rows, from, to).take(limit).collect())
+            Tables::with_sums(&it.db)
+                .scan(from, to, |rows| it.open.over(rows, from, to).take(limit).collect())
         })
     }
 

@@ -1,8 +1,8 @@
 //! A count of the journal's records that have been synced, in a file of its own.
 //!
 //! A journal whose end is gone, in both copies, looks like one that a power cut has torn. The count
-//! tells them apart. It is written after each sync and never synced itself, so a power cut may leave
-//! it behind or unreadable, but never ahead.
+//! tells them apart. It is written after each sync, and synced itself only before a command is answered.
+//! So a power cut may leave it behind what members can give again, but never ahead.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -39,6 +39,10 @@ impl Tally {
 
     pub fn write(&self, records: u64) -> Result<(), Error> {
         self.file.write_all_at(&self.encode(records), 0).at(&self.path)
+    }
+
+    pub fn sync(&self) -> Result<(), Error> {
+        self.file.sync_data().at(&self.path)
     }
 
     fn encode(&self, records: u64) -> Vec<u8> {

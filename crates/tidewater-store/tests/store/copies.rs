@@ -72,6 +72,28 @@ fn the_mark_outlasts_folds_stops_kills_and_a_new_name_for_the_folder() {
 }
 
 #[test]
+fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
+    let dir = TempDir::new().unwrap();
+    let set_modes = || {
+        std::thread::sleep(Duration::from_millis(100));
+        for path in files_under(dir.path()) {
+            fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+        }
+    };
+    let store = open(&dir);
+    let mark = store.mark();
+    write(&store, 0, 10);
+    set_modes();
+    drop(store);
+    set_modes();
+    for _ in 0..2 {
+        let store = open(&dir);
+        assert_eq!(store.mark() == mark, dir.path().metadata().unwrap().created().is_ok());
+        kill(store);
+    }
+}
+
+#[test]
 fn a_backup_that_is_written_over_the_files_in_place_changes_the_mark_once() {
     // What has happened since the backup, and whether it is put back with its times.
     for (since, keeps_times) in

@@ -35,7 +35,7 @@ fn plaintexts(dir: &Path) -> impl Iterator<Item = Vec<u8>> {
                 let frames = bytes.get(32..).unwrap_or_default().chunks_exact(24 + PAGE);
                 frames.flat_map(|frame| decrypt_page(&frame[24..])).collect()
             }
-            "header" | "rows.db-shm" | "tally" => bytes,
+            "header" | "rows.db-shm" | "tally" | "closed" => bytes,
             name => {
                 let number = name.strip_prefix("journal-").expect(name);
                 [0, 1].map(|copy| decrypt_journal(number, &journal_copy(&bytes, copy))).concat()

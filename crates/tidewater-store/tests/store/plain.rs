@@ -99,6 +99,43 @@ fn a_changed_byte_in_a_value_fails_the_check() {
 }
 
 #[test]
+fn a_changed_byte_in_a_short_or_a_long_value_is_never_read_as_true() {
+    for length in [1, 2000] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut store, path) = (open(dir.path()), dir.path().join("rows.db"));
+        store.put(b"key", &b"a value".repeat(length));
+        store.sync("").unwrap();
+        drop(store);
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(7).position(|it| it == b"a value").unwrap();
+        bytes[at] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        let store = open(dir.path());
+        assert!(
+            store.get(b"key").is_none() && store.failure().is_some() && store.sync("").is_err()
+        );
+    }
+}
+
+#[test]
+fn a_store_from_before_the_checksums_opens_whole() {
+    let (dir, long) = (tempfile::tempdir().unwrap(), vec![7; 9000]);
+    let mut store = open(dir.path());
+    store.put(b"key", &long);
+    store.sync("").unwrap();
+    drop(store);
+    Connection::open(dir.path().join("rows.db"))
+        .unwrap()
+        .execute("DROP TABLE IF EXISTS sums", [])
+        .unwrap();
+    let connect = || Connection::open(dir.path().join("rows.db"));
+    let mut store = PlainStore::open_if_sound(connect, true).unwrap().unwrap();
+    store.put(b"next", b"a value");
+    store.sync("").unwrap();
+    assert_eq!((store.get(b"key"), store.verify()), (Some(long), Ok(())));
+}
+
+#[test]
 fn a_store_counts_as_damaged_only_if_it_reads_wrong_twice() {
     let dir = tempfile::tempdir().unwrap();
     let mark = open(dir.path()).mark_and_note().unwrap().0;

@@ -147,6 +147,18 @@ fn a_full_sync_makes_the_second_copies_of_earlier_light_ones_durable() {
 }
 
 #[test]
+fn a_counted_sync_is_in_the_tally_after_a_power_cut() {
+    let (run, dir) = (Run::healthy(), tempfile::tempdir().unwrap());
+    run.replay(|files, _, line| {
+        if line == Note::Durable(script::COUNTED).to_string() {
+            files.lose_power(dir.path(), 0.0, &mut Rng::new());
+        }
+    });
+    let tally = fs::read(dir.path().join("data/store/tally")).unwrap_or_default();
+    assert_eq!(tally.first_chunk(), Some(&(script::COUNTED as u64).to_le_bytes()));
+}
+
+#[test]
 fn the_folder_of_a_node_killed_or_frozen_at_any_point_is_a_good_backup() {
     Run::healthy().replay(|files, syncs, line| {
         assert_survives(files, 1.0, &mut Rng::new(), syncs, line);

@@ -13,6 +13,7 @@ use crate::workload::{Model, Write, contents};
 pub const SYNCS: usize = 17;
 /// These are short, so that they share pages with each other and with the full one between them.
 const LIGHT: [usize; 4] = [13, 14, 16, 17];
+pub const COUNTED: usize = 15;
 
 /// What the child adds to the shim's log.
 pub enum Note {
@@ -118,7 +119,8 @@ fn run_until_closed(dir: &Path) -> Result<usize, Error> {
 fn sync(store: &Store, n: usize) -> Result<(), Error> {
     writes(n).iter().for_each(|write| write.apply(&mut *store.disk()));
     Note::Begun(n).log();
-    if LIGHT.contains(&n) { store.commit().light() } else { store.commit() }.wait()?;
+    let flush = if LIGHT.contains(&n) { store.commit().light() } else { store.commit() };
+    if n == COUNTED { flush.counted() } else { flush }.wait()?;
     Note::Durable(n).log();
     Ok(())
 }
