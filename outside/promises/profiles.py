@@ -11,6 +11,7 @@ import health
 import stage
 import stories_of_authority
 import stories_of_clients
+import stories_of_copies
 import stories_of_duties
 import stories_of_faults
 from duties import Duties
@@ -727,6 +728,14 @@ async def shift(w):
     w.talk(4)
     duties.begin(25)
     await asyncio.gather(chaos(w, 130, faults=5, storm=8), stage.play(w, stories_of_duties.OF_A_SHIFT, 0.05))
+
+
+@profile(8, actors=10)
+async def deletions(w):
+    """A drawn day of files, handovers, removals, deletions, expiry and a change of shift, beside a quiet group."""
+    await w.found(w.everyone, w.everyone)
+    w.talk(1)
+    await stage.play(w, stories_of_copies.STORIES, w.plan.choice([0, 0.02, 0.05]))
 
 
 @profile(20, actors=9)

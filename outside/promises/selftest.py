@@ -4,6 +4,7 @@ from collections import Counter
 
 import stories_of_authority
 import stories_of_clients
+import stories_of_copies
 import stories_of_duties
 import stories_of_faults
 from judge import CLAUSES, STORIES, Judge
@@ -752,7 +753,7 @@ def faults_with_passes():
 
 def main():
     failures = [f"no forgery for {clause}" for clause in CLAUSES if clause not in FORGERIES]
-    failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_duties, stories_of_faults)
+    failures += [f"no clause for {story.__name__}" for file in (stories_of_authority, stories_of_clients, stories_of_copies, stories_of_duties, stories_of_faults)
                  for story in file.STORIES if story.__name__ not in STORIES]
     honest, wiped, late = Record(), Record(), Record()
     inquires(honest), inquires(honest, 1, states={})

@@ -1,4 +1,5 @@
-//! Random days of files, handovers, leaves, deletions, restarts and whole changes of shift.
+//! Random days of files, handovers, leaves, deletions, restarts and whole changes of shift. *Rough* ones also have
+//! expiry, splits, lost disks and people who come back.
 //!
 //! The judge looks only at disks, and at what the users have done. `SHIFT_SEEDS=100..900` runs other
 //! seeds than CI does.
@@ -7,7 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use tidewater_core::{Disk, FileId};
+use tidewater_core::{
+    Disk, FileId,
+    api::{Extension, Standing},
+    ledger::settings::Setting,
+};
 use tidewater_drill::scenario::NodeFault;
 
 use super::{shifts::hand_over, *};
@@ -32,8 +37,10 @@ struct Day {
     /// Those who are out, and those of them who have deleted the group.
     out: Nodes,
     deleted: Nodes,
-    /// What has been saved, and who may read it.
-    saved: BTreeMap<Thing, Nodes>,
+    /// What has been saved, and who may read it until when.
+    saved: BTreeMap<Thing, BTreeMap<NodeIndex, u64>>,
+    expiries: BTreeMap<Thing, u64>,
+    is_rough: bool,
     /// Those of them that a handover would quote.
     files: Vec<(Thing, Sent)>,
     erasures: usize,
@@ -41,16 +48,32 @@ struct Day {
 }
 
 impl Day {
-    fn play(seed: u64) -> Day {
+    fn play(seed: u64, is_rough: bool) -> Day {
         let mut rng = Rng::with_seed(seed);
         let first = rng.u32(3..6);
         let (mesh, group) = accepted_on(Script::start_with(seed, NODES, quick_link()), first);
-        let (out, deleted, saved, files, erasures, breaches) = Default::default();
+        let (out, deleted, saved, expiries, files, erasures, breaches) = Default::default();
         let members = (0..first).collect();
-        let mut day =
-            Day { rng, mesh, group, members, out, deleted, saved, files, erasures, breaches };
+        let mut day = Day {
+            rng,
+            mesh,
+            group,
+            members,
+            out,
+            deleted,
+            saved,
+            expiries,
+            is_rough,
+            files,
+            erasures,
+            breaches,
+        };
         for _ in 0..30 {
-            day.act();
+            if is_rough && day.rng.u8(..3) == 0 {
+                day.disturb()
+            } else {
+                day.act()
+            };
             let pause = [0, 1, 5, 30, 100][day.rng.usize(..5)];
             day.watch(pause);
         }
@@ -81,6 +104,61 @@ impl Day {
         Some(())
     }
 
+    fn disturb(&mut self) -> Option<()> {
+        let (by, group) = (self.running(self.members.clone())?, self.group);
+        match self.rng.u8(..5) {
+            0 | 1 => {
+                let keep_s = [None, Some(120), Some(900)][self.rng.usize(..3)];
+                self.mesh.call(by, |node, now| node.set(now, group, Setting::Keep(keep_s)));
+            }
+            2 => {
+                let whom = self.rng.choice(self.out.clone())?;
+                self.start(whom);
+                self.mesh.add(by, group, whom);
+                self.members.extend(self.out.take(&whom));
+                self.deleted.remove(&whom);
+            }
+            3 => self.leave_in_a_split(),
+            _ => {
+                self.mesh.restart(by, NodeFault::Wipe);
+                self.watch(40);
+                self.mesh.call(by, |node, now| {
+                    node.accept(now, group).and(node.pass_over_all(now, group))
+                });
+            }
+        }
+        self.watch(20);
+        Some(())
+    }
+
+    fn leave_in_a_split(&mut self) {
+        let (one, other): (Vec<_>, Vec<_>) = (0..NODES).partition(|_| self.rng.bool());
+        self.mesh.partition([one, other].map(NodeSet::from_iter));
+        for _ in 1..self.members.len().min(4) {
+            self.running(self.members.clone()).inspect(|&node| self.leave_and_delete(node, 1));
+        }
+        let seconds = [5, 100, 700][self.rng.usize(..3)];
+        self.watch(seconds);
+        self.mesh.heal();
+        self.watch(60);
+    }
+
+    fn leave_and_delete(&mut self, node: NodeIndex, pause: u64) {
+        self.mesh.remove(node, self.group, node);
+        self.out.extend(self.members.take(&node));
+        self.watch(pause);
+        self.delete(node);
+    }
+
+    /// When what this member writes now may be erased.
+    fn expiry(&self, by: NodeIndex) -> u64 {
+        self.after(self.mesh.group(by, self.group).and_then(|it| it.keep_s))
+    }
+
+    fn after(&self, keep_s: Option<u32>) -> u64 {
+        keep_s.map_or(u64::MAX, |it| self.mesh.now() + u64::from(it) * 1_000_000)
+    }
+
     fn write(&mut self, by: NodeIndex) {
         let (before, group) = (self.on_disk(by), self.group);
         let size = [None, Some(20_000), Some(300_000)][self.rng.usize(..3)];
@@ -92,7 +170,7 @@ impl Day {
             }
         };
         let Some(id) = id else { return };
-        let new = self.follow(by, id, &before);
+        let new = self.follow(by, id, &before, self.expiry(by));
         let file = new.into_iter().find(|it| matches!(it, Thing::File(..)));
         self.files.extend(file.map(|it| (it, Sent { by, group, id, bytes })));
     }
@@ -103,13 +181,19 @@ impl Day {
         by: NodeIndex,
         id: MessageId,
         before: &BTreeSet<Thing>,
+        until: u64,
     ) -> BTreeSet<Thing> {
+        // Where messages expire, it may wait for a commit.
+        self.watch(if self.is_rough { 4 } else { 0 });
         let mut new = &self.on_disk(by) - before;
+        new.retain(|it| !self.is_rough || !self.saved.contains_key(it));
         self.watch(20);
         if self.mesh.delivery(by, self.group, id).state != DeliveryState::Saved {
             new.clear();
         }
-        self.saved.extend(new.iter().map(|&it| (it, self.members.clone())));
+        let readers = BTreeMap::from_iter(self.members.iter().map(|&it| (it, until)));
+        self.saved.extend(new.iter().map(|&it| (it, readers.clone())));
+        self.expiries.extend(new.iter().map(|&it| (it, until)));
         new
     }
 
@@ -129,8 +213,19 @@ impl Day {
         if self.rng.u8(..5) > 0
             && let Ok(id) = hand_over(&mut self.mesh, by, group, &new)
         {
-            quoted.iter().for_each(|it| self.saved.get_mut(it).unwrap().extend(&new));
-            self.follow(by, id, &before);
+            let keep_s = self.mesh.events(by, group).iter().rev().find_map(|it| {
+                let handover = it.message().filter(|it| it.id == id)?;
+                handover
+                    .extensions
+                    .iter()
+                    .find_map(|it| if let Extension::Handover(it) = it { it.keep_s } else { None })
+            });
+            let until = self.expiry(by).min(self.after(keep_s));
+            for thing in quoted {
+                let until = until.min(self.expiries[&thing]);
+                self.saved.get_mut(&thing).unwrap().extend(new.iter().map(|&it| (it, until)));
+            }
+            self.follow(by, id, &before, until);
         }
     }
 
@@ -139,11 +234,8 @@ impl Day {
         let (old, count, pause) = (self.members.clone(), self.rng.u32(1..5), self.rng.u64(..3) * 4);
         self.relieve(by, count);
         for node in old {
-            if self.mesh.node(node).is_some() {
-                self.mesh.remove(node, self.group, node);
-                self.out.extend(self.members.take(&node));
-                self.watch(pause);
-                self.delete(node);
+            if self.mesh.standing(node, self.group).is_some_and(|it| it != Standing::Out) {
+                self.leave_and_delete(node, pause);
             }
         }
         self.watch(20);
@@ -163,6 +255,7 @@ impl Day {
         let group = self.group;
         if self.mesh.call(node, |node, now| node.delete(now, group)) == Some(Ok(())) {
             self.deleted.insert(node);
+            self.saved.values_mut().for_each(|readers| _ = readers.remove(&node));
         }
     }
 
@@ -211,9 +304,9 @@ impl Day {
                 let [had, have] = [&before, &after].map(|all| {
                     Nodes::from_iter((0..NODES).filter(|&it| all[it as usize].contains(thing)))
                 });
-                let may_read = |it| !self.deleted.contains(it);
+                let may_read = |&until: &u64| self.mesh.now() < until;
                 self.erasures += (&had - &have).len();
-                if !had.is_subset(&have) && have.len() < 3 && readers.iter().any(may_read) {
+                if !had.is_subset(&have) && have.len() < 3 && readers.values().any(may_read) {
                     self.breaches
                         .push(format!("{thing:?}, for {readers:?}: from {had:?} to {have:?}"));
                 }
@@ -223,12 +316,13 @@ impl Day {
     }
 }
 
-#[test]
-fn no_erasure_leaves_a_saved_thing_that_anyone_may_read_on_fewer_than_three_disks() {
+#[test_case::test_case(false; "on plain days")]
+#[test_case::test_case(true; "on rough days")]
+fn no_erasure_leaves_a_saved_thing_that_anyone_may_read_on_fewer_than_three_disks(is_rough: bool) {
     let seeds = std::env::var("SHIFT_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let play = |seed: u64| {
-        let Day { erasures, breaches, .. } = Day::play(seed);
+        let Day { erasures, breaches, .. } = Day::play(seed, is_rough);
         (erasures, breaches.first().map(|it| format!("seed {seed}: {it}")))
     };
     let (erasures, breaches): (Vec<_>, Vec<_>) =
