@@ -1212,3 +1212,12 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 | Three set-ups in `out` | A member listed the person whose removal fell (K31). | That member is asked about them. |
 | `ledger::recruit_a_later_joiner`, `camps::both_sides_report_a_schism_…` | There was a schism (K35, K73). | They are one group, or say that they are not. |
 | The judge of `--example splits` | Only invitations from before the heal seat anyone. | [Also their author's later yes](strikes.md#the-judge-of-the-splits). |
+## The known losses
+
+| test | change |
+|---|---|
+| `outbox::known_issue_a_holder_can_lose_its_disk_just_after_its_receipt` | It waited for *saved* while the wiped holder was off, and so could never pass. The same story now passes if the message is not called saved |
+| `outbox::known_issue_a_retry_after_a_day…` | Plain, with the same demand |
+| `old_disks::a_saved_message_of_which_only_a_removed_senders_draft_is_left…` | It demanded that the draft be unsent. It now does so only if the message has not been read |
+| The case `heirs/former_members_give_no_history` | A former member says yes if it is asked. [With no tap it can't be safe](bugs/bug-former-members-give-an-heir-no-history.md) |
+| The store's `erasure` and `faults` | They search the new file `closed` too, and one sync of the script also syncs the tally |

@@ -532,15 +532,15 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | ID | state | bug |
 |---|---|---|
 | K1 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
-| K2 | open | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
-| K3 | open | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
+| K2 | partly fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| K3 | partly fixed | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | K4 | open | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
-| K5 | open | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| K5 | partly fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | K6 | open | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | K7 | open | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
-| K8 | open | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
+| K8 | partly fixed | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
 | K9 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
-| K10 | open | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
+| K10 | partly fixed | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
 | K11 | no bug | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
 | K12 | open | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
@@ -582,7 +582,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K56 | open | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
 | K57 | open | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | K58 | open | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
-| K59 | open | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
+| K59 | fixed | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
 | K60 | fixed | [An old "unable" beat a later acknowledgement](bug-an-old-unable-beat-a-later-acknowledgement.md) |
 | K61 | fixed | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
 | K62 | open | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
@@ -747,7 +747,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | X1 | open | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | X2 | fixed | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
 | X3 | open | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
-| N1 | partly fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
+| N1 | fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
 | N2 | fixed | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | N3 | fixed | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
 | N4 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
@@ -774,7 +774,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | B8 | fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B9 | fixed | [Devices that had been off for a month wrote unreadable sticks](bug-shelved-devices-wrote-unreadable-sticks.md) |
 | B10 | fixed | [A replacement that was added by its card got its history late](bug-a-replacement-that-was-added-got-its-history-late.md) |
-| B11 | open | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| B11 | partly fixed | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | D1 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | D2 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D3 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
@@ -791,6 +791,13 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | H3 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| Q1 | fixed | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| Q4 | fixed | [A deleted draft was sent anew without its file](bug-a-deleted-draft-was-sent-without-its-file.md) |
+| Q6 | fixed | [An answer that was given while its order's sender was out never crossed by mail](bug-an-answer-never-crossed-by-mail.md) |
+| Q8 | fixed | [The log left a replacement out of a saved message's holders](bug-a-saved-event-lost-a-replacement.md) |
+| Q9 | fixed | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
+| Q10 | fixed | [A wiped sender said that a leaver had never acknowledged](bug-a-wiped-sender-forgot-a-leavers-answer.md) |
+| Q11 | fixed | [A withdrawal expired before the correction that it ended](bug-a-withdrawal-expired-before-a-correction.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |

@@ -1,6 +1,6 @@
 # A member is stranded if every disk with the updates that it missed is lost
 
-**No fix is possible.** Loss. Found by a developer.
+**Partly fixed.** K2. Loss. Found by a developer.
 
 ## How it showed
 
@@ -17,13 +17,20 @@ The member could believe the joiner's summary. But anyone can make up one that s
 
 The joiner could fetch all of the past before it joins. That was built, and breaks the ten seconds from a week's updates on. Nor does it help if the holders are lost during that fetch: the updates are then gone just the same.
 
+## Fix
+
+The node can't tell that summary from a made-up one, but its user can tell who is a member. If the user of a stranded node adds someone's card, the node goes over to that person's longer ledger, as a newcomer would take it.
+Its own removals become questions. Before, it took a leave, a removal and an invitation, by two people.
+
+No question is put unasked: anyone with the group's ID could raise it, and one careless yes would give them the member's messages.
+
 ## Cost
 
-None.
+That person can tell it anything about the group, as an inviter can. Where only admins may add, the old way remains.
 
 ## Tests
 
-`past::known_issue_a_member_gets_back_although_every_disk_with_what_it_missed_is_lost`.
+`past::a_stranded_member_gets_back_with_its_messages_once_its_user_adds_a_members_card`, which failed before. With no tap: `past::known_issue_a_member_gets_back_although_every_disk_with_what_it_missed_is_lost`.
 
 ## Attempts to break it
 

@@ -1,5 +1,7 @@
 # A replacement never got a message that was written on a thief's fallen branch
 
+**Partly fixed.** K3. Loss.
+
 ## How it showed
 
 In one random theft the replacement lacked one saved message, also five minutes later.
@@ -22,6 +24,8 @@ Such a pull now ends, and only a later hello begins another: 10 times (`replacem
 The door can't be widened for that. A holder sees an epoch whose ledger it never had, which lists a revoked key and not the confirmer. So does a member who has been led onto a removed officer's branch,
 and is still sent the real group's messages. There the confirmer is the removed member, and the heir its puppet.
 
+So [the holder's user is asked](bug-former-members-give-an-heir-no-history.md), and the message comes at a tap.
+
 ## Tests
 
-`replacements::a_replacement_gets_a_message_of_a_thiefs_branch_that_only_its_sender_has_followed`, `replacements::known_issue_a_replacement_gets_a_message_of_a_thiefs_branch_whose_sender_has_gone`
+`replacements::a_holder_of_a_thiefs_branch_is_asked_about_a_replacement_if_nobody_else_gives_it_the_key`, `replacements::a_replacement_gets_a_message_of_a_thiefs_branch_that_only_its_sender_has_followed`, `replacements::known_issue_a_replacement_gets_a_message_of_a_thiefs_branch_whose_sender_has_gone`

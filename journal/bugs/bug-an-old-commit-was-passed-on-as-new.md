@@ -21,6 +21,8 @@ The first fix took an epoch for new if commits of its line had been pushed for 1
 **What is left.** An author can lie, to a writer who has no other way to the group. Only a writer's own commit is proof against that, so it was tried: nobody asks, and each commits.
 A hundred simulated members then made 102 commits in a minute and a half of plain talk, not 4. They differed for 27% of the time, and messages took up to 7.5 s, not 0.3. With a short time such a group never comes to rest, which breaks the ten seconds with no liar at all. So it was not kept.
 
+Nor does a second witness help (K4). All that anyone knows of an epoch's age comes from its author, and to a writer whose only way leads through that author, a commit that was held back for an hour and a new one are the same bytes.
+
 ## Cost
 
 Two frames, which earlier releases ignore. A round trip for one message in a span at most, or up to 3 s and a commit if the author does not answer. In the run above the first fix made 25 commits, and messages took up to 6.7 s.

@@ -1,6 +1,6 @@
 # A `chmod -R` passes for a restore
 
-**Open.** B11. Wrong answer. Found by an outside test of the operator's tools, mail and disks.
+**Partly fixed.** B11. Wrong answer. Found by an outside test of the operator's tools, mail and disks.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ The store tells a backup that was written in place by the times at which its fil
 
 ## Fix
 
-None has been tried. To ignore those times would let such a backup pass for the present disk, which is worse.
+Those times are needed only for a backup of the present journal: any older one has to be born again. A store that is closed has an empty journal, and now notes the births of its files in `closed`. If they are the same at the next start, it is no copy.
+
+After a kill there is no such note. A journal whose mode was set then looks just like one that was written over with its own earlier state, and to let that pass would be worse.
 
 ## Cost
 
-None.
+One more file in the store, written at each stop.
 
 ## Tests
 
-The case `restores/chmod_passes_for_a_restore`.
+`copies::the_mark_outlasts_a_change_of_modes_before_or_after_a_stop`, which failed before, and the case `restores/chmod_passes_for_a_restore`. What is left is `restores/chmod_and_a_kill_pass_for_a_restore`.

@@ -42,3 +42,9 @@ No power cut, kill, failed call or full disk, at any point, had it set aside. Th
 
 A further reader found two faults, which are fixed: [a bad sector stopped the start](bug-a-bad-sector-stopped-the-start.md), and [one lost record cost the whole store](bug-a-lost-record-cost-the-whole-store.md).
 They found no way round the argument that no fix is possible. To take every unclean stop for a loss would tell of it, but would have each plain restart wait for every member.
+
+## The second sync (K8)
+
+The tally is now synced too before a command is answered. So what a user was told has been done takes three damaged pages to go unnoticed, after a power cut as after a kill.
+Other syncs hold only what members can give again, and don't wait for it. **Cost:** each command that writes waits for two syncs, and a message goes out after both.
+`faults::a_counted_sync_is_in_the_tally_after_a_power_cut` shows it. For three pages the argument above stands.

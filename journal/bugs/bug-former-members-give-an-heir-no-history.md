@@ -1,6 +1,6 @@
 # Former members give no history to a replacement that a later member confirms
 
-**Open.** N1. Loss. Found by an outside test of the core with admins, organisations and mail.
+**Fixed.** N1. Loss. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 
@@ -12,12 +12,13 @@ To a node that is out, this is just what [a revoked officer's puppet and its mad
 
 ## Fix
 
-None was built. To follow hashes and invitations from the epoch would let that puppet in too. The former member's user would have to be asked.
+To follow hashes and invitations from the epoch would let that puppet in too. So the holder's user is asked, by the same question as a member who confirms (`epochs::unproven`).
+That is only if the door has refused the heir, it still lacks messages 10 s later, and the holder has the officer's notice itself. The question goes when another holder has served the heir.
 
 ## Cost
 
-None.
+A tap. A former member who has deleted the group is not asked, and gives nothing.
 
 ## Tests
 
-The case `heirs/former_members_give_no_history`.
+`replacements::former_members_give_their_history_to_a_later_members_replacement_once_a_user_confirms_it`, which failed before, and the case `heirs/former_members_give_no_history`, which now answers the question.

@@ -16,12 +16,16 @@ SQLite takes a bad frame for its log's end, and a changed name for another name.
 A count of syncs is kept in a file of its own. A store that is behind it is announced, and gets a new mark, so the node doubts itself as a restored one does. So is a store announced that has vanished.
 One that lacks a column is damaged. The identity's log is emptied at each write and start, and no secret is made while there is a store.
 
-A phone's log has one copy, so what follows the bad page is still lost, unless members have it. The identity has one copy too, and a bit that changes in it still ends it.
+A phone's log has one copy, so what follows the bad page is still lost, unless members have it.
+
+Each block of rows and each long value has a checksum, which every read checks (K9). To check the whole store at each start would have needed no new table, but a phone starts many times a day.
+A changed bit in SQLite's own index of blocks can still hide rows until that block is read. The secret is in a second file too, with a checksum, and either copy mends the other.
+Nothing inside the browser's storage can outlast its eviction, and a backup would be a new feature.
 
 ## Cost
 
-One more page is written after each sync, and is not waited for.
+One more page is written after each sync, and is not waited for. Each block that is read or written is hashed.
 
 ## Tests
 
-`web/tests/own-damage.test.js`.
+`web/tests/own-damage.test.js`, and `plain::a_changed_byte_in_a_short_or_a_long_value_is_never_read_as_true`.

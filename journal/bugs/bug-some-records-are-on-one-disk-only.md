@@ -1,6 +1,6 @@
 # Some records are on one disk only
 
-**Open.** K10. Loss. Found by a reading of the documents, the tests and the journal.
+**Partly fixed.** K10. Loss. Found by a reading of the documents, the tests and the journal.
 
 ## How it shows
 
@@ -10,6 +10,23 @@ ICS 214 marks, retry keys of updates, an officer's list of people and up to 3 h 
 
 No other node is given them, or not at once.
 
-## Test
+## Fix
 
-None.
+ICS 214 marks are the one kind that the user can't work out again. They now go into the keepsake, each with its time, so that an old copy undoes nothing. A copy has room for the latest 300 or so.
+
+## What is left
+
+| | why |
+|---|---|
+| Marks in groups whose messages expire | A mark has its message's ID, against which a text can be guessed, and a trustee's copy would outlast the expiry |
+| Decisions that had reached no trustee | With nobody in reach there is no second disk. To refuse a block until there is would be worse |
+| Read marks of the last hours | They are paced to 5 bytes a second. Their loss shows messages as unread, and hides nothing |
+| Retry keys of updates, and an officer's list | No fix was tried. A key would have to be with a trustee before its request is answered |
+
+## Cost
+
+A mark causes three copies, 10 s later at the soonest, and within the keepsake's pace.
+
+## Tests
+
+`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, and `keepsakes::known_issue_marks_outlast_a_wipe_in_a_group_whose_messages_expire`.

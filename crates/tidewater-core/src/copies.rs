@@ -9,11 +9,11 @@ pub enum Stake {
     /// can't have left that to this node: one who deletes a group has no seat, and one who evicts a
     /// file begins again after each such word of its own.
     Keeps,
-    /// They have a seat, or are out and still owed it, or it was handed over to them.
+    /// They have a seat, or are out and still owed it, or it was handed over to them. Or their device is lost, and has no heir yet.
     MayRead,
     /// They are out, and have it. They may read it again after a lost disk, and may be about to delete it.
     Holds,
-    /// They are revoked, or are out and have deleted the group.
+    /// Their device is replaced, or they are out and have deleted the group.
     Settled,
 }
 

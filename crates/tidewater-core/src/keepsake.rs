@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     codec::{self, Bytes},
-    ids::{GroupId, PersonId},
+    ids::{GroupId, MessageId, PersonId},
     tuning,
 };
 
@@ -67,6 +67,17 @@ pub(crate) struct Notes {
     pub stamp: u64,
 }
 
+/// The user's last word on an entry of their activity log.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    /// As for a [`Block`].
+    pub stamp: u64,
+    pub is_on: bool,
+}
+
+/// Those follow the rest in a copy, if there are any.
+pub(crate) type Marks = BTreeMap<GroupId, BTreeMap<MessageId, Mark>>;
+
 impl Notes {
     /// Takes in another's, and says whether they had anything new.
     pub fn merge(&mut self, other: Notes) -> bool {
@@ -84,6 +95,19 @@ impl Notes {
 }
 
 impl Keepsake {
+    /// The latest of some marks, as far as a copy of this has room left.
+    pub fn fit(&self, mut all: Vec<(Mark, GroupId, MessageId)>) -> Marks {
+        let (mut marks, mut bytes) = (Marks::new(), codec::encode(self).len() + size_of::<u32>());
+        all.sort_unstable();
+        for it @ (mark, group, entry) in all.into_iter().rev() {
+            bytes += codec::encode(&it).len() + 1;
+            if bytes <= tuning::MOST_KEEPSAKE_BYTES {
+                marks.entry(group).or_default().insert(entry, mark);
+            }
+        }
+        marks
+    }
+
     /// As much as a copy has room for. The oldest read marks go first, and then the oldest of the rest.
     pub fn abridged(&self) -> Keepsake {
         let mut copy = self.clone();

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The start of an ID.
-type Tag = [u8; 4];
+pub type Tag = [u8; 4];
 
 /// What some events that follow each other are about.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,6 +37,10 @@ impl Outline {
 
     pub fn slice(&self) -> Slice {
         Slice { after: self.after, until: self.until }
+    }
+
+    pub fn entries(&self) -> &[Tag] {
+        &self.entries
     }
 
     pub fn is_full(&self) -> bool {

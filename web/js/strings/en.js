@@ -490,7 +490,7 @@ export default {
   joinRefused:
     "Only admins add people to this group, and whoever invited you is not one. You will read nothing new until an admin adds you.",
   stranded:
-    "This group seems to have gone on, and nobody in reach has the changes that you missed. Switch on the device of someone who was a member then. Or ask a member in person to remove you, leave the group, and have them add you again.",
+    "This group seems to have gone on, and nobody in reach has the changes that you missed. Switch on the device of someone who was a member then. Or get the card of a member whom you trust, in person, and add it here.",
   schism:
     "This group has split in two: each side removed the other, and neither can read the other's new messages. Agree in person which side goes on. The others leave the group, and that side adds them again.",
   parted: (name) =>

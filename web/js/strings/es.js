@@ -493,7 +493,7 @@ export default {
   joinRefused:
     "En este grupo solo añaden los administradores, y quien te invitó no lo es. No leerás nada nuevo hasta que un administrador te añada.",
   stranded:
-    "Parece que este grupo ha seguido adelante, y nadie al alcance tiene los cambios que te perdiste. Enciende el equipo de alguien que fuera miembro entonces. O pide en persona a un miembro que te quite, sal del grupo y que te añada de nuevo.",
+    "Parece que este grupo ha seguido adelante, y nadie al alcance tiene los cambios que te perdiste. Enciende el equipo de alguien que fuera miembro entonces. O pide en persona la tarjeta de un miembro de confianza y añádela aquí.",
   schism:
     "Este grupo se ha dividido en dos: cada parte quitó a la otra, y ninguna lee los mensajes nuevos de la otra. Acuerda en persona qué parte continúa. Los demás salen del grupo, y esa parte vuelve a añadirlos.",
   parted: (name) =>

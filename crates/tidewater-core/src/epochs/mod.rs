@@ -28,6 +28,7 @@ pub(crate) mod prover;
 pub mod roster;
 #[cfg(test)]
 mod tests;
+pub(crate) mod unproven;
 pub(crate) mod wear;
 pub mod winner;
 

@@ -180,7 +180,9 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
     }
     acknowledge_to_the_absent(cx, common, pushes);
     let Common { keys, mail, .. } = common;
-    let (stands, is_congested) = (|it| keys.book.seats().stands(it), || cx.view().is_congested());
+    let stands = |it| keys.book.seats().stands(it);
+    mail.roll_calls.debts.follow_seats(&mut cx.records, stands);
+    let is_congested = || cx.view().is_congested();
     for (partner, debts) in mail.roll_calls.debts.poll(cx.now, stands, is_congested) {
         let mut words = Words { wants_all: debts.contains(&Debt::Request), ..Words::default() };
         for debt in debts {
@@ -199,6 +201,16 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
             cx.emit(Output::Seek { person: partner, is_eager: is_new && !words.words.is_empty() });
         }
         promise(cx, common, partner, words);
+    }
+}
+
+/// A former member may be gone for good, so after a lost disk they are asked for their answers only when they speak.
+pub fn on_hello(cx: &mut Context, common: &Common, peer: PersonId) {
+    if !common.seats(peer)
+        && common.mail.roll_calls.debts.is_requested(peer)
+        && is_believed(cx, common, peer)
+    {
+        promise(cx, common, peer, Words { wants_all: true, ..Words::default() });
     }
 }
 
@@ -251,15 +263,26 @@ pub fn is_believed(cx: &Context, common: &Common, person: PersonId) -> bool {
             && !book.seats().unanswered_cause(person).is_none_or(Cause::is_grave)
 }
 
-/// Makes a message of each acknowledgement that this sender has yet to note, once.
+/// Makes a message of each answer that this sender has yet to note, once in each of their seats.
 pub fn acknowledge_by_message(cx: &mut Context, common: &mut Common, sender: PersonId) {
     for of in common.mail.roll_calls.debts.unsaid(&cx.records, sender) {
         if common.mail.roll_calls.pending.answer_to(of).is_some() {
             continue;
         }
-        let answer = Extension::Answer(OrderAnswer { of, can: true }).part();
-        if own_word(cx, common, of).is_none_or(|it| !it.can)
-            || post::accept(cx, common, (Content::default(), vec![answer]), None).is_ok()
+        let (can, tap) = (
+            own_word(cx, common, of).map(|it| it.can),
+            cx.records.get::<Tap>(&tap_key(common, of)),
+        );
+        // A message with content is dated anew, which an old disk's answer must not be.
+        let was_message = tap
+            .is_some_and(|it| (Some(it.can), it.life, it.told) == (can, life(cx), Told::TheSame));
+        let content =
+            if was_message { answer_to(of, sender, String::new()) } else { Content::default() };
+        let answer = can
+            .filter(|&can| can || was_message)
+            .map(|can| Extension::Answer(OrderAnswer { of, can }));
+        if answer
+            .is_none_or(|it| post::accept(cx, common, (content, vec![it.part()]), None).is_ok())
         {
             common.mail.roll_calls.debts.on_said(&mut cx.records, sender, of);
         }

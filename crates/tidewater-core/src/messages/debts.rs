@@ -162,6 +162,11 @@ impl Debts {
         self.owed.iter().filter(|(_, it)| it.debts.last() != Some(&Debt::Request)).map(|it| *it.0)
     }
 
+    /// Whether this partner has yet to note the request for all.
+    pub fn is_requested(&self, partner: PersonId) -> bool {
+        self.owed.get(&partner).is_some_and(|it| it.debts.contains(&Debt::Request))
+    }
+
     /// The partners who are due to be told again.
     pub fn due(&self, now: Instant) -> impl Iterator<Item = PersonId> {
         self.owed.iter().filter(move |(_, owed)| owed.due_at <= now).map(|(&partner, _)| partner)
@@ -185,6 +190,17 @@ impl Debts {
     /// When [`Debts::poll`] next has something to send.
     pub fn deadline(&self) -> Option<Instant> {
         self.owed.values().map(|owed| owed.due_at).min()
+    }
+
+    /// No message was sealed for a partner while they had no seat. So what they are owed is unsaid once they have one.
+    pub fn follow_seats(&self, records: &mut Records, stands: impl Fn(PersonId) -> bool) {
+        for (&partner, owed) in self.owed.iter().filter(|it| it.1.is_out && stands(*it.0)) {
+            for debt in &owed.debts {
+                if let &Debt::Answer(order) = debt {
+                    self.on_unsaid(records, partner, order);
+                }
+            }
+        }
     }
 
     /// What is to be said now. A partner who has no seat is told as soon as they have one again.

@@ -4,25 +4,44 @@
 //! the first sealing, or that is far back in a long backlog, the node can't know of it, and seals another under
 //! the same ID. So it marks what may be a *repeat*, and a reader gives only the one that comes first.
 
-use super::sealed::{Body, Envelope};
+use super::{
+    sealed::{Body, Envelope},
+    search::Index,
+};
 use crate::{
     age::Age,
     api::Happening,
-    ids::{GroupId, MessageId, Number},
+    ids::{GroupId, MessageId, Number, PersonId},
     records::{Key, Records, Table, Told},
-    time::{Allowance, Instant},
+    time::Instant,
     tuning,
 };
 
-/// The user of a node that has lost its disk goes on without some members, or the node without some of its messages.
+/// A node that has lost its disk goes on without some of its messages, which are on their way.
 pub fn note_gap(records: &mut Records, group: GroupId) {
     records.put(&passed_over_key(group), &Age::new(records.ran()));
+}
+
+/// Its user goes on without these people, who may hold some for any time.
+pub fn note_unheard(records: &mut Records, group: GroupId, people: impl Iterator<Item = PersonId>) {
+    people.for_each(|it| records.put(&unheard_key(group).and(it.0), &true));
+}
+
+/// Someone has been seen to hold the same messages as this node.
+pub fn on_level(records: &mut Records, group: GroupId, person: PersonId) {
+    let key = unheard_key(group).and(person.0);
+    if records.has(&key) {
+        records.delete(&key);
+        note_gap(records, group);
+    }
 }
 
 /// Whether a lost life may have sealed this too, for those.
 pub fn may_be_one(records: &Records, group: GroupId, body: &Body) -> bool {
     let is_recent = |age: Age| age.secs(records.ran()) < tuning::REPEATS_FOR_S;
-    body.retry_tag.is_some() && records.get(&passed_over_key(group)).is_some_and(is_recent)
+    body.retry_tag.is_some()
+        && (records.get(&passed_over_key(group)).is_some_and(is_recent)
+            || !records.scan::<bool>(&unheard_key(group), 1).is_empty())
 }
 
 /// What a reader knows of one group's.
@@ -30,13 +49,14 @@ pub struct Repeats {
     group: GroupId,
     /// Mostly none has been marked, and then no message has to be looked up.
     has_any: bool,
-    searches: Allowance,
+    /// With when it was last used.
+    index: Option<(Index, Instant)>,
 }
 
 impl Repeats {
     pub fn load(group: GroupId, records: &Records) -> Repeats {
         let has_any = !records.scan::<Option<Number>>(&all_key(group), 1).is_empty();
-        Repeats { group, has_any, searches: Allowance::per_second(tuning::REPEAT_SEARCHES_PER_S) }
+        Repeats { group, has_any, index: None }
     }
 
     /// Whether the reader has been given this ID under another number.
@@ -52,6 +72,7 @@ impl Repeats {
         if !self.has_any && !envelope.may_be_repeat() {
             return false;
         }
+        self.index.take_if(|it| now - it.1 > tuning::REPEAT_INDEX_LIFE);
         let (key, own) = (all_key(self.group).and(id.0), Some(envelope.number));
         let is_ahead = told == Told::Ahead;
         let given = records.get::<Option<Number>>(&key);
@@ -63,8 +84,9 @@ impl Repeats {
             is_ahead || !matches!(what, Happening::Ahead(_) | Happening::Cleared(_))
         };
         envelope.may_be_repeat() && {
-            let is_one = self.searches.take(now)
-                && super::search::has_message(records, self.group, id, counts);
+            let (index, used_at) = self.index.get_or_insert_default();
+            *used_at = now;
+            let is_one = index.has_message(records, (self.group, id), counts);
             records.put(&key, &own.filter(|_| !is_one));
             self.has_any = true;
             is_one
@@ -83,4 +105,8 @@ fn all_key(group: GroupId) -> Key {
 
 fn passed_over_key(group: GroupId) -> Key {
     Key::of(Table::Told, group).and("passed over")
+}
+
+fn unheard_key(group: GroupId) -> Key {
+    Key::of(Table::Told, group).and("may hold lost messages")
 }

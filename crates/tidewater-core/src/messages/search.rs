@@ -3,8 +3,9 @@
 use super::log::Reader;
 use crate::{
     api::{Event, Pick, Shortlist, Sieve, Slice},
+    codec,
     ids::{GroupId, MessageId},
-    outline::{Outline, Sifting},
+    outline::{Outline, Sifting, Tag},
     records::{Key, Records, Table},
     tuning,
 };
@@ -18,6 +19,16 @@ pub fn begin_dating(records: &mut Records, unix_s: u64) {
 
 /// The next slices after a cursor that may have what is sought.
 pub fn shortlist(records: &mut Records, sieve: &Sieve, after: u64) -> Shortlist {
+    shortlist_with(records, sieve, after, |_, _| {})
+}
+
+/// The same, and shows `visit` the outline of each.
+fn shortlist_with(
+    records: &mut Records,
+    sieve: &Sieve,
+    after: u64,
+    mut visit: impl FnMut(Slice, &Outline),
+) -> Shortlist {
     let (sifting, end) = (sifting(records, sieve), records.durable_cursor());
     let mut list = Shortlist { until: after, ..Shortlist::default() };
     for mut outline in records.outlines_after(after, tuning::OUTLINES_PER_STEP) {
@@ -27,7 +38,10 @@ pub fn shortlist(records: &mut Records, sieve: &Sieve, after: u64) -> Shortlist 
             outline = outline_start(records, gap);
         }
         let slice = Slice { after: list.until, until: outline.slice().until.min(end) };
-        list.slices.extend(sifting.may_take(&outline).then_some(slice));
+        if sifting.may_take(&outline) {
+            list.slices.push(slice);
+            visit(slice, &outline);
+        }
         list.until = list.until.max(slice.until);
         // That was as much work as one step may be.
         if is_gap {
@@ -52,19 +66,40 @@ pub fn has_message(
     id: MessageId,
     counts: impl Fn(&crate::api::Happening) -> bool,
 ) -> bool {
-    let sieve = Sieve { groups: Some([group].into()), pick: Pick::Entries([id].into()) };
-    let mut list = Shortlist::default();
-    while !list.is_end {
-        list = shortlist(records, &sieve, list.until);
-        if list
-            .slices
-            .iter()
-            .any(|&slice| read(records, &sieve, slice).iter().any(|it| counts(&it.what)))
-        {
-            return true;
+    Index::default().has_message(records, (group, id), counts)
+}
+
+/// The starts of the IDs in those slices of the log that have one group's events: four bytes for each entry.
+#[derive(Default)]
+pub struct Index {
+    until: u64,
+    slices: Vec<(Slice, Vec<Tag>)>,
+}
+
+impl Index {
+    /// Like [`has_message`], but it reads only the outlines that are new since the last call.
+    pub fn has_message(
+        &mut self,
+        records: &mut Records,
+        (group, id): (GroupId, MessageId),
+        counts: impl Fn(&crate::api::Happening) -> bool,
+    ) -> bool {
+        let sieve = |pick| Sieve { groups: Some([group].into()), pick };
+        let mut list = Shortlist { until: self.until, ..Shortlist::default() };
+        while !list.is_end {
+            list = shortlist_with(records, &sieve(Pick::All), list.until, |slice, outline| {
+                let is_new = slice.after < slice.until;
+                self.slices.extend(is_new.then(|| (slice, outline.entries().to_vec())));
+            });
         }
+        self.until = list.until;
+        let (tag, sieve) = (codec::prefix(&id.0), sieve(Pick::Entries([id].into())));
+        let mut slices = self.slices.iter().filter(|it| it.1.contains(&tag));
+        slices.any(|it| read(records, &sieve, it.0).iter().any(|it| counts(&it.what)))
+            || records
+                .unsynced()
+                .any(|it| it.group == group && it.entry() == Some(id) && counts(&it.what))
     }
-    records.unsynced().any(|it| it.group == group && it.entry() == Some(id) && counts(&it.what))
 }
 
 /// Outlines the start of what has none: an earlier release logged it, it was the last of a run, or

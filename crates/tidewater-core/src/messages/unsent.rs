@@ -52,6 +52,11 @@ pub fn withdraw(records: &mut Records, group: GroupId, id: MessageId) {
     records.erase_all(&key(group, tag(id)));
 }
 
+/// The same for all of a group that the user has deleted. Their files go too.
+pub fn withdraw_all(records: &mut Records, group: GroupId) {
+    offered(records, group).into_iter().for_each(|(_, id)| withdraw(records, group, id));
+}
+
 fn key(group: GroupId, tag: RetryTag) -> Key {
     Key::of(Table::Unsent, group).and(tag)
 }

@@ -18,7 +18,8 @@ use crate::{
     context::Context,
     disk::SyncMark,
     ids::{GroupId, PersonId},
-    keepsake::{Block, CopyId, Deposit, Heard, Keepsake, Life, Notes, ReadMarks},
+    keepsake::{Block, CopyId, Deposit, Heard, Keepsake, Life, Marks, Notes, ReadMarks},
+    messages::activities,
     papers,
     records::{Key, Records, Table},
     seam::{Demand, Reach, View},
@@ -108,6 +109,12 @@ impl Keepsakes {
         (self.due_at, self.wait) = (Some(now), tuning::KEEPSAKE_WAITS.0);
     }
 
+    /// The user has marked an entry, and may mark more.
+    pub fn send_soon(&mut self, now: Instant) {
+        let at = now + tuning::KEEPSAKE_WAITS.0.max(self.rest);
+        self.due_at = Some(self.due_at.map_or(at, |it| it.min(at)));
+    }
+
     /// The user has blocked someone, or unblocked them.
     pub fn note_block(&mut self, cx: &mut Context, person: PersonId, is_blocked: bool) {
         let stamp = self.own.blocks.get(&person).map_or(0, |it| it.stamp.saturating_add(1));
@@ -191,15 +198,22 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                // Those of 0.2.0 end before the contacts.
+                // Those of 0.2.0 end before the contacts, and many have no marks.
                 let older = || Some((cx.identity.open_own("keepsake", copy)?, Heard::new()));
-                let ((trustee, copy), heard): ((PersonId, _), _) =
-                    cx.identity.open_own("keepsake", copy).or_else(older)?;
+                let unmarked =
+                    || Some((cx.identity.open_own("keepsake", copy).or_else(older)?, Marks::new()));
+                let (((trustee, copy), heard), marks): (((PersonId, _), Heard), _) =
+                    cx.identity.open_own("keepsake", copy).or_else(unmarked)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
                 met.retain(|it| heard.contains(&codec::prefix(&it.0)));
                 cx.await_colleagues(met);
+                for (group, marks) in marks.into_iter().filter(|it| self.is_kept(it.0)) {
+                    for (entry, mark) in marks {
+                        activities::take(&mut cx.records, (group, entry), mark);
+                    }
+                }
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
@@ -216,6 +230,23 @@ impl Keepsakes {
             Deposit::Kept(_) => {}
         }
         None
+    }
+
+    /// Whether the user has not deleted a group, or has accepted it since.
+    fn is_kept(&self, group: GroupId) -> bool {
+        self.own
+            .groups
+            .get(&group)
+            .is_none_or(|it| it.given_up.is_none() || it.accepted > it.given_up)
+    }
+
+    /// The marks for a copy. A trustee's would outlast an expiry, so groups that have one are left out.
+    fn marks(&self, cx: &Context, groups: &Groups, own: &Keepsake) -> Marks {
+        let mut ids = BTreeSet::from_iter(self.own.groups.keys().copied().chain(groups.ids()));
+        ids.retain(|&id| self.is_kept(id) && !groups.get(id).is_ok_and(|it| it.is_expiring()));
+        let of =
+            |id| activities::words(&cx.records, id).into_iter().map(move |it| (it.1, id, it.0));
+        own.fit(ids.into_iter().flat_map(of).collect())
     }
 
     fn merge(&mut self, cx: &mut Context, copy: Keepsake) {
@@ -269,8 +300,13 @@ impl Keepsakes {
         let heard = cx.spread.contacts.iter().filter(|&&it| papers::has_heard(&cx.records, it));
         let heard = BTreeSet::from_iter(heard.map(|it| codec::prefix(&it.0)));
         let heard = Heard::from_iter(heard.into_iter().take(tuning::CONTACTS));
-        let copy_for = |cx: &Context, trustee| {
-            Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard)))
+        let marks = self.marks(cx, groups, &own);
+        let has_any = own != Keepsake::default() || !marks.is_empty();
+        let copy_for = |cx: &Context, trustee| match marks.is_empty() {
+            true => Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard))),
+            false => {
+                Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &marks)))
+            }
         };
         let is_fit = |it| {
             groups.is_with(cx.me, it)
@@ -290,17 +326,13 @@ impl Keepsakes {
             |it: &mut PersonId| self.wait == tuning::KEEPSAKE_WAITS.0 && cx.view().is_abroad(*it);
         let is_put_off = others.extract_if(.., is_early).count() > 0;
         let behind = self.trustees.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
-        self.asked = behind
-            .map(|(&it, _)| it)
-            .chain(others)
-            .filter(|_| own != Keepsake::default())
-            .collect();
-        let bytes = codec::encode(&own).len() * tuning::TRUSTEES;
+        self.asked = behind.map(|(&it, _)| it).chain(others).filter(|_| has_any).collect();
+        let bytes = (codec::encode(&(&own, &marks)).len() - 1) * tuning::TRUSTEES;
         self.rest = Duration::from_secs((bytes / tuning::KEEPSAKE_BYTES_PER_S) as u64);
         let is_done = self.asked.is_empty() && self.trustees.len() >= tuning::TRUSTEES;
         let wait = self.wait.max(self.rest)
             + self.wait * u32::from(is_put_off) * u32::from(cx.me.0[0]) / 64;
-        self.due_at = (!is_done && own != Keepsake::default()).then_some(cx.now + wait);
+        self.due_at = (!is_done && has_any).then_some(cx.now + wait);
         self.wait = (2 * self.wait).min(tuning::KEEPSAKE_LEISURE);
         for trustee in self.asked.clone() {
             say(cx, trustee, Deposit::Keep(copy_for(cx, trustee)));

@@ -38,8 +38,8 @@ impl Node {
     /// Marks an [entry](Event::entry) for the user's activity log, or takes the mark off.
     pub fn mark(&mut self, group: GroupId, entry: MessageId, is_marked: bool) -> Result<(), Error> {
         self.listed(group)?;
-        let change = if is_marked { activities::mark } else { activities::unmark };
-        change(&mut self.cx.records, group, entry);
+        activities::set(&mut self.cx.records, (group, entry), is_marked);
+        self.keepsakes.send_soon(self.cx.now);
         Ok(())
     }
 

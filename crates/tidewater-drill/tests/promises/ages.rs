@@ -125,3 +125,24 @@ fn time_off_that_a_phone_counts_late_ages_only_what_was_there_before() {
     mesh.run_for(secs(GONE_S - KEEP_S));
     assert!(!has(&mesh, 0, group, "since"));
 }
+
+#[test]
+fn a_withdrawal_lasts_as_long_as_a_correction_whose_original_has_expired() {
+    let (mut mesh, group) = settled(3, 3);
+    keep(&mut mesh, 0, group, Some(3600));
+    let of = order(&mut mesh, group);
+    let revise = |mesh: &mut Script, text: &str, replaces: Vec<MessageId>| {
+        let revision = Revision { of, is_withdrawn: !replaces.is_empty(), replaces };
+        let (content, revision) =
+            (Content { text: text.into(), ..Content::default() }, [Extension::Revise(revision)]);
+        mesh.command(0, |node, now| node.send_with(now, group, content, &revision, None))
+    };
+    mesh.run_for(secs(3300));
+    let correction = revise(&mut mesh, "go north", Vec::new());
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    mesh.run_for(secs(1500));
+    assert!(!has(&mesh, 0, group, "go"));
+    revise(&mut mesh, "stay", vec![correction]);
+    mesh.run_for(secs(GONE_S));
+    assert!(has(&mesh, 1, group, "go north") && has(&mesh, 1, group, "stay"));
+}

@@ -227,3 +227,31 @@ fn a_wiped_node_that_has_moved_gets_back_every_group_in_its_papers() {
     mesh.restart(0, NodeFault::Move);
     mesh.wait_for(secs(120), |mesh| groups.iter().all(|&it| mesh.group(0, it).is_some()));
 }
+
+/// Node 1 marks three entries and takes one mark off, and then loses its disk.
+fn assert_marks_outlast(fault: NodeFault, keep_s: Option<u64>) {
+    let (mut mesh, group) = accepted(1, 5);
+    keep_s.inspect(|_| crate::expiry::keep(&mut mesh, 0, group, keep_s));
+    let entries = ["one", "two", "three"].map(|text| mesh.send(0, group, text));
+    for (at, is_marked) in [(0, true), (1, true), (2, true), (0, false)] {
+        mesh.command(1, |node, _| node.mark(group, entries[at], is_marked));
+        mesh.run_for(secs(120));
+        (at == 1).then(|| mesh.inflict(1, NodeFault::Backup));
+    }
+    mesh.restart(1, fault);
+    mesh.run_for(secs(120));
+    let marked = mesh.node(1).unwrap().0.marked(group);
+    assert_eq!(marked, [entries[1], entries[2]].into(), "the marks are not as they were");
+}
+
+#[test]
+fn the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore() {
+    assert_marks_outlast(NodeFault::Wipe, None);
+    assert_marks_outlast(NodeFault::Restore, None);
+}
+
+#[test]
+#[should_panic(expected = "the marks are not as they were")]
+fn known_issue_marks_outlast_a_wipe_in_a_group_whose_messages_expire() {
+    assert_marks_outlast(NodeFault::Wipe, Some(86_400));
+}

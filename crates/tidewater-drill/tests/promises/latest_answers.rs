@@ -243,6 +243,16 @@ fn an_unsent_unable_leaves_no_acknowledgement_standing_and_counts_for_nothing_on
 }
 
 #[test]
+fn a_wiped_sender_gets_back_the_acknowledgement_of_someone_who_has_left() {
+    let mut it = Order::new();
+    it.answer(1, true);
+    it.mesh.remove(1, it.group, 1);
+    it.mesh.run_for(secs(10));
+    it.mesh.restart(0, NodeFault::Wipe);
+    assert_eq!(it.outcome(), [Some(true), None, None]);
+}
+
+#[test]
 fn a_roll_call_keeps_those_who_have_left() {
     let mut it = Order::new();
     it.answer(1, true);

@@ -106,7 +106,22 @@ fn a_holder_who_is_removed_after_the_sealing_counts_and_hands_the_message_on() {
     mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group) == ["for all four"]);
 }
 
-/// The sender can't tell this from a run in which the holder lives.
+#[test]
+fn a_holder_whose_receipt_came_long_before_the_second_has_to_give_it_again() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.set_sync_time(2, secs(2).as_micros() as u64);
+    let id = mesh.send(0, group, "evacuate");
+    mesh.wait_for(secs(5), |mesh| mesh.delivery(0, group, id).holders.len() == 1);
+    mesh.inflict(1, NodeFault::Wipe);
+    mesh.run_for(secs(15));
+    let is_saved = |mesh: &Script| mesh.delivery(0, group, id).state == DeliveryState::Saved;
+    assert!(!is_saved(&mesh), "two disks have it when it is called saved");
+    mesh.inflict(1, NodeFault::Start);
+    mesh.wait_for(secs(60), is_saved);
+    assert!((0..3).all(|node| held(&mesh, node, group) == 1));
+}
+
+/// The second receipt follows within a few round trips.
 #[test]
 #[should_panic(expected = "disks have it when it is called saved")]
 fn known_issue_a_holder_can_lose_its_disk_just_after_its_receipt() {
@@ -116,9 +131,10 @@ fn known_issue_a_holder_can_lose_its_disk_just_after_its_receipt() {
     mesh.wait_for(secs(5), |mesh| mesh.delivery(0, group, id).holders.len() == 1);
     mesh.inflict(1, NodeFault::Wipe);
     mesh.heal();
-    mesh.wait_for(secs(15), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+    mesh.run_for(secs(15));
     let copies = (0..3).filter(|&node| held(&mesh, node, group) == 1).count();
-    assert!(copies == 3, "{copies} disks have it when it is called saved");
+    let is_saved = mesh.delivery(0, group, id).state == DeliveryState::Saved;
+    assert!(copies == 3 || !is_saved, "{copies} disks have it when it is called saved");
 }
 
 /// The holder comes back with a full disk, so that it does not fetch the message again.
@@ -320,8 +336,29 @@ fn a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over() {
 }
 
 #[test]
-#[should_panic(expected = "it is shown twice")]
-fn known_issue_a_retry_after_a_day_is_shown_once_although_its_holders_were_passed_over() {
+fn hundreds_of_retries_that_come_at_once_are_each_shown_once() {
+    let (mut mesh, group) = settled(4, 4);
+    let send_all = |mesh: &mut Script| {
+        for key in (0..200).map(|it| it.to_string()) {
+            let content = Content { text: key.clone(), ..Content::default() };
+            mesh.command(0, |node, now| node.send(now, group, content, Some(&key)));
+            mesh.run_for(ms(100));
+        }
+    };
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..3, 3..4]);
+    send_all(&mut mesh);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.partition([[0, 3], [1, 2]]);
+    crate::pass_over(&mut mesh, 0, group, &[1, 2]);
+    send_all(&mut mesh);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!([1, 2, 3].map(|it| mesh.inbox(it, group).len()), [200; 3]);
+}
+
+#[test]
+fn a_retry_after_a_day_is_shown_once_although_its_holders_were_passed_over() {
     let (mut mesh, group, id) = restored_without_the_holders();
     crate::pass_over(&mut mesh, 0, group, &[1, 2]);
     mesh.run_for(secs(25 * 3600));

@@ -234,7 +234,23 @@ fn a_joiner_is_given_the_hundred_updates_that_one_of_two_members_has_missed() {
 }
 
 /// The only disk that has the updates that node 0 missed is lost while the joiner is still joining.
+#[test]
+fn a_stranded_member_gets_back_with_its_messages_once_its_user_adds_a_members_card() {
+    let (mut mesh, group) = return_to_a_joiner(700);
+    mesh.send(2, group, "while you were away");
+    mesh.add(0, group, 2);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 2]));
+    mesh.wait_for(secs(60), |mesh| mesh.inbox(0, group) == ["while you were away"]);
+    mesh.send(0, group, "back");
+    mesh.wait_for(secs(60), |mesh| crate::has(mesh, 2, group, "back"));
+}
+
 fn gets_back_through_a_joiner(updates: usize) {
+    let (mesh, group) = return_to_a_joiner(updates);
+    assert!(mesh.agree(group, [0, 2]), "node 0 is {:?}", mesh.standing(0, group));
+}
+
+fn return_to_a_joiner(updates: usize) -> (Script, GroupId) {
     let (mut mesh, group) = settled(3, 2);
     mesh.inflict(0, NodeFault::Kill);
     age(&mut mesh, 1, group, updates);
@@ -243,7 +259,7 @@ fn gets_back_through_a_joiner(updates: usize) {
     mesh.inflict(1, NodeFault::Destroy);
     mesh.inflict(0, NodeFault::Start);
     mesh.run_for(secs(60));
-    assert!(mesh.agree(group, [0, 2]), "node 0 is {:?}", mesh.standing(0, group));
+    (mesh, group)
 }
 
 /// Nodes 0 and 1 take turns, slowly enough for their rations, and then begin a new epoch.

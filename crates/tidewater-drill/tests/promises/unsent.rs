@@ -208,3 +208,21 @@ fn a_withdrawal_is_not_sent_before_its_original_and_what_has_been_sent_is_not_ca
         );
     }
 }
+
+#[test]
+fn a_draft_that_was_deleted_with_its_group_is_not_offered_after_a_new_invitation() {
+    let (mut mesh, group) = crate::settled(3, 3);
+    crate::save(&mut mesh, 1, group, "hello");
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "the dam");
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| offered(mesh, group) == ["the dam"]);
+    mesh.command(0, |node, now| node.delete(now, group));
+    mesh.run_for(secs(10));
+    mesh.add(1, group, 0);
+    mesh.converge(group, 0..3);
+    assert!(offered(&mesh, group).is_empty());
+}

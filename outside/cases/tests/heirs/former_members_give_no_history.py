@@ -1,9 +1,9 @@
 """N1. Ana and Ben have saved messages, and leave, but still run. Kim joins. Xan's device is lost, and Kim confirms its
-replacement, which must get the history. Control: Kim joins before they leave."""
+replacement, which must get the history. Ana says yes if she is asked. Control: Kim joins before they leave."""
 
 import time
 
-from harness.case import CONTROL, need, unless, verdict
+from harness.case import CONTROL, need, unless, until, verdict
 from harness.node import agree
 from harness.office import confirm, organisation, replace
 
@@ -24,4 +24,6 @@ xan.kill()
 base.post("/v1/organisation/revocations", {"person": xan.id, "age_s": 0})
 new = replace(base, xan)
 confirm(kim, g, new)
+if until(lambda: "Before" in new.texts() or ana.view(g)["replacements"], 40) and "Before" not in new.texts():
+    confirm(ana, g, new)
 verdict(unless(new.comes_to_read("Before", 60), "the replacement lacks a saved message that two nodes in reach hold"))

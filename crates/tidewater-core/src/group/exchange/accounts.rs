@@ -67,7 +67,7 @@ pub fn permit_if(
     let is_aside =
         |it: PersonId| keys.book.profile(it).is_none() && records.has(&all_aside(*id).and(it.0));
     let mut stake = |it| match common.seats(it) {
-        _ if common.is_revoked(cx, it) => Stake::Settled,
+        _ if common.is_revoked(cx, it) => stake_of_revoked(cx, common, it),
         true if is_keeper(it) => Stake::Keeps,
         true => Stake::MayRead,
         false if is_aside(it) || !is_settled(cx, common, it) => Stake::MayRead,
@@ -80,6 +80,15 @@ pub fn permit_if(
         let others = keyring.heirs.with(&roster).filter(|&it| it != cx.me);
         others.map(|it| *stakes.entry(it).or_insert_with(|| stake(it))).collect()
     }))
+}
+
+/// A lost device reads nothing more. But what it was owed passes to its heir, who may yet be confirmed.
+pub fn stake_of_revoked(cx: &Context, common: &Common, lost: PersonId) -> Stake {
+    let book = &common.keys.book;
+    let awaits_heir = (book.is_revoked(lost) || book.organisation() == cx.organisation.id())
+        && book.replacements().all(|(_, old)| old != lost)
+        && !deletions::has_deleted(cx, common, lost);
+    if awaits_heir { Stake::MayRead } else { Stake::Settled }
 }
 
 /// Voids what these people have said that they keep, until they say it again. They may have lost a disk since.

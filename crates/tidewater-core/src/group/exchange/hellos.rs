@@ -312,8 +312,14 @@ pub fn wants_word(common: &Common, peer: PersonId, hello: &Hello) -> bool {
 /// Notes what an outsider holds. That may close an account, and so let the last copy of a message go.
 fn compare_accounts(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
     let (is_out, is_outsider) = (!common.seats(cx.me), common.is_outsider(cx, peer));
-    let Common { mail, sync, .. } = common;
+    let Common { id, keys, mail, sync, .. } = common;
     let (theirs, mine) = (hello.tally, mail.archive.total_for(peer));
+    if theirs == mine && cx.lives.has_lost_one() {
+        crate::messages::repeats::on_level(&mut cx.records, *id, peer);
+    }
+    if !keys.keyring.heirs.forebears(peer).is_empty() {
+        crate::epochs::unproven::on_hello(&mut cx.records, *id, peer, theirs == mine);
+    }
     // One who has yet to hear that this node is out may speak of what is not on its disk.
     if is_outsider && !(is_out && theirs == mine && hello.seat.is_some() && hello.you_stand) {
         let seats = (hello.seat.is_some(), hello.you_stand);

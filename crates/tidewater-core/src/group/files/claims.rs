@@ -9,8 +9,9 @@ use super::{
 use crate::{
     context::Context,
     copies::{self, Permit, Stake},
+    epochs::keyring,
     files::catalogue::Entry,
-    group::common::Common,
+    group::{accounts, common::Common},
     ids::PersonId,
 };
 
@@ -19,6 +20,8 @@ pub struct Claims {
     /// Those of its epoch, and their heirs.
     own: BTreeSet<PersonId>,
     handed: Vec<Handed>,
+    /// The longest time for which one of its messages or handovers is kept.
+    life_s: u32,
     /// Both kinds, by rank.
     all: Vec<PersonId>,
 }
@@ -33,7 +36,10 @@ impl Claims {
         let all = BTreeSet::from_iter(own.iter().chain(handed.iter().flat_map(|it| &it.to)));
         let mut all = Vec::from_iter(all.into_iter().copied().filter(|&it| it != cx.me));
         all.sort_by_cached_key(|&it| ranks::lot(entry.label.id(), it));
-        Claims { own, handed, all }
+        let places = ranks::places(entry).chain(handed.iter().map(|it| it.place));
+        let epochs = places.filter_map(|it| keyring::load(&cx.records, common.id, it.0));
+        let life_s = epochs.map(|it| it.0.header.keep_s.unwrap_or(u32::MAX)).max().unwrap_or(0);
+        Claims { own, handed, life_s, all }
     }
 
     /// Those to ask: who have a seat, and who are out.
@@ -50,15 +56,20 @@ impl Claims {
         is_filed: impl Fn(PersonId) -> bool,
         of_former: impl Fn(PersonId) -> Stake,
     ) -> Option<Permit> {
-        let mut owed = self.people(cx, common).1;
-        owed.retain(|&it| of_former(it) != Stake::Settled);
-        // Whoever has it by a handover knows nothing of those who had left before that.
-        let serves_all = |it: &&Handed| owed.iter().all(|&person| it.roster.lists(person));
+        let stake_if_out = |it| match common.is_revoked(cx, it) {
+            true => Some(accounts::stake_of_revoked(cx, common, it)),
+            false => (!common.seats(it)).then(|| of_former(it)),
+        };
+        let is_owed = |&it: &PersonId| stake_if_out(it).is_some_and(|it| it != Stake::Settled);
+        let owed = Vec::from_iter(self.all.iter().copied().filter(is_owed));
+        // Whoever has it by a handover knows nothing of those who had left before that, and erases it with that.
+        let serves_all = |it: &&Handed| {
+            it.life_s >= self.life_s && owed.iter().all(|&person| it.roster.lists(person))
+        };
         let reliefs =
             BTreeSet::from_iter(self.handed.iter().filter(serves_all).flat_map(|it| &it.to));
-        let stake = |&it: &PersonId| match it {
-            _ if common.is_revoked(cx, it) => Stake::Settled,
-            _ if !common.seats(it) => of_former(it),
+        let stake = |&it: &PersonId| match stake_if_out(it) {
+            Some(stake) => stake,
             _ if is_filed(it) && (self.own.contains(&it) || reliefs.contains(&it)) => Stake::Keeps,
             _ => Stake::MayRead,
         };

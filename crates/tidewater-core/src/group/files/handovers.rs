@@ -24,6 +24,8 @@ pub struct Handed {
     pub place: Place,
     pub to: Vec<PersonId>,
     pub roster: Roster,
+    /// For how long it is kept.
+    pub life_s: u32,
 }
 
 /// The handovers that quote a file, or may.
@@ -46,8 +48,9 @@ pub fn of(cx: &Context, entry: &Entry) -> Vec<Handed> {
         }
     }
     let handed = |place: Place| {
-        let roster = keyring::load(records, group, place.0)?.0.roster.clone();
-        Some(Handed { place, to: at(records, group, place)?.to, roster })
+        let (epoch, _) = keyring::load(records, group, place.0)?;
+        let (roster, life_s) = (epoch.roster.clone(), epoch.header.keep_s.unwrap_or(u32::MAX));
+        Some(Handed { place, to: at(records, group, place)?.to, roster, life_s })
     };
     places.into_iter().filter_map(handed).collect()
 }

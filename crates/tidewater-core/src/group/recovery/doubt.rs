@@ -144,7 +144,8 @@ impl Doubt {
         if self.is_real() && self.row.passed_over.is_empty() {
             reminders::note_all_back(cx, book);
         } else if self.is_real() {
-            crate::messages::repeats::note_gap(&mut cx.records, self.group);
+            let unheard = self.row.passed_over.iter().copied();
+            crate::messages::repeats::note_unheard(&mut cx.records, self.group, unheard);
         }
     }
 

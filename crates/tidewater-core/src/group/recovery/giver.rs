@@ -17,6 +17,20 @@ use crate::{
 /// Notes that this node has its whole ledger on this peer's word.
 pub fn note(cx: &mut Context, common: &Common, giver: PersonId) {
     cx.records.put(&key(common), &(giver, Age::new(cx.records.ran())));
+    cx.records.erase_all(&named_key(common));
+}
+
+/// The user of a stranded node has added this person's card, and so trusts them.
+pub fn name(cx: &mut Context, common: &Common, person: PersonId) {
+    cx.records.put(&named_key(common).and(person.0), &Age::new(cx.records.ran()));
+}
+
+/// Whether such a one shows the longer ledger, with a seat for both. No disk may be left that ties it to this one.
+pub fn is_named(cx: &Context, common: &Common, peer: PersonId, theirs: &Ledger) -> bool {
+    let named = cx.records.get::<Age>(&named_key(common).and(peer.0));
+    named.is_some_and(|it| it.secs(cx.records.ran()) < tuning::ON_TRUST_S)
+        && [cx.me, peer].into_iter().all(|it| common.seats(it) && theirs.seats().stands(it))
+        && theirs.depth() > common.keys.book.depth()
 }
 
 /// If that ledger knows nobody else whom this node's papers have in the group, waits for those too.
@@ -69,4 +83,8 @@ pub fn question(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: &
 
 fn key(common: &Common) -> Key {
     Key::of(Table::Told, common.id).and("giver")
+}
+
+fn named_key(common: &Common) -> Key {
+    Key::of(Table::Told, common.id).and("named as giver")
 }

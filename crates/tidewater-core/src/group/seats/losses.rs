@@ -13,6 +13,7 @@ use crate::{
     api::{Error, Happening, MAX_LOSS_AGE_S, Succession},
     context::Context,
     epochs::committer,
+    epochs::unproven::{self, Heir},
     group::{
         commands,
         common::Common,
@@ -204,10 +205,14 @@ impl Losses {
                     || is_only_a_join && seats.get(new.person).is_some());
             // The officer who has named the new key lets it in only where nobody else could.
             let is_mine_to_confirm = notice.signer != cx.me || seats.standing() == [cx.me];
-            seats.stands(cx.me)
+            let is_unproven = is_ours
+                && seats.clears(new.person)
+                && unproven::get(&cx.records, ledger.group(), new.person) == Some(Heir::InQuestion);
+            let needs_seat = seats.stands(cx.me)
                 && self.would_stand(&cx.records, ledger, old)
                 && (ledger.is_revoked(old) || !is_ours)
-                && !is_done
+                && !is_done;
+            (needs_seat || is_unproven)
                 && new.person != cx.me
                 && is_mine_to_confirm
                 && cx.records.has(&declined_key(ledger, notice)) == is_declined

@@ -180,7 +180,8 @@ fn on_apart(
 ) -> Yield {
     presence.on_apart(cx, &common.keys, theirs);
     giver::question(cx, common, peer, theirs);
-    let is_misled = giver::has_misled(cx, common, peer, theirs);
+    let is_misled =
+        giver::has_misled(cx, common, peer, theirs) || giver::is_named(cx, common, peer, theirs);
     // It is fetched again until it has this node's removals.
     let repeats = match is_misled {
         true => Some(Vec::new()),

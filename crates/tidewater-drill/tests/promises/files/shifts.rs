@@ -59,6 +59,19 @@ fn a_new_shift_keeps_the_files_that_it_was_handed_unasked_and_then_the_old_one_e
 }
 
 #[test]
+fn a_lasting_file_is_not_left_to_reliefs_whose_handover_expires() {
+    let (mut mesh, group) = accepted(6, 3);
+    let sent = save(&mut mesh, 2, group, PHOTO);
+    join(&mut mesh, 0, group, &[3, 4, 5]);
+    crate::expiry::keep(&mut mesh, 0, group, Some(900));
+    hand_over(&mut mesh, 0, group, &[3, 4, 5]).unwrap();
+    mesh.wait_for(secs(60), |mesh| sent.is_at(mesh, 3..6));
+    leave_and_delete(&mut mesh, 0..2, group);
+    mesh.run_for(secs(900));
+    assert_eq!([0, 1, 2, 3].map(|it| blobs(&mesh, it)), [1, 1, 1, 0]);
+}
+
+#[test]
 fn an_old_shift_keeps_a_handed_over_file_for_a_relief_who_is_off() {
     let (mut mesh, group) = accepted(4, 3);
     let sent = save(&mut mesh, 1, group, PLAN);

@@ -61,6 +61,39 @@ fn an_acknowledgement_is_on_the_first_stick_though_its_message_needs_a_commit() 
 }
 
 #[test]
+fn answers_that_were_given_while_the_sender_was_out_cross_by_stick_once_it_is_back() {
+    for answers in [&[true][..], &[true, false], &[false, true]] {
+        let (mut mesh, group) = team(start(3), 3);
+        let id = order(&mut mesh, 0, group, "cross the river");
+        let answer = |mesh: &mut Script, can| {
+            mesh.run_for(secs(5));
+            mesh.command(1, |node, now| match can {
+                true => node.acknowledge(now, group, id),
+                false => node.decline_order(now, (group, id), "no boat".into(), None).map(drop),
+            });
+            mesh.run_for(secs(5));
+        };
+        mesh.run_for(secs(5));
+        let (&last, earlier) = answers.split_last().unwrap();
+        earlier.iter().for_each(|&can| answer(&mut mesh, can));
+        mesh.partition([0..1, 1..3]);
+        mesh.remove(2, group, 0);
+        answer(&mut mesh, last);
+        cross(&mut mesh, 1, 2);
+        mesh.add(2, group, 0);
+        for (from, to) in [(1, 0), (0, 1), (1, 0)] {
+            cross(&mut mesh, from, to);
+        }
+        let call = roll_call(&mut mesh, 0, group, id);
+        assert_eq!(
+            if last { call.acknowledged } else { call.unable },
+            [mesh.person(1)],
+            "{answers:?}"
+        );
+    }
+}
+
+#[test]
 fn an_acknowledgement_that_was_taken_back_does_not_become_a_message() {
     let (mut mesh, group) = team(start(2), 2);
     let id = order(&mut mesh, 0, group, "cross the river");

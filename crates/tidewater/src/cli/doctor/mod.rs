@@ -200,7 +200,7 @@ fn trouble_with(standing: Standing) -> Option<(&'static str, &'static str)> {
         Standing::Stranded => (
             "stranded",
             "seems to have gone on, and nobody in reach has the changes that you missed; switch on \
-             the device of an earlier member, or ask a member in person to remove you, leave, and be added again",
+             the device of an earlier member, or get the card of a member whom you trust, in person, and add it",
         ),
     })
 }
