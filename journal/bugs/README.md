@@ -528,6 +528,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | P | an outside test of the phones and the app |
 | B | an outside test of the operator's tools, mail and disks |
 | D | an outside test of the fixes to copies and files |
+| U | an outside test of clients and connectors |
 
 | ID | state | bug |
 |---|---|---|
@@ -741,6 +742,16 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | A24 | open | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
 | A25 | open | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
 | A26 | open | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
+| Q2 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
+| Q3 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
+| U1 | fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
+| U2 | fixed | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
+| U3 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
+| U4 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
+| U5 | fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
+| U6 | fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
+| U7 | fixed | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
+| U8 | fixed | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |
 | V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
 | V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
 | V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |

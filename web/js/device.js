@@ -1,11 +1,10 @@
 // What the app asks of the device around it: to be kept, to notify, and to stay awake.
 
+import { serviceWorker } from "./node/gate.js";
 import { hasTicket } from "./node/pass.js";
 import { change, go } from "./state.js";
 import { trust } from "./workers.js";
 import { store } from "./storage.js";
-
-const WORKER = "/worker.js";
 
 /** A framed app, as in the demo, leaves nothing behind in the browser. */
 const workers = top === self && !hasTicket ? navigator.serviceWorker : undefined;
@@ -13,7 +12,7 @@ const workers = top === self && !hasTicket ? navigator.serviceWorker : undefined
 export function startWorker() {
   if (!workers) return;
   // Where that is refused, as in some private windows, the app works but is not kept.
-  workers.register(trust(WORKER)).catch(() => {});
+  workers.register(trust(serviceWorker)).catch(() => {});
   workers.onmessage = ({ data: { group } }) => go({ group });
   // The node has been upgraded. Drafts and unsent messages outlive the page.
   if (workers.controller) workers.oncontrollerchange = () => location.reload();

@@ -58,6 +58,11 @@ pub(crate) struct Row {
 }
 
 impl Row {
+    /// How far its clock was ahead of this node's.
+    pub fn lead_s(&self) -> i64 {
+        self.report.unix_s.checked_signed_diff(self.taken.2).unwrap_or(i64::MAX)
+    }
+
     pub fn all() -> Key {
         Key::own(Table::Health)
     }
@@ -70,6 +75,8 @@ impl Row {
 /// Whom this node has asked, and who is next.
 #[derive(Default)]
 pub(crate) struct Inquiry {
+    /// The setting of this node's clock by which this run's rows are dated.
+    pub steady_since: u64,
     /// When the user began to look.
     since: Instant,
     /// When the last look runs out.

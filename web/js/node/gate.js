@@ -3,3 +3,5 @@
 
 /** @type {string | null} */
 export const gate = null;
+
+export const serviceWorker = "/worker.js";

@@ -88,6 +88,7 @@ pub struct Loaded {
     /// They are for other people or other groups, or for a key that this node has erased.
     pub not_for_you: u64,
     /// Some of it could not be taken: room was short, or it follows mail that has not come.
+    /// A box or a courier also counts those that it has no room to carry on.
     pub incomplete: u64,
     /// They have been changed since they were written.
     pub damaged: u64,

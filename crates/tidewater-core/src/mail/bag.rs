@@ -1,7 +1,7 @@
 //! The bundles that a node carries for others. Each is a blob, with a row that says whose it is.
 //!
 //! Nothing here is anyone's only copy, so a full bag drops the oldest bundle of whoever has most in it.
-//! While most of that is files, it drops the oldest of those.
+//! While most of that is files, it drops the oldest of those. On a disk that is short, it drops only files.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -62,8 +62,12 @@ pub struct Entry {
 
 impl Entry {
     fn price(&self) -> u64 {
-        u64::from(self.bytes).max(tuning::LEAST_BUNDLE_PRICE)
+        price(self.bytes)
     }
+}
+
+fn price(bytes: u32) -> u64 {
+    u64::from(bytes).max(tuning::LEAST_BUNDLE_PRICE)
 }
 
 #[derive(Default)]
@@ -79,10 +83,28 @@ struct User {
 }
 
 impl User {
-    /// Files keep a half, or a fortnight of texts that have long been fetched would shut them out.
     fn next_to_go(&self) -> Option<&(Order, Label)> {
-        if 2 * self.taken_by_files > self.taken { self.files.first() } else { self.bundles.first() }
+        if is_mostly(self.taken_by_files, self.taken) { &self.files } else { &self.bundles }.first()
     }
+}
+
+/// Files keep a half, or a fortnight of texts that have long been fetched would shut them out.
+fn is_mostly(files: u64, of: u64) -> bool {
+    2 * files > of
+}
+
+/// The oldest bundle of files of whoever has most of those.
+fn next_file_to_go<'a>(users: impl Iterator<Item = &'a User>) -> Option<(Order, Label)> {
+    users.max_by_key(|it| it.taken_by_files)?.files.first().copied()
+}
+
+/// Why a bundle was not taken.
+#[derive(PartialEq)]
+pub enum Refusal {
+    /// It is here, is no bundle, or is too old.
+    Needless,
+    /// The disk is short or slow.
+    NoRoom,
 }
 
 /// One node's.
@@ -91,6 +113,8 @@ pub struct Bag {
     entries: BTreeMap<(Label, Order), Entry>,
     users: BTreeMap<PersonId, User>,
     last: Order,
+    /// The driver's last word on the disk's spare bytes, and what the bag took then.
+    measured: Option<(u64, u64)>,
 }
 
 impl Bag {
@@ -98,7 +122,7 @@ impl Bag {
     pub fn open(records: &Records) -> Option<Bag> {
         let (entries, users) = Default::default();
         let last = records.get(&last_key()).unwrap_or(0);
-        let mut bag = Bag { blobs: records.blobs()?, entries, users, last };
+        let mut bag = Bag { blobs: records.blobs()?, entries, users, last, measured: None };
         for mut entry in records.scan::<Entry>(&Key::own(Table::Bag), usize::MAX) {
             entry.origin.has_files = records.has(&files_key(entry.id));
             bag.enter(entry);
@@ -111,14 +135,25 @@ impl Bag {
         self.last
     }
 
-    /// How many bundles it has, and their bytes.
-    pub fn usage(&self) -> (usize, u64) {
-        (self.entries.len(), self.entries.values().map(|it| u64::from(it.bytes)).sum())
+    /// How many bundles it has.
+    pub fn count(&self) -> usize {
+        self.entries.len()
     }
 
-    /// Every bundle, oldest first.
-    pub fn all(&self) -> BTreeSet<(Order, Label)> {
-        self.entries.keys().map(|&(label, order)| (order, label)).collect()
+    /// Their bytes.
+    pub fn bytes(&self) -> u64 {
+        self.entries.values().map(|it| u64::from(it.bytes)).sum()
+    }
+
+    /// Every bundle that has files, or every other, oldest first.
+    pub fn all(&self, with_files: bool) -> BTreeSet<(Order, Label)> {
+        let meant = self.entries.values().filter(|it| it.origin.has_files == with_files);
+        meant.map(|it| (it.order, it.label)).collect()
+    }
+
+    /// Whether one is still here.
+    pub fn has(&self, which: (Label, Order)) -> bool {
+        self.entries.contains_key(&which)
     }
 
     /// A user's standing bundle.
@@ -164,24 +199,24 @@ impl Bag {
         self.entries.get(&(label, order))?.age.secs(ran).try_into().ok()
     }
 
-    /// Takes a bundle that has been carried for so long already, unless it is here, is no bundle, is
-    /// too old, or the disk is short.
+    /// Takes a bundle that has been carried for so long already.
     pub fn put(
         &mut self,
         records: &mut Records,
         now: Now,
-        origin: Origin,
+        mut origin: Origin,
         (bundle, age_s): (&[u8], u32),
-    ) -> Option<Order> {
-        let (label, id) = (Bundle::decode(bundle)?.cover.label, id_of(bundle));
-        let is_welcome = u64::from(age_s) < tuning::BUNDLE_LIFE_S
-            && records.spare_bytes() >= bundle.len() as u64 + tuning::KEPT_FROM_FILES
-            && !records.is_backed_up()
-            && !records.has(&key(id));
-        is_welcome.then_some(())?;
-        if !self.blobs.write(id, 0, bundle) {
+    ) -> Result<(Label, Order), Refusal> {
+        let cover = Bundle::decode(bundle).ok_or(Refusal::Needless)?.cover;
+        let (label, id) = (cover.label, id_of(bundle));
+        origin.has_files |= cover.has_files();
+        if u64::from(age_s) >= tuning::BUNDLE_LIFE_S || records.has(&key(id)) {
+            return Err(Refusal::Needless);
+        } else if records.is_backed_up() || !self.make_room(records, price(bundle.len() as u32)) {
+            return Err(Refusal::NoRoom);
+        } else if !self.blobs.write(id, 0, bundle) {
             self.blobs.remove(id);
-            return None;
+            return Err(Refusal::NoRoom);
         }
         self.blobs.flush(id);
         // A power cut may take the last few numbers, which visitors have read past.
@@ -204,7 +239,22 @@ impl Bag {
         };
         self.shrink(records, tuning::BAG_SHARE_BYTES, is_fellow);
         self.shrink(records, tuning::BAG_BYTES, |_, _| true);
-        Some(order)
+        Ok((label, order))
+    }
+
+    /// Whether so much may be added. While the disk is short, that takes the place of as much in files.
+    fn make_room(&mut self, records: &mut Records, price: u64) -> bool {
+        let taken = |bag: &Bag| bag.users.values().map(|it| it.taken).sum::<u64>();
+        let (spare, before) = (records.spare_bytes(), taken(self));
+        // A stick brings many bundles between two looks at the disk.
+        self.measured.take_if(|it| it.0 != spare);
+        let (_, then) = *self.measured.get_or_insert((spare, before));
+        let most = spare.saturating_add(then).saturating_sub(tuning::KEPT_FROM_FILES).max(before);
+        while taken(self) + price > most {
+            let Some(oldest) = next_file_to_go(self.users.values()) else { return false };
+            self.remove(records, oldest);
+        }
+        true
     }
 
     /// Drops the bundles that have been carried for so long or longer.
@@ -227,9 +277,13 @@ impl Bag {
     ) {
         loop {
             let users = self.users.iter().filter(|(id, it)| counts(**id, it.share)).map(|it| it.1);
-            let is_over = users.clone().map(|it| it.taken).sum::<u64>() > cap;
-            let largest = users.max_by_key(|it| it.taken).filter(|_| is_over);
-            let Some(&oldest) = largest.and_then(User::next_to_go) else { return };
+            let sum = |part: fn(&User) -> u64| users.clone().map(part).sum::<u64>();
+            let (taken, by_files) = (sum(|it| it.taken), sum(|it| it.taken_by_files));
+            let next = match is_mostly(by_files, taken) {
+                true => next_file_to_go(users),
+                false => users.max_by_key(|it| it.taken).and_then(User::next_to_go).copied(),
+            };
+            let Some(oldest) = next.filter(|_| taken > cap) else { return };
             self.remove(records, oldest);
         }
     }

@@ -28,6 +28,9 @@ pub(crate) const MAX_COVER_BYTES: usize = 16 + 16 + 2 + 4 * MAX_SLOTS;
 /// And its slots within so many.
 pub(crate) const MAX_SLOTS_END: usize = MAX_COVER_BYTES + 2 + 81 * MAX_SLOTS;
 
+/// What the salt of a bundle of files begins with. So that is known on whichever stick or carrier it has come.
+const FILES_MARK: &[u8] = b"file";
+
 type Tab = [u8; 4];
 
 /// What a carrier files a bundle under.
@@ -73,6 +76,11 @@ impl Cover {
         self.prints.iter().position(|&it| it == print)
     }
 
+    /// Whether it has files, and so no messages.
+    pub(crate) fn has_files(&self) -> bool {
+        self.salt.starts_with(FILES_MARK)
+    }
+
     /// Only someone who knows both IDs can tell whose it is.
     fn tab(&self, organisation: PersonId, reader: PersonId) -> Tab {
         codec::hash("tab", &(organisation, self.salt, reader))
@@ -96,12 +104,25 @@ impl Bundle {
     /// Signs a letter, and seals it to these X25519 keys. One of low order gets no slot.
     pub fn seal(
         writer: &Identity,
-        Letter { head, enclosures }: &Letter,
+        letter: &Letter,
+        to: (Addressee, &[[u8; 32]]),
+        rng: impl CryptoRng,
+    ) -> Bundle {
+        Bundle::seal_marked(writer, (letter, false), to, rng)
+    }
+
+    /// The same, with a cover that says whether it has files.
+    pub(crate) fn seal_marked(
+        writer: &Identity,
+        (Letter { head, enclosures }, has_files): (&Letter, bool),
         (addressee, keys): (Addressee, &[[u8; 32]]),
         mut rng: impl CryptoRng,
     ) -> Bundle {
         let (mut salt, mut key) = ([0; 16], Zeroizing::new([0; 32]));
         rng.fill_bytes(&mut salt);
+        if has_files {
+            salt[..FILES_MARK.len()].copy_from_slice(FILES_MARK);
+        }
         rng.fill_bytes(&mut *key);
         let label = addressee.label();
         let slot = |&to: &[u8; 32]| {

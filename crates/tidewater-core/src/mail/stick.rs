@@ -49,6 +49,8 @@ pub struct Unpacker {
     used: usize,
     searched: usize,
     has_begun: bool,
+    /// What its first line is refused as, until a sound one shows that to be damage.
+    refusal: Option<Error>,
     /// Whether the start of what comes next has been dropped for its length.
     is_too_large: bool,
 }
@@ -57,14 +59,17 @@ impl Unpacker {
     /// Takes the next bytes of the file.
     pub fn push(&mut self, more: &[u8]) -> Result<(), Error> {
         if self.searched - self.used > LEAD_BYTES + MAX_BUNDLE_BYTES {
+            self.refusal.clone().map_or(Ok(()), Err)?;
             (self.used, self.is_too_large) = (self.searched, true);
         }
         self.bytes.drain(..self.used);
         self.searched -= std::mem::take(&mut self.used);
         self.bytes.extend_from_slice(more);
         if !self.has_begun && self.bytes.len() >= HEADER.len() {
-            self.bytes.starts_with(NAME).then_some(()).ok_or(Error::NotMail)?;
-            self.bytes.starts_with(HEADER).then_some(()).ok_or(Error::OtherMailVersion)?;
+            self.refusal = match self.bytes.starts_with(NAME) {
+                true => (!self.bytes.starts_with(HEADER)).then_some(Error::OtherMailVersion),
+                false => Some(Error::NotMail),
+            };
             (self.has_begun, self.used, self.searched) = (true, HEADER.len(), HEADER.len());
         }
         Ok(())
@@ -79,7 +84,7 @@ impl Unpacker {
             };
             let record = &self.bytes[self.used..self.searched + offset];
             self.searched += offset + HEADER.len();
-            self.used = self.searched;
+            (self.used, self.refusal) = (self.searched, None);
             if std::mem::take(&mut self.is_too_large)
                 || record.len() > LEAD_BYTES + MAX_BUNDLE_BYTES
             {
@@ -92,6 +97,7 @@ impl Unpacker {
 
     /// There are no more bytes. Says whether the file has come to its proper end.
     pub fn finish(self) -> Result<bool, Error> {
+        self.refusal.map_or(Ok(()), Err)?;
         self.has_begun.then(|| self.bytes[self.used..] == *END).ok_or(Error::NotMail)
     }
 }

@@ -32,7 +32,15 @@ pub enum MailTalk {
 }
 
 impl MailTalk {
-    /// What it is, in a word. Only the latest of each kind need reach a peer.
+    /// A visitor's IDs are odd and even by turns, since a frame may be due before the last has been acknowledged.
+    pub(crate) fn turn(&self) -> u32 {
+        match self {
+            MailTalk::Offer(_) => 0,
+            MailTalk::Ask(id, _) | MailTalk::Answer(id, _) => id % 2,
+        }
+    }
+
+    /// What it is, in a word. Only the latest of each kind and turn need reach a peer.
     pub(crate) fn kind(&self) -> &'static str {
         match self {
             MailTalk::Offer(_) => "mail offer",

@@ -13,7 +13,7 @@ use crate::{
     health::{Inquiry, Report, Row},
     ids::{GroupId, PersonId},
     seam::{Class, Demand, Output, Reach, View},
-    time::Now,
+    time::{Instant, Now},
     tuning,
     wire::Frame,
 };
@@ -50,6 +50,11 @@ impl Node {
     }
 
     pub(super) fn tick_health(&mut self) {
+        if std::mem::replace(&mut self.inquiry.steady_since, self.cx.steady_since)
+            != self.cx.steady_since
+        {
+            redate_this_run(&mut self.cx);
+        }
         let (cx, net) = (&self.cx, &self.cx.view());
         let is_calm = LazyCell::new(|| !net.is_congested() && net.has_room(Demand::Deferrable));
         let has_room = move |it| *is_calm && net.has_room(Demand::Small(it));
@@ -75,6 +80,7 @@ impl Node {
             self.inquiry.on_answer(now, (peer, number), report, trip.unwrap_or_default())
         {
             let row = Row { person: peer, report, taken: (cx.run, cx.now.0, cx.unix_s) };
+            redate_earlier_runs(cx, &row);
             cx.records.put(&Row::key(peer), &row);
         }
     }
@@ -111,13 +117,44 @@ impl Node {
                 let clock_ahead_s = unix_s.checked_signed_diff(own).unwrap_or(i64::MAX);
                 (person, DeviceReport { age_s, site, clock_ahead_s, spare_mb, version })
             }));
-        let mut leads = Vec::from_iter(reports.values().map(|it| it.clock_ahead_s));
-        leads.sort_unstable();
-        let median = 0.clamp(leads[(leads.len() - 1) / 2], leads[leads.len() / 2]);
+        let median = median(reports.values().map(|it| it.clock_ahead_s));
         reports
             .values_mut()
             .for_each(|it| it.clock_ahead_s = it.clock_ahead_s.saturating_sub(median));
         reports
+    }
+}
+
+/// Of two in the middle, it is the nearer to this node's own clock.
+fn median(leads: impl Iterator<Item = i64>) -> i64 {
+    let mut leads = Vec::from_iter(leads);
+    leads.sort_unstable();
+    0.clamp(leads[(leads.len() - 1) / 2], leads[leads.len() / 2])
+}
+
+/// This node's clock has been set. Leads can be compared only if all rows are dated by one setting.
+fn redate_this_run(cx: &mut Context) {
+    let rows: Vec<Row> = cx.records.scan(&Row::all(), usize::MAX);
+    for mut row in rows.into_iter().filter(|it| it.taken.0 == cx.run) {
+        row.taken.2 = cx.unix_s.saturating_sub((cx.now - Instant(row.taken.1)).as_secs());
+        cx.records.put(&Row::key(row.person), &row);
+    }
+}
+
+/// It has been set since an earlier run if it now agrees with someone who then had the time of most, and it had not.
+fn redate_earlier_runs(cx: &mut Context, new: &Row) {
+    let agree = |a: i64, b: i64| a.abs_diff(b) <= tuning::WRONG_CLOCK_S;
+    let Some(old) = cx.records.get::<Row>(&Row::key(new.person)) else { return };
+    if old.taken.0 == cx.run || agree(old.lead_s(), 0) || !agree(new.lead_s(), 0) {
+        return;
+    }
+    let rows: Vec<Row> = cx.records.scan(&Row::all(), usize::MAX);
+    if agree(old.lead_s(), median(rows.iter().map(Row::lead_s).chain([0]))) {
+        for mut row in rows.into_iter().filter(|it| it.taken.0 == old.taken.0) {
+            row.taken.2 =
+                row.taken.2.saturating_add_signed(old.lead_s().saturating_sub(new.lead_s()));
+            cx.records.put(&Row::key(row.person), &row);
+        }
     }
 }
 

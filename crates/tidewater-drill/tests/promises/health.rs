@@ -93,6 +93,26 @@ fn a_looker_whose_own_clock_goes_wrong_blames_nobody_else() {
 }
 
 #[test]
+fn a_looker_who_has_set_their_clock_blames_nobody_after_a_restart() {
+    for is_set_while_off in [false, true] {
+        let (mut mesh, group) = settled(5, 5);
+        (0..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+        mesh.inflict(0, NodeFault::Clock(-3600.0));
+        look(&mut mesh, 0, 5);
+        (1 + u32::from(is_set_while_off)..5).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.run_for(secs(60));
+        is_set_while_off.then(|| mesh.inflict(0, NodeFault::Kill));
+        mesh.inflict(0, NodeFault::Clock(0.0));
+        mesh.run_for(secs(60));
+        mesh.restart(0, NodeFault::Kill);
+        for member in look(&mut mesh, 0, 20).members {
+            let report = member.report.unwrap();
+            assert!(report.clock_ahead_s.abs() < 3 && report.age_s < 200, "{report:?}");
+        }
+    }
+}
+
+#[test]
 fn no_report_goes_to_the_maker_of_a_request_until_it_is_accepted() {
     let (mut mesh, group) = settled(3, 3);
     let frames = tap(&mut mesh, 0);

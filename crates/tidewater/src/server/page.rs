@@ -12,6 +12,7 @@ use data_encoding::HEXLOWER;
 use rust_embed::Embed;
 use serde_json::json;
 use sha2::{Digest, Sha256};
+use tidewater_core::DISK_VERSION;
 
 use crate::{api::no_such_route, logbook};
 
@@ -41,7 +42,14 @@ impl Site {
     /// scheme, a host and a port.
     pub fn with_node(gate: &str) -> Result<Site> {
         let folder = program_folder()?;
-        let setting = format!("export const gate = {};\n", json!(gate));
+        // A phone asks for the worker of its own disk format. An earlier desk has none, and so
+        // can't put an app on it that would refuse its store.
+        let worker_of = |format| format!("worker-{format}.js");
+        let setting = format!(
+            "export const gate = {};\nexport const serviceWorker = \"/{}\";\n",
+            json!(gate),
+            worker_of(DISK_VERSION)
+        );
         let mut more = BTreeMap::from([("js/node/gate.js".to_owned(), (SCRIPT, setting.into()))]);
         for (name, kind) in PROGRAM {
             let path = folder.join(name).with_added_extension("gz");
@@ -54,7 +62,10 @@ impl Site {
             })?;
             more.insert(format!("program/{name}"), (kind, bytes.into()));
         }
-        Ok(Site::new(policy(" 'wasm-unsafe-eval'", &format!(" {gate}")), more))
+        let mut site = Site::new(policy(" 'wasm-unsafe-eval'", &format!(" {gate}")), more);
+        let worker = site.more["worker.js"].clone();
+        site.more.extend((1..=DISK_VERSION).map(|it| (worker_of(it), worker.clone())));
+        Ok(site)
     }
 
     /// Adds the service worker, told which files to keep, and a version that changes with any of them.

@@ -84,6 +84,34 @@ fn a_box_takes_the_desks_phones_after_a_restart_too_and_can_serve_them_no_code()
 }
 
 #[test]
+fn a_gate_whose_store_is_set_aside_carries_mail_and_one_that_was_told_not_to_does_not() {
+    let ((desk, _, _home), mut camp) = (desk(), Node::start());
+    let mut key: serde_json::Value = desk.api.get("/v1/gate/key").unwrap();
+    key["address"] = json!(ANY_PORT[1]);
+    camp.api.put::<GateStatus>("/v1/gate", &key).unwrap();
+    camp.stop();
+    std::fs::write(camp.data.join("store/rows.db"), [7; 8192]).unwrap();
+    camp.start_again();
+    eventually("it carries mail", || camp.cli(&["mail"]).contains("Carrying"));
+    camp.cli(&["mail", "carry", "off"]);
+    camp.stop();
+    camp.start_again();
+    address(&camp);
+    assert!(camp.cli(&["mail"]).contains("carries no mail"));
+}
+
+#[test]
+fn a_desk_has_no_worker_for_a_phone_of_a_later_disk_format() {
+    let (desk, phone, _home) = desk();
+    let host = phone.origin.trim_start_matches("https://");
+    let get =
+        |path: &str| page(&phone, (host.split(':').next().unwrap(), host), address(&desk), path);
+    let [own, later] = [0, 1].map(|it| format!("/worker-{}.js", tidewater_core::DISK_VERSION + it));
+    assert!(get("/js/node/gate.js").contains(&own) && get(&own).contains("const BUILD"));
+    assert!(get(&later).starts_with("HTTP/1.1 404"));
+}
+
+#[test]
 fn a_damaged_key_or_another_teams_is_refused_and_changes_nothing() {
     let ((desk, phone, _home), (other, _, _other_home)) = (desk(), desk());
     let theirs: serde_json::Value = other.api.get("/v1/gate/key").unwrap();

@@ -19,6 +19,10 @@ class NodeWithApp(Node):
 
 class App:
     def __init__(self, node, group, location=None):
+        self.browse(re.search(r"http\S+", node.cli("link").stdout)[0], location)
+        self.press(group)
+
+    def browse(self, link, location=None):
         (theirs_in, self.to), (back, theirs_out) = os.pipe(), os.pipe()
         flags = (
             "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking "
@@ -47,8 +51,7 @@ class App:
         self.session = self.ask("Target.attachToTarget", targetId=target, flatten=True)["sessionId"]
         # With no numbers, the browser says that it has no position.
         self.ask("Emulation.setGeolocationOverride", **(location or {}))
-        self.ask("Page.navigate", url=re.search(r"http\S+", node.cli("link").stdout)[0])
-        self.press(group)
+        self.ask("Page.navigate", url=link)
 
     def ask(self, method, **params):
         self.count += 1

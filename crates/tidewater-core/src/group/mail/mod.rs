@@ -5,19 +5,25 @@
 //! | [`stock`] | What this node has, as an inventory |
 //! | [`correspondents`] | What others have said that they have |
 //! | [`plan`] | Who is written to, and what each lacks |
+//! | [`left_files`] | Which files lie in a bag already |
+//! | [`bag_files`] | Keeps that on the disk, with the files that were passed over there |
 //! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
 //! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
 //! | [`refusals`] | Has a lone member drop what the others have said that they refuse |
 //!
 //! All that it knows is on the disk or with its caller, so a group without mail pays nothing.
 
+mod bag_files;
 pub(crate) mod correspondents;
+mod left_files;
 mod plan;
 mod reading;
 pub(crate) mod refusals;
 mod stock;
 mod writing;
 
+pub use bag_files::BagFiles;
+use left_files::LeftFiles;
 pub use plan::Left;
 pub use reading::{Progress, Reading};
 pub use writing::{Consignment, Written};
@@ -25,10 +31,12 @@ pub use writing::{Consignment, Written};
 use super::{Group, common::Common};
 use crate::{
     context::Context,
+    files::catalogue::Entry,
     identity,
-    ids::PersonId,
+    ids::{FileId, PersonId},
     mail::{
         bundle::{Addressee, Bundle, Cover},
+        inventory::Print,
         letter::Letter,
     },
     seam::{GroupView, Reach, View},
@@ -96,6 +104,23 @@ impl Group {
     /// Whether [`Group::consign_to_bag`] would have anything.
     pub fn has_more_than(&self, cx: &Context, left: &Left) -> bool {
         self.may_write(cx) && plan::is_due(cx, &self.common, &self.away(cx), left)
+    }
+
+    /// It changes with anything that mail could carry, but for files.
+    pub fn mail_state(&self, cx: &Context) -> Print {
+        stock::state(cx, &self.common)
+    }
+
+    /// Whether this node would take a file that it lacks. None if it lacks no such file.
+    pub fn wants_mailed(&self, cx: &Context, file: FileId) -> Option<bool> {
+        let entry =
+            Entry::load(&cx.records, self.id(), file).filter(|_| !cx.vault.is_whole(file))?;
+        Some(stock::wants(cx, &self.common, &entry))
+    }
+
+    /// Whether a message of this node's has yet to be saved.
+    pub fn has_unsaved_mail(&self) -> bool {
+        self.common.mail.outbox.has_unsaved()
     }
 
     /// Whether mail would lack something that waits for the user's word.

@@ -10,6 +10,7 @@ use std::{
 
 use super::{
     correspondents::{self, Correspondent},
+    left_files::LeftFiles,
     mail_key, stock,
     writing::{Consignment, Goods, News, Parcel},
 };
@@ -35,7 +36,7 @@ use crate::{
 };
 
 /// What lies in one bag for one group, as far as this run knows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Left {
     /// By reader: what was known of them then, and what this node had when it last wrote for them.
     readers: BTreeMap<PersonId, (Print, Arc<Inventory>)>,
@@ -43,6 +44,23 @@ pub struct Left {
     occasion: Option<Print>,
     /// The messages that someone else has just been seen to have left there for all who are away.
     pub(super) lying: BTreeSet<Place>,
+    /// Earlier runs may have left some of them.
+    pub files: LeftFiles,
+}
+
+impl Left {
+    /// The same while these files have yet to go. Those for whom `own` was written are taken to ask for them.
+    pub(super) fn without(&self, own: &Arc<Inventory>, files: Vec<FileId>) -> Left {
+        let mut left = self.clone();
+        if !files.is_empty() {
+            let files = [files, own.files.clone()].concat();
+            let asking = Arc::new(Inventory { files, ..Inventory::clone(own) });
+            let served = left.readers.values_mut().filter(|it| Arc::ptr_eq(&it.1, own));
+            served.for_each(|it| it.1 = asking.clone());
+            left.occasion = None;
+        }
+        left
+    }
 }
 
 /// Readers who are taken to have the same.
@@ -124,8 +142,12 @@ pub fn consign(
             && !left.readers.contains_key(it)
     };
     let head = letterhead(cx, common);
+    let (mut files, people) = (left.files.clone(), classes.iter().flat_map(|it| &it.people));
+    files.turn_to(people.map(|&it| (it, basis(common, &known, it))), head.serial);
     Some(Consignment {
         head,
+        own: own.clone(),
+        last_inventory: None,
         room: postage.bytes,
         newcomers: members.iter().copied().filter(may_not_know).collect(),
         news: classes.iter().chain(&formers).filter_map(|it| News::of(cx, common, it)).collect(),
@@ -134,7 +156,7 @@ pub fn consign(
             ..goods(cx, common, classes, (&shelves, postage), lying)
         },
         inventory: (!members.is_empty() && occasion != left.occasion).then_some((members, own)),
-        left: Left { readers, occasion, lying: BTreeSet::new() },
+        left: Left { readers, occasion, lying: BTreeSet::new(), files },
     })
 }
 
@@ -252,6 +274,7 @@ fn goods(
         files: BTreeMap::new(),
         too_large,
         is_at_files: false,
+        enclosed: Vec::new(),
         tail: None,
     }
 }

@@ -49,6 +49,8 @@ pub struct Reading {
     messages: u64,
     /// The files that its new messages name, since this was last taken.
     pub files: Vec<FileId>,
+    /// The files that are in it.
+    pub enclosed: Vec<FileId>,
     updates: u64,
     has_news: bool,
     is_astray: bool,
@@ -101,6 +103,7 @@ impl Reading {
             is_damaged: false,
             was_short: false,
             files: Vec::new(),
+            enclosed: Vec::new(),
         }
     }
 
@@ -169,7 +172,10 @@ impl Group {
             }
             Enclosure::Head(tag) => take_head(cx, common, &head, tag),
             Enclosure::Messages(messages) => take_messages(cx, common, it, &messages),
-            Enclosure::File(id, pieces) => take_file(cx, common, id, &pieces),
+            Enclosure::File(id, pieces) => {
+                it.enclosed.push(id);
+                take_file(cx, common, id, &pieces)
+            }
         };
         let named = common.mail.attached.iter().filter(|it| matches!(it.origin, Origin::Shelf(_)));
         it.files.extend(named.map(|it| Label::of(common.id, it.sender, &it.file).id()));

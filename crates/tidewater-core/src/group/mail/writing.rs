@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    identity_keys, is_reader, mail_key,
+    LeftFiles, identity_keys, is_reader, mail_key,
     plan::{Class, Left},
     refusals,
 };
@@ -43,8 +43,46 @@ pub struct Consignment {
     pub(super) news: VecDeque<News>,
     pub(super) goods: Goods,
     pub(super) inventory: Option<(Vec<PersonId>, Arc<Inventory>)>,
+    /// The same once it has been written.
+    pub(super) last_inventory: Option<(Vec<PersonId>, Arc<Inventory>)>,
+    /// What this node had when it was planned.
+    pub(super) own: Arc<Inventory>,
     /// What lies in the bag once all of it does.
-    pub left: Left,
+    pub(super) left: Left,
+}
+
+impl Consignment {
+    /// All but its files has been written. They come next, if it has any.
+    pub fn turn_to_files(&mut self) -> bool {
+        let (mut room, goods) = (self.room, &mut self.goods);
+        (goods.is_at_files, goods.parcels) = (true, VecDeque::new());
+        for ((_, epoch), mut files) in std::mem::take(&mut goods.files).into_iter().rev() {
+            files.sort_by_key(|it| it.file.0.2.count);
+            // Those that lie there take their room too, or older ones would come and push them out.
+            let fits = |it: &&Lacked| {
+                let rest = room.saturating_sub(it.bytes);
+                std::mem::replace(&mut room, rest) > 0
+            };
+            let due = files.iter().rev().take_while(fits).filter(|it| !it.is_left);
+            let mut files = Vec::from_iter(due.map(|it| it.file));
+            files.reverse();
+            goods.parcels.push_back(Parcel { is_head: false, files, ..Parcel::head(epoch) });
+        }
+        goods.parcels.retain(|it| !it.is_empty());
+        !goods.parcels.is_empty()
+    }
+
+    /// Has its inventory written once more, after the files.
+    pub fn repeat_inventory(&mut self) {
+        self.inventory = self.last_inventory.take();
+    }
+
+    /// What lies in the bag once all that has been written does. That must be all but files.
+    pub fn left(&self) -> Left {
+        debug_assert!(self.goods.is_at_files, "messages count as left only once all of them are");
+        let owed = self.goods.parcels.iter().flat_map(|it| &it.files).map(|it| it.1);
+        self.left.without(&self.own, owed.collect())
+    }
 }
 
 /// A bundle. It must not leave before the next sync.
@@ -59,10 +97,10 @@ pub struct Written {
 }
 
 impl Group {
-    /// The next bundle of a consignment.
+    /// The next bundle of a consignment. It stops before the files, until [`Consignment::turn_to_files`].
     pub fn write_on(&mut self, cx: &mut Context, it: &mut Consignment) -> Option<Written> {
         if !self.may_write(cx) {
-            it.left = Left::default();
+            (it.left, it.goods.files) = Default::default();
             return None;
         }
         let (common, mut letter) = (&mut self.common, Letter::new(it.head));
@@ -81,12 +119,13 @@ impl Group {
             }
             keys
         } else if it.room > 0
-            && let Some(readers) = it.goods.fill(cx, common, &mut letter)
+            && let Some(readers) = it.goods.fill(cx, common, &it.left.files, &mut letter)
         {
+            it.left.files.add(&std::mem::take(&mut it.goods.enclosed), it.head.serial);
             given_to = readers;
             given_to.iter().filter_map(|&it| Some((it, mail_key(common, it)?))).collect()
         } else {
-            let (to, inventory) = it.inventory.take()?;
+            let (to, inventory) = it.last_inventory.insert(it.inventory.take()?).clone();
             refusals::enclosure(cx, common).inspect(|it| letter.enclose(it));
             letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
             is_standing = true;
@@ -94,11 +133,16 @@ impl Group {
             identity_keys(to.into_iter().filter(|&it| is_reader(cx, common, it)).chain([cx.me]))
         };
         let keys = Vec::from_iter(readers.iter().map(|it| it.1));
-        let bundle = Bundle::seal(&cx.identity, &letter, (addressee, &keys), &mut cx.rng);
+        let has_files = it.goods.is_at_files && !given_to.is_empty();
+        let bundle = Bundle::seal_marked(
+            &cx.identity,
+            (&letter, has_files),
+            (addressee, &keys),
+            &mut cx.rng,
+        );
         let tabs = cx.organisation.id().map(|it| bundle.tabs(it, (addressee, &readers)));
         let bytes = [codec::encode(&bundle), tabs.unwrap_or_default()].concat();
         it.room = it.room.saturating_sub(bytes.len());
-        let has_files = it.goods.is_at_files && !given_to.is_empty();
         Some(Written { bytes, is_standing, has_files, given_to })
     }
 
@@ -168,11 +212,21 @@ pub struct Goods {
     pub parcels: VecDeque<Parcel>,
     pub lying: BTreeSet<Place>,
     /// Files go after all messages, since they may not fit: those that most classes lack first, then the newest.
-    pub files: BTreeMap<(usize, EpochTag), Vec<(Place, FileId)>>,
+    pub files: BTreeMap<(usize, EpochTag), Vec<Lacked>>,
     /// The messages that go without their files.
     pub too_large: Vec<MessageId>,
     /// Whether only those are left. They get bundles of their own, which a full bag drops first.
     pub is_at_files: bool,
+    /// The files in the letter that is being filled.
+    pub enclosed: Vec<FileId>,
+}
+
+/// A file that someone lacks.
+pub struct Lacked {
+    file: (Place, FileId),
+    bytes: usize,
+    /// Whether it lies in the bag for all who do.
+    is_left: bool,
 }
 
 /// Those of one epoch.
@@ -191,20 +245,13 @@ impl Goods {
         &mut self,
         cx: &mut Context,
         common: &mut Common,
+        left: &LeftFiles,
         letter: &mut Letter,
     ) -> Option<Vec<PersonId>> {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
         while !is_full(letter) {
-            if self.parcels.is_empty() {
-                if readers.is_some() && !self.is_at_files {
-                    break;
-                }
-                self.is_at_files = true;
-                self.parcels
-                    .extend(self.files.pop_last().map(|(it, files)| Parcel::files(it.1, files)));
-            }
             let Some(parcel) = self.parcels.front_mut() else { break };
-            for (lacking, file) in parcel.sort(cx, common, &self.classes, &self.lying) {
+            for (lacking, file) in parcel.sort(cx, common, &self.classes, (&self.lying, left)) {
                 self.files.entry((lacking, parcel.epoch)).or_default().push(file);
             }
             let known = common.keys.keyring.get(&cx.records, cx.now, parcel.epoch);
@@ -235,7 +282,7 @@ impl Goods {
                 };
                 letter.enclose(&Enclosure::Epoch(proof, key.clone()));
                 debug_assert!(!self.is_at_files || parcel.messages.is_empty());
-                parcel.fill(cx, common, &known, letter);
+                self.enclosed.extend(parcel.fill(cx, common, &known, letter));
             } else {
                 self.parcels.pop_front();
             }
@@ -277,11 +324,6 @@ impl Parcel {
         }
     }
 
-    fn files(epoch: EpochTag, mut files: Vec<(Place, FileId)>) -> Parcel {
-        files.sort_by_key(|((.., number), _)| number.count);
-        Parcel { is_head: false, files, ..Parcel::head(epoch) }
-    }
-
     fn is_empty(&self) -> bool {
         !self.is_head && self.messages.is_empty() && self.files.is_empty()
     }
@@ -292,8 +334,8 @@ impl Parcel {
         cx: &Context,
         common: &Common,
         classes: &[Class],
-        lying: &BTreeSet<Place>,
-    ) -> Vec<(usize, (Place, FileId))> {
+        (lying, left): (&BTreeSet<Place>, &LeftFiles),
+    ) -> Vec<(usize, Lacked)> {
         let Some((shelf, lacking)) = self.unsorted.take() else { return Vec::new() };
         let (classes, none) = (lacking.iter().map(|&at| &classes[at]), Ranges::default());
         for held in common.mail.archive.held(&cx.records, self.epoch) {
@@ -312,11 +354,25 @@ impl Parcel {
             let has_message = class.covers(&shelf) || class.have.iter().any(|it| it.names(place));
             class.have[0].files.contains(&file) || !has_message && !lying.contains(&place)
         };
-        let counted = |file| (classes.clone().filter(|it| lacks(it, file)).count(), file);
-        self.files.drain(..).map(counted).filter(|it| it.0 > 0).collect()
+        let counted = |file: (Place, FileId)| {
+            let lacking = Vec::from_iter(classes.clone().filter(|it| lacks(it, file)));
+            lacking.first()?;
+            let bytes = Entry::load(&cx.records, common.id, file.1)?.label.blob_bytes();
+            let is_left =
+                lacking.iter().flat_map(|it| &it.people).all(|&it| left.lies_for(file.1, it));
+            Some((lacking.len(), Lacked { file, bytes, is_left }))
+        };
+        self.files.drain(..).filter_map(counted).collect()
     }
 
-    fn fill(&mut self, cx: &mut Context, common: &Common, known: &Known, letter: &mut Letter) {
+    /// Encloses the next of it, and returns the files among that.
+    fn fill(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        known: &Known,
+        letter: &mut Letter,
+    ) -> Vec<FileId> {
         if std::mem::take(&mut self.is_head) {
             letter.enclose(&Enclosure::Head(self.epoch));
         }
@@ -331,11 +387,14 @@ impl Parcel {
             }
             letter.enclose(&Enclosure::Messages(batch));
         }
+        let mut enclosed = Vec::new();
         while let Some((_, id)) = self.files.pop_if(|_| !is_full(letter)) {
             let count = Entry::load(&cx.records, common.id, id).map_or(0, |it| it.label.pieces());
             let pieces = (0..count).map_while(|piece| cx.vault.read(id, piece));
             letter.enclose(&Enclosure::File(id, pieces.map(Into::into).collect()));
+            enclosed.push(id);
         }
+        enclosed
     }
 }
 

@@ -47,7 +47,7 @@ impl Carrier {
     }
 
     pub fn view(&self, now: Instant) -> api::Bag {
-        let (bundles, bytes) = self.bag.usage();
+        let (bundles, bytes) = (self.bag.count(), self.bag.bytes());
         let used_s_ago = self.used_at.map(|at| (now - at).as_secs());
         api::Bag { bundles: bundles as u64, bytes, cap_bytes: tuning::BAG_BYTES, used_s_ago }
     }
@@ -152,7 +152,11 @@ impl Carrier {
             let origin =
                 Origin { user, share, is_standing: piece.is_standing, has_files: piece.has_files };
             let now = Now { instant: cx.now, unix_s: cx.unix_s };
-            return self.bag.put(&mut cx.records, now, origin, (&bundle, 0)).map(Some);
+            return self
+                .bag
+                .put(&mut cx.records, now, origin, (&bundle, 0))
+                .ok()
+                .map(|it| Some(it.1));
         }
         self.partial.push((user, is_stranger, bundle));
         let price = |it: &(_, bool, Vec<u8>)| {

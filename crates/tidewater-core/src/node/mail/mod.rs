@@ -120,9 +120,15 @@ impl Node {
         } else if let Some(mut carrier) = post.carrier.take_if(|_| !is_carrying) {
             carrier.bag.drop_older(&mut cx.records, 0);
             cx.records.delete(&carrying_key());
+            cx.records.put(&ended_key(), &());
             cx.records.sync_soon();
         }
         Ok(())
+    }
+
+    /// Makes it one, unless this disk knows that its user has ended that.
+    pub fn resume_carrying(&mut self, now: Now) -> Result<(), Error> {
+        if self.cx.records.has(&ended_key()) { Ok(()) } else { self.set_carrying(now, true) }
     }
 
     /// Has this node leave its mail with the owner of this card, and fetch it there.
@@ -239,6 +245,10 @@ fn say(cx: &mut Context, peer: PersonId, talk: MailTalk) {
 
 fn carriers_key() -> Key {
     Key::own(Table::Mail).and("carriers")
+}
+
+fn ended_key() -> Key {
+    Key::own(Table::Mail).and("ended")
 }
 
 fn carrying_key() -> Key {

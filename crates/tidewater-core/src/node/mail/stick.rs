@@ -12,7 +12,7 @@ use crate::{
     },
     ids::{FileId, GroupId},
     mail::{
-        bag::{Origin, Share},
+        bag::{Origin, Refusal, Share},
         bundle::{Label, MAX_BUNDLE_BYTES},
         stick::{self, Found, Unpacker},
         talk::Order,
@@ -31,6 +31,9 @@ pub struct Stick {
     carried: BTreeSet<(Order, Label)>,
     groups: Vec<GroupId>,
     consignment: Option<(GroupId, Consignment)>,
+    /// Files come last, so a file that is cut short has all the messages that it can.
+    carried_files: BTreeSet<(Order, Label)>,
+    files: Vec<(GroupId, Consignment)>,
 }
 
 /// A file that is being loaded.
@@ -41,6 +44,8 @@ pub struct Loading {
     loaded: Loaded,
     /// The files of its new messages that have not come.
     lacking: BTreeSet<FileId>,
+    /// Its bundles that are in the bag.
+    carried: Vec<(Label, Order)>,
 }
 
 impl Loading {
@@ -63,7 +68,9 @@ impl Node {
         (!stick.has_ended).then_some(())?;
         let mut bytes = Vec::new();
         if !std::mem::replace(&mut stick.has_begun, true) {
-            stick.carried = self.post.carrier.as_ref().map(|it| it.bag.all()).unwrap_or_default();
+            let carried = |with_files| self.post.carrier.as_ref().map(|it| it.bag.all(with_files));
+            [stick.carried, stick.carried_files] =
+                [false, true].map(|it| carried(it).unwrap_or_default());
             stick.groups = self.groups.ids();
             stick.groups.retain(|&id| self.groups.writes_mail(&self.cx, &self.consent, id));
             bytes.extend(stick::HEADER);
@@ -84,7 +91,10 @@ impl Node {
                     .flatten()
                 {
                     Some(written) => bytes.extend(stick::record(&written.bytes, 0)),
-                    None => stick.consignment = None,
+                    None => {
+                        let has_files = consignment.turn_to_files();
+                        stick.files.extend(stick.consignment.take().filter(|_| has_files));
+                    }
                 }
             } else if let Some(id) = stick.groups.pop() {
                 self.groups.with(&mut self.cx, id, Group::prepare_for_all);
@@ -92,6 +102,10 @@ impl Node {
                     it.consign_for_all(cx, &mut Left::default(), tuning::STICK_POSTAGE)
                 });
                 stick.consignment = consignment.flatten().map(|it| (id, it));
+            } else if let Some(files) = stick.files.pop() {
+                stick.consignment = Some(files);
+            } else if !stick.carried_files.is_empty() {
+                stick.carried = std::mem::take(&mut stick.carried_files);
             } else {
                 stick.has_ended = true;
                 bytes.extend(stick::END);
@@ -111,7 +125,7 @@ impl Node {
     fn load_some(&mut self, now: Now, loading: &mut Loading) -> Option<Duration> {
         let (
             Node { cx, groups, consent, post, .. },
-            Loading { unpacker, reading, loaded, lacking },
+            Loading { unpacker, reading, loaded, lacking, carried },
         ) = (self, loading);
         cx.set_time(now);
         let (mut desk, mut bytes) =
@@ -129,9 +143,20 @@ impl Node {
                             is_standing: false,
                             has_files: false,
                         };
-                        let order =
-                            carrier.bag.put(&mut desk.cx.records, now, origin, (&bundle, age_s));
-                        loaded.carried += u64::from(order.is_some());
+                        let (bag, had) = (&mut carrier.bag, carried.len());
+                        let count = bag.count();
+                        match bag.put(&mut desk.cx.records, now, origin, (&bundle, age_s)) {
+                            Ok(which) => {
+                                carried.push(which);
+                                // It may have pushed out others of this very file.
+                                (bag.count() <= count).then(|| carried.retain(|&it| bag.has(it)));
+                                loaded.incomplete += (had + 1 - carried.len()) as u64;
+                            }
+                            Err(refusal) => {
+                                loaded.incomplete += u64::from(refusal == Refusal::NoRoom)
+                            }
+                        }
+                        loaded.carried = carried.len() as u64;
                         bytes += tuning::LEAST_BUNDLE_PRICE as usize;
                     }
                     bytes += bundle.len();

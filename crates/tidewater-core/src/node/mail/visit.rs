@@ -1,4 +1,7 @@
 //! One visit to a carrier. It reads all that is new there, and only then writes, one request at a time.
+//! After one that was too short for that, the groups with messages to leave are each read and written for first.
+//!
+//! **No file is handed in while any group has anything else to leave.**
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,12 +14,13 @@ use crate::{
     disk::SyncMark,
     group::{
         Group,
-        mail::{Charge, Consignment, Left, Reading, Written},
+        mail::{BagFiles, Charge, Consignment, Left, Reading, Written},
     },
     identity::CardTag,
     ids::{GroupId, PersonId},
     mail::{
         bundle::{Addressee, MAX_BUNDLE_BYTES},
+        inventory::Print,
         talk::{Errand, Listing, MailTalk, Order, Piece, Reply},
     },
     records::{Key, Table},
@@ -36,6 +40,10 @@ pub struct Dealings {
     cursors: BTreeMap<Addressee, (Cursor, bool)>,
     /// What lies there, and the number of this node's inventory. That comes last, so it speaks for the rest.
     left: BTreeMap<GroupId, (Left, Option<Order>)>,
+    /// Whether the last visit has not read for all its groups.
+    is_half_read: bool,
+    /// The [turn](MailTalk::turn) of the last request.
+    turn: u32,
 }
 
 impl Dealings {
@@ -62,6 +70,11 @@ pub struct Visit {
     /// The groups that have yet to be read for, once those are known; and to be written for.
     unread: Option<Vec<GroupId>>,
     unwritten: Vec<GroupId>,
+    /// Those that are written for as soon as they have been read for.
+    pressed: Vec<GroupId>,
+    /// The consignments of which only files are left, and each group's state before any was planned.
+    files: Vec<(GroupId, Consignment)>,
+    states: Option<Vec<Print>>,
     /// The open request, and then its answer.
     asked: Option<Asked>,
     reply: Option<Reply>,
@@ -77,6 +90,7 @@ struct Asked {
 
 enum Stage {
     Arriving,
+    Between,
     Fetching(Box<Fetching>),
     Leaving(Box<Leaving>),
 }
@@ -85,13 +99,17 @@ enum Stage {
 enum Step {
     Ask(Errand),
     Wait(std::time::Duration),
+    /// All but its files has been left.
+    FilesLater,
+    /// So has a bundle of those.
+    FilesLeft,
     Done,
     End(CarrierState),
 }
 
 impl Visit {
     pub fn new(now: Instant, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
-        let (unread, unwritten, asked, reply) = Default::default();
+        let (unread, unwritten, pressed, files, states, asked, reply) = Default::default();
         let stage = Stage::Arriving;
         Visit {
             carrier,
@@ -101,6 +119,9 @@ impl Visit {
             stage,
             unread,
             unwritten,
+            pressed,
+            files,
+            states,
             asked,
             reply,
             go_on_at: now,
@@ -113,6 +134,7 @@ impl Visit {
 
     pub fn is_reading(&self) -> bool {
         !matches!(self.stage, Stage::Leaving(_))
+            || self.unread.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
@@ -148,18 +170,29 @@ impl Visit {
             let step = match (&mut self.stage, self.reply.take()) {
                 (_, Some(Reply::Closed)) => Step::End(CarrierState::Closed),
                 (_, Some(Reply::Busy)) => Step::Wait(tuning::MAIL_RETRY),
-                (Stage::Arriving, _) => Step::Done,
+                (Stage::Arriving | Stage::Between, _) => Step::Done,
                 (Stage::Fetching(it), reply) => it.step(desk, dealings, reply),
-                (Stage::Leaving(it), reply) => it.step(desk, dealings, reply),
+                (Stage::Leaving(it), reply) => it.step(desk, (self.carrier, dealings), reply),
             };
             match step {
                 Step::Ask(errand) => {
-                    let id = desk.cx.rng.random();
+                    dealings.turn ^= 1;
+                    let id = desk.cx.rng.random::<u32>() & !1 | dealings.turn;
                     self.asked = Some(Asked { id, errand: errand.clone(), at: (now, now) });
                     say(desk.cx, carrier, MailTalk::Ask(id, errand));
                 }
                 Step::Wait(wait) => self.go_on_at = now + wait.max(tuning::MAIL_PAUSE),
                 Step::End(state) => return Some(state),
+                Step::FilesLater => {
+                    if let Stage::Leaving(it) = std::mem::replace(&mut self.stage, Stage::Between) {
+                        self.files.push((it.group, it.consignment));
+                    }
+                }
+                Step::FilesLeft if self.states == Some(states(desk)) => {}
+                // It begins anew. The other files are still due, and so are planned again.
+                Step::FilesLeft => {
+                    (self.stage, self.unread, self.states) = (Stage::Between, None, None)
+                }
                 Step::Done => match self.next_stage(desk, dealings) {
                     Some(stage) => self.stage = stage,
                     None => return Some(CarrierState::Visited),
@@ -184,35 +217,67 @@ impl Visit {
             all.retain(|&id| {
                 desk.groups.get(id).ok().is_none_or(|it| it.charge(desk.cx) >= self.least)
             });
+            if std::mem::replace(&mut dealings.is_half_read, true) {
+                let is_pressed =
+                    |it: &Group| it.has_unsaved_mail() && dealings.is_behind(desk.cx, it);
+                self.pressed =
+                    all.extract_if(.., |id| desk.groups.get(*id).is_ok_and(is_pressed)).collect();
+                all.extend(&self.pressed);
+            }
             all
         });
+        if let Some(group) = self.pressed.pop_if(|it| self.unwritten.last() == Some(it))
+            && let Some(consignment) =
+                consign(desk, (self.carrier, dealings), group, self.is_for_all)
+        {
+            return Some(leave((group, consignment)));
+        }
         if let Some(id) = unread.pop() {
             self.unwritten.push(id);
             return fetch(Addressee::Group(id));
         }
-        let Desk { cx, groups, consent, .. } = desk;
-        loop {
-            let group = self.unwritten.pop()?;
-            if !groups.writes_mail(cx, consent, group) {
-                dealings.left.remove(&group);
-                continue;
-            }
-            let (left, _) = dealings.left.entry(group).or_default();
-            let consignment = if self.is_for_all {
-                groups.with(cx, group, |it, cx| it.prepare_for_all(cx));
-                groups.with(cx, group, |it, cx| it.consign_for_all(cx, left, tuning::BAG_POSTAGE))
-            } else {
-                groups.with(cx, group, |it, cx| it.consign_to_bag(cx, left))
-            };
-            if let Some(consignment) = consignment.flatten() {
-                return Some(Stage::Leaving(Box::new(Leaving {
-                    group,
-                    consignment,
-                    bundle: None,
-                })));
+        if self.states.is_none() {
+            (self.states, self.files, dealings.is_half_read) =
+                (Some(states(desk)), Vec::new(), false);
+        }
+        while let Some(group) = self.unwritten.pop() {
+            if let Some(consignment) =
+                consign(desk, (self.carrier, dealings), group, self.is_for_all)
+            {
+                return Some(leave((group, consignment)));
             }
         }
+        self.files.pop().map(leave)
     }
+}
+
+/// What a group has to leave there.
+fn consign(
+    Desk { cx, groups, consent, .. }: &mut Desk,
+    (carrier, dealings): (PersonId, &mut Dealings),
+    group: GroupId,
+    is_for_all: bool,
+) -> Option<Consignment> {
+    if !groups.writes_mail(cx, consent, group) {
+        dealings.left.remove(&group);
+        return None;
+    }
+    let (left, _) = dealings.left.entry(group).or_default();
+    left.files = BagFiles::load(&cx.records, (group, carrier)).left;
+    if is_for_all {
+        groups.with(cx, group, |it, cx| it.prepare_for_all(cx));
+        groups.with(cx, group, |it, cx| it.consign_for_all(cx, left, tuning::BAG_POSTAGE))?
+    } else {
+        groups.with(cx, group, |it, cx| it.consign_to_bag(cx, left))?
+    }
+}
+
+fn leave((group, consignment): (GroupId, Consignment)) -> Stage {
+    Stage::Leaving(Box::new(Leaving { group, consignment, bundle: None }))
+}
+
+fn states(desk: &Desk) -> Vec<Print> {
+    desk.groups.iter().map(|it| it.mail_state(desk.cx)).collect()
 }
 
 /// Reading what is new under one label.
@@ -258,6 +323,9 @@ impl Fetching {
             && let Ok(group) = desk.groups.get(read.group())
         {
             group.note_lying(desk.cx, read, &mut dealings.left.entry(read.group()).or_default().0);
+            if let Some(&(order, _)) = self.listed.front() {
+                BagFiles::on_read(desk.cx, group, (self.carrier, order), &read.enclosed);
+            }
         }
         let key = self.cursor_key(desk);
         let kept =
@@ -265,6 +333,12 @@ impl Fetching {
         let (cursor, is_clean) = dealings.cursors.entry(self.addressee).or_insert_with(kept);
         *is_clean &= read.is_none_or(|it| !it.was_short);
         let before = cursor.1;
+        if let (None, Addressee::Group(id)) = (self.until, self.addressee)
+            && let Ok(group) = desk.groups.get(id)
+            && let Some(order) = BagFiles::take_wanted(desk.cx, group, self.carrier)
+        {
+            cursor.1 = cursor.1.min(order.saturating_sub(1));
+        }
         while let Some((order, _)) = self.listed.pop_front_if(|it| it.1.is_none()) {
             cursor.1 = order;
         }
@@ -277,7 +351,14 @@ impl Fetching {
         }
     }
 
-    fn on_listing(&mut self, desk: &Desk, dealings: &mut Dealings, listing: Listing) {
+    fn on_listing(&mut self, desk: &mut Desk, dealings: &mut Dealings, listing: Listing) {
+        if let Addressee::Group(id) = self.addressee
+            && let mut files = BagFiles::load(&desk.cx.records, (id, self.carrier))
+            && listing.yours < files.standing
+        {
+            (files.left, files.standing) = Default::default();
+            files.save(&mut desk.cx.records, (id, self.carrier));
+        }
         if let Addressee::Group(id) = self.addressee
             && dealings.left.get(&id).is_some_and(|it| it.1.is_some() && it.1 != listing.yours)
         {
@@ -320,15 +401,38 @@ struct Leaving {
 }
 
 impl Leaving {
-    fn step(&mut self, desk: &mut Desk, dealings: &mut Dealings, reply: Option<Reply>) -> Step {
-        let (Desk { cx, groups, .. }, (left, standing)) =
-            (desk, dealings.left.entry(self.group).or_default());
+    /// Notes how far it has come, since a sleep or a stop may end the visit at any time.
+    fn note(
+        &self,
+        cx: &mut Context,
+        carrier: PersonId,
+        (left, standing): &mut (Left, Option<Order>),
+    ) {
+        *left = self.consignment.left();
+        let mut files = BagFiles::load(&cx.records, (self.group, carrier));
+        (files.left, files.standing) = (std::mem::take(&mut left.files), *standing);
+        files.save(&mut cx.records, (self.group, carrier));
+    }
+
+    fn step(
+        &mut self,
+        desk: &mut Desk,
+        (carrier, dealings): (PersonId, &mut Dealings),
+        reply: Option<Reply>,
+    ) -> Step {
+        let (Desk { cx, groups, .. }, left) = (desk, dealings.left.entry(self.group).or_default());
+        if groups.get(self.group).is_err() {
+            return Step::Done;
+        }
         match (reply, &mut self.bundle) {
             (None, _) => {}
             (Some(Reply::Taken(None)), Some((_, offset, _))) => *offset += tuning::MAIL_PIECE_BYTES,
             (Some(Reply::Taken(order)), Some((written, ..))) => {
-                *standing = if written.is_standing { order } else { *standing };
-                self.bundle = None;
+                left.1 = if written.is_standing { order } else { left.1 };
+                if self.bundle.take().is_some_and(|it| it.0.has_files) {
+                    self.note(cx, carrier, left);
+                    return Step::FilesLeft;
+                }
             }
             (Some(_), _) => return Step::End(CarrierState::Full),
         }
@@ -336,8 +440,10 @@ impl Leaving {
             let written =
                 groups.with(cx, self.group, |it, cx| it.write_on(cx, &mut self.consignment));
             let Some(written) = written.flatten() else {
-                *left = std::mem::take(&mut self.consignment.left);
-                return Step::Done;
+                let has_files = self.consignment.turn_to_files();
+                self.consignment.repeat_inventory();
+                self.note(cx, carrier, left);
+                return if has_files { Step::FilesLater } else { Step::Done };
             };
             self.bundle = Some((written, 0, cx.records.sync_soon()));
             return Step::Wait(tuning::MAIL_PAUSE);

@@ -4,6 +4,7 @@ mod ages;
 mod bounds;
 mod carriers;
 mod orders;
+mod photos;
 mod replays;
 mod revocations;
 mod secrecy;

@@ -183,6 +183,18 @@ fn files_that_have_been_joined_are_both_loaded_wherever_the_first_is_damaged_or_
     }
 }
 
+#[test]
+fn damage_to_a_files_first_line_costs_no_bundle_and_to_its_first_sector_only_those_in_it() {
+    let bundles = [vec![1; 600], vec![2; 600]];
+    for at in 0..stick::HEADER.len() {
+        let mut file = file_of(&bundles);
+        file[at] ^= 2;
+        assert_eq!(forensics::bundles_in(&file), bundles);
+        file[..512].fill(0);
+        assert_eq!(forensics::bundles_in(&file), bundles[1..]);
+    }
+}
+
 /// The card of someone whose node never runs, with a name that is as long as can be.
 fn absentee(number: u32) -> Card {
     let identity = Identity::from_secret(&codec::hash("absentee", &number));

@@ -1,11 +1,14 @@
-//! A node that is awake for only moments, with its box out of reach.
+//! A node that has only moments for its box.
 
 use std::time::Duration;
 
 use tidewater_core::{GroupId, api::DeliveryState, forensics};
-use tidewater_drill::{scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
 
-use super::{appoint, start, team};
+use super::{appoint, cross, seed, start, team, wake};
 use crate::{ms, secs};
 
 /// Member 1 is asleep, far from the box, which is node 3.
@@ -51,4 +54,40 @@ fn a_message_leaves_though_every_wake_is_under_a_second() {
     let id = mesh.send(1, group, "help");
     (0..6).for_each(|_| sleep_after(&mut mesh, ms(700)));
     assert_eq!(mesh.delivery(1, group, id).state, DeliveryState::Sent);
+}
+
+#[test]
+fn a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group() {
+    let mut mesh = start(3);
+    let groups = [(); 40].map(|()| mesh.create_group(0..2));
+    groups.iter().for_each(|&it| mesh.command(1, |node, now| node.accept(now, it)));
+    let group = *groups.iter().max().unwrap();
+    appoint(&mut mesh, 2, [1]);
+    wake(&mut mesh, 1);
+    mesh.run_for(secs(150));
+    sleep_after(&mut mesh, ms(1));
+    mesh.send(1, group, "help");
+    mesh.partition([0..1, 1..2, 2..3]);
+    sleep_after(&mut mesh, secs(6));
+    mesh.partition([0..1, 1..3]);
+    (0..3).for_each(|_| sleep_after(&mut mesh, ms(1200)));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.inflict(0, NodeFault::Resume);
+    cross(&mut mesh, 2, 0);
+    assert_eq!(mesh.inbox(0, group), ["help"]);
+}
+
+#[test]
+fn a_request_that_overtakes_the_acknowledgement_of_the_last_answer_stalls_no_visit() {
+    let link = LinkKeys { jitter_ms: Some(15.0), ..crate::quick_link() };
+    let (mut mesh, group) = team(Script::start_with(seed(), 3, link), 2);
+    appoint(&mut mesh, 2, 0..2);
+    wake(&mut mesh, 0);
+    for count in 0..200 {
+        mesh.send(0, group, &crate::numbered(count, 1500));
+        mesh.run_for(secs(2));
+    }
+    wake(&mut mesh, 1);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.inbox(1, group).len(), 200);
 }
