@@ -1096,19 +1096,21 @@ These demanded that a deleted group be erased while only one or two members kept
 
 | | now |
 |---|---|
+| T4 | The two rosters and the word `Applied` are expected failures of K52 in `camps`. That word ends as `starter_lost_seat` |
 | T5 | `camps::known_issue_an_applied_removal_holds_on_the_busy_side…` is for cause, with the far side renaming, and asks the epoch |
 | T8 | `crowds::a_removed_author_who_alone_has_the_key…` is new, and plain |
 | T9 | `a_knock_is_no_proof_of_life…` has 100 ms from the knock, within the same lap |
 | T10 | `peers_who_have_lost_their_sessions…` spends the credit and the allowance first |
+| T11 | `paths::a_relay_looks_for_another_way…` is back. Its nodes find the peer down themselves, where they were told so |
 | T13 | `mail::bounds::a_member_who_streams_on_a_link…` is new, and plain |
 | T25 | `old_disks::known_issue_a_node_that_starts_in_reach_only…` is back |
-| T30, T31 | Seven excuses of the outside judge are [clauses that name their bugs](../outside/promises/PROMISES.md#known-bugs), each with a forgery. A returner may not offer someone who is out for cause. CI's run expects those seven, and nothing else |
+| T30, T31 | An outweighed join that is called applied is an `untrue_word`. Six more excuses of the outside judge are [clauses that name their bugs](../outside/promises/PROMISES.md#known-bugs), each with a forgery. A returner may not offer someone who is out for cause. CI's run expects those six, and nothing else |
 | T34 | The verdict takes no removal of an earlier seat for the end of an applied join |
 | T35 | A question excuses no two others who were in one epoch when it was put |
 
 T2, T3, T6, T20 to T24, T26 and T27 had their demands back already. T1 is an expected failure with a bound.
 
-Still eased: T4, of which only K52's expected failures have the demand; T7; T11; T12; T14; T32; T33; `may_keep_out` in T34; the number of answers in T35; T36; T38.
+Still eased: T7; the other three of T11; T12; T14; T32; T33; `may_keep_out` in T34; the number of answers in T35; T36; T38.
 
 ## Tests that could not fail as they should
 

@@ -58,7 +58,7 @@ STORIES = {
 # Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
 KNOWN: dict[str, tuple[int, str]] = {
     "kept_apart": (7, "K72"), "apart_until_answered": (7, "K73"), "witness_passed_over": (9, "K29"), "holder_passed_over": (12, "K56"),
-    "outweighed_and_applied": (14, "K55"), "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"),
+    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"),
 }
 CLAUSES |= STORIES | {clause: promise for clause, (promise, _) in KNOWN.items()}
 # These say only that something took too long, so a late relay makes them worthless.
@@ -727,11 +727,7 @@ class Judge:
                 ours = [x["gen"] for x in known[-1:] if x["st"] == "standing"] or ours
             if any(x["st"] == "removed" and x["gen"] >= min(ours, default=0) for other in self.all_lives for _, x in other.seats.get((group, person), ())):
                 return
-            is_called_removed = [person, "overturned", True] in ([p, *rest] for p, _, *rest in side.get("former", ()))
-            if is_called_removed and any(not self._had_seen(life, call["first"], removal) for removal in self._removals(group, person)):
-                self.breaks("outweighed_and_applied", group, f"{what} is called applied, and a removal that it had not seen keeps them out{where}")
-            else:
-                self.breaks("untrue_word", group, f"{what} is called applied; they have no seat at the end, and nobody removed them{where}")
+            self.breaks("untrue_word", group, f"{what} is called applied; they have no seat at the end, and nobody removed them{where}")
         elif call["op"] == "refresh" and not is_out:
             before = [serial for t, serial in life.serials[group] if t < call["first"] - SLACK_S]
             if before and before[-1] == life.serials[group][-1][1] and not self.lost_seat(group, life.n, call["t"]):
@@ -743,14 +739,6 @@ class Judge:
     def _removals(self, group, person, before=math.inf):
         """Those that were asked for by then, whatever became of them."""
         return [call for call in self.asked.get((group, "remove", person), ()) if call["t"] <= before]
-
-    def _had_seen(self, life, moment, removal):
-        """Whether this disk surely had that removal by then: it made it, logged it, or was in the epoch that carried it out."""
-        group, person, epoch = removal["g"], removal["people"][0], self._word_on(removal).get("ep")
-        return ((life.n, life.l) == (removal["n"], removal["l"]) and removal["answered"] < moment and not any(
-                    x not in SEATED and removal["t"] < t < moment for t, x in life.standings[group])
-                or any(t < moment and (x["st"], x["by"], x["gen"]) == ("removed", removal["n"], removal["gen"]) for t, x in life.seats.get((group, person), ()))
-                or any(t < moment and (n, l, kind, name) == (life.n, life.l, "epoch", epoch) for t, n, l, kind, name in self.timeline[group]))
 
     def _could_have_heard(self, speaker, hearer, since, until):
         """Whether any chain of links, each open one way at any time between, led from one to the other. A stick is such a link."""

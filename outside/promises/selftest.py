@@ -559,7 +559,6 @@ FORGERIES = {
     "apart_until_answered": lambda r: late_while_asking(r, 26),
     "witness_passed_over": lambda r: passes_over(r, forgets_removal),
     "holder_passed_over": lambda r: passes_over(r, forgets_message),
-    "outweighed_and_applied": lambda r: invited_again(r, is_back=False),
     "joiner_in_doubt": doubts_as_a_joiner,
     "member_doubted": lambda r: doubts(r, 5, True),
     "wrong_logbook": lambda r: prints(r, lambda lines: lines[1:]),
@@ -691,7 +690,7 @@ EDGES = {
     "a retry that is sealed again": ("retry_key_after_lost_disk", True, lambda r: repeats(r, seals=True)),
     "an invitation that can have seen the removal": ("removed_and_back", False, lambda r: invited_again(r, is_split=False)),
     "a removal that is said to have missed": ("removed_and_back", True, lambda r: r.event(50, 2, "removal_missed", person=4, by=0)),
-    "a join that had not seen the removal": ("untrue_word", False, lambda r: invited_again(r, is_back=False)),
+    "a join that had not seen the removal": ("untrue_word", True, lambda r: invited_again(r, is_back=False)),
     "such a join, whose guest is not called removed": ("untrue_word", True, lambda r: invited_again(r, is_back=False, says_removed=False)),
     "a join by one who had logged the removal": ("untrue_word", True, lambda r: invited_again(r, is_split=False, is_back=False)),
     "a join by the remover": ("untrue_word", True, lambda r: (r.drop(0, "seat", p=4), invited_again(r, inviter=0, is_back=False))),
@@ -792,7 +791,7 @@ def main():
         if (clause in record.verdict()["broken"]) != is_forged:
             failures.append(f"{name} is misjudged")
     failures += faults_with_passes()
-    for clauses, status in ((["outweighed_and_applied"], 0), (["outweighed_and_applied", "two_keys"], 1)):
+    for clauses, status in ((["apart_until_answered"], 0), (["apart_until_answered", "two_keys"], 1)):
         record = Record()
         for clause in clauses:
             FORGERIES[clause](record)

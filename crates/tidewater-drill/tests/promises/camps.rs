@@ -587,8 +587,7 @@ fn a_ledger_that_is_only_slow_to_cross_a_bad_link_is_no_schism() {
 }
 
 /// Nodes 3 and 5 are with node 1, and node 0's side lists them.
-#[test]
-fn the_other_side_writes_nothing_unasked_to_those_whom_a_member_of_both_removes_in_a_schism() {
+fn removed_before_and_in_a_schism() -> (Script, GroupId) {
     let (mut mesh, group) = settled(6, 2);
     mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
     for (founder, other) in [(0, 1), (1, 0)] {
@@ -601,6 +600,19 @@ fn the_other_side_writes_nothing_unasked_to_those_whom_a_member_of_both_removes_
     mesh.run_for(secs(60));
     mesh.remove(3, group, 5);
     mesh.run_for(secs(10));
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the other side lists them")]
+fn known_issue_a_removal_that_is_asked_for_during_a_schism_holds_on_each_side() {
+    let (mesh, group) = removed_before_and_in_a_schism();
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 3, 4]), "the other side lists them");
+}
+
+#[test]
+fn the_other_side_writes_nothing_unasked_to_those_whom_a_member_of_both_removes_in_a_schism() {
+    let (mut mesh, group) = removed_before_and_in_a_schism();
     assert_eq!([0, 4].map(|it| questions(&mesh, it, group)), [[2, 5]; 2].map(NodeSet::from));
     mesh.send(0, group, "not for node 5");
     mesh.run_for(secs(10));
@@ -628,8 +640,7 @@ fn a_removal_of_someone_who_is_with_the_other_side_does_not_put_them_out_there()
     }
 }
 
-#[test]
-fn the_other_side_is_asked_about_the_removal_of_a_second_seat_too() {
+fn second_seat_removed_on_one_side() -> (Script, GroupId) {
     let (mut mesh, group) = listed_on_both_sides(Script::remove_for_cause);
     mesh.heal();
     mesh.wait_for(secs(10), |mesh| parted(mesh, 3, group).contains(2));
@@ -646,6 +657,19 @@ fn the_other_side_is_asked_about_the_removal_of_a_second_seat_too() {
     mesh.run_for(secs(20));
     mesh.heal();
     mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+#[test]
+#[should_panic(expected = "the other side lists them")]
+fn known_issue_the_removal_of_a_second_seat_holds_on_each_side_of_a_schism() {
+    let (mesh, group) = second_seat_removed_on_one_side();
+    assert_eq!(mesh.roster(0, group), NodeSet::from([0, 3]), "the other side lists them");
+}
+
+#[test]
+fn the_other_side_is_asked_about_the_removal_of_a_second_seat_too() {
+    let (mesh, group) = second_seat_removed_on_one_side();
     assert_eq!(questions(&mesh, 0, group), NodeSet::from([2]));
 }
 
@@ -667,10 +691,9 @@ fn a_removal_of_someone_who_has_been_invited_again_counts_on_neither_side() {
 }
 
 /// Node 3's own side is then gone, and it goes over to the other.
-#[test]
-fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_falls() {
+fn word_on_a_repeated_removal() -> UpdateState {
     let (mut mesh, group) = listed_on_both_sides(Script::remove_for_cause);
-    mesh.remove(3, group, 2);
+    let removal = mesh.remove(3, group, 2);
     mesh.heal();
     mesh.wait_for(secs(10), |mesh| questions(mesh, 0, group).contains(2));
     (2..4).for_each(|whom| _ = mesh.remove(0, group, whom));
@@ -680,6 +703,18 @@ fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_fall
     mesh.add(0, group, 3);
     mesh.wait_for(secs(60), |mesh| mesh.agree(group, [0, 3]));
     assert_eq!(mesh.roster(3, group), NodeSet::from([0, 3]));
+    mesh.update(3, group, removal)
+}
+
+#[test]
+fn a_removal_that_the_other_side_has_repeated_still_holds_when_its_own_side_falls() {
+    assert_ne!(word_on_a_repeated_removal(), UpdateState::Pending);
+}
+
+#[test]
+#[should_panic(expected = "the word was taken back")]
+fn known_issue_a_removal_that_the_other_side_has_repeated_stays_applied() {
+    assert_eq!(word_on_a_repeated_removal(), UpdateState::Applied, "the word was taken back");
 }
 
 #[test]

@@ -244,3 +244,16 @@ fn only_the_one_who_is_meant_echoes_and_no_echo_is_as_long_as_its_knock() {
         assert_eq!(echoes, [Some(if is_padded { knock.len() - 2 } else { 4 }), None]);
     }
 }
+
+#[test]
+fn a_relay_looks_for_another_way_to_someone_whom_it_has_found_down() {
+    let mut mesh = Mesh::acquainted(4);
+    mesh.cut(|from, to| from.abs_diff(to) > 1 || from.max(to) == 3);
+    (0..2).for_each(|node| mesh.send(node, 3, Class::Live, vec![0]));
+    mesh.run(s(10));
+    assert!((0..2).all(|node| mesh.reach(node, 3) == Reach::Down));
+    mesh.cut(|from, to| from.abs_diff(to) > 1);
+    mesh.seek(0, 3);
+    mesh.run(s(5));
+    assert!(is_relayed(&mesh, 0, 3) && mesh.reach(0, 3) == Reach::Up, "no way was found");
+}
