@@ -1223,3 +1223,4 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 | `old_disks::a_saved_message_of_which_only_a_removed_senders_draft_is_left…` | It demanded that the draft be unsent. It now does so only if the message has not been read |
 | The case `heirs/former_members_give_no_history` | A former member says yes if it is asked. [With no tap it can't be safe](bugs/bug-former-members-give-an-heir-no-history.md) |
 | The store's `erasure` and `faults` | They search the new file `closed` too, and one sync of the script also syncs the tally |
+| `tap_back`, in `lost_devices` | It demanded that a rightful guest be out, which is K63. It now demands the same offer and tap only if they are |

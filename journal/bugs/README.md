@@ -9,6 +9,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
+| other | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
@@ -97,6 +98,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| loss | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
@@ -152,6 +154,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
+| other | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
+| loss | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
+| security | [A new kit lacked what the charter had revoked under an earlier release](bug-a-kit-lacked-an-earlier-releases-revocations.md) |
+| security | [A returner brought back someone who was removed before the loss](bug-a-returner-brought-back-the-rightly-removed.md) |
+| other | [An upgrade revived an old report of a loss, and held messages](bug-an-upgrade-revived-a-report-of-a-loss.md) |
+| other | [A member who was wiped was not offered the thief's victims](bug-a-wiped-member-was-offered-no-victims.md) |
+| loss | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
+| security | [A restored node forgot that a device was reported lost](bug-a-restore-forgot-a-report-of-a-loss.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
 | security | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
@@ -567,7 +577,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K39 | open | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | K40 | open | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
 | K41 | open | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
-| K42 | open | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
+| K42 | partly fixed | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
 | K43 | open | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | K44 | open | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | K45 | open | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
@@ -816,3 +826,13 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | M4 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | Q5 | fixed | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |
+| W1 | partly fixed | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
+| W2 | fixed | [A restored node forgot that a device was reported lost](bug-a-restore-forgot-a-report-of-a-loss.md) |
+| W3 | fixed | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
+| W4 | fixed | [A member who was wiped was not offered the thief's victims](bug-a-wiped-member-was-offered-no-victims.md) |
+| W5 | fixed | [An upgrade revived an old report of a loss, and held messages](bug-an-upgrade-revived-a-report-of-a-loss.md) |
+| W6 | fixed | [A returner brought back someone who was removed before the loss](bug-a-returner-brought-back-the-rightly-removed.md) |
+| W7 | open | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
+| W8 | fixed | [A new kit lacked what the charter had revoked under an earlier release](bug-a-kit-lacked-an-earlier-releases-revocations.md) |
+| W9 | fixed | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
+| Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |

@@ -30,3 +30,5 @@ None yet.
 ## Since losses are dated in the ledger
 
 The guests are still put out, and come back at one tap: `lost_devices::an_officers_slow_clock_costs_an_earlier_guest_one_tap`. [The design](../dated-losses.md).
+
+K63's other form is a member who ran on behind a split, and took the join after the loss. To the others it is like the one member whose clock is right, [whom no witness may overrule](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md): `lost_devices::known_issue_a_member_who_was_cut_off_puts_out_no_earlier_guest`.

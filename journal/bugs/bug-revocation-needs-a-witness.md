@@ -30,3 +30,10 @@ A tester made 28 runs on real processes, with witnesses who were cut off, had le
 ## Since losses are dated in the ledger
 
 A later member writes to no undated guest unasked, and one who was away is asked about a guest whom it has put out. A group with no other enrolled member still hears nothing. [The design](../dated-losses.md).
+
+## A member who sees it in another group
+
+K42 is narrowed. A member of no organisation who took the record in one group went on writing to the device in a conversation of two. Now it is asked about that seat, once, and seals nothing meanwhile.
+It is a question, and no removal, because such a member never hears of a ruling. `after_losses::an_outsider_who_sees_a_revocation_in_one_group_writes_to_that_device_in_no_other`.
+
+What is left is a member who shares nothing with the organisation but the lost device. No other node of the organisation knows of that member, and the thief will not tell.

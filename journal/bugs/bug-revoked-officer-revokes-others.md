@@ -25,3 +25,8 @@ None.
 ## Attempts to break it
 
 A second reader went through the argument, as above, and could not break it.
+
+## A countersignature or a tap
+
+K40, on paper only. A revoked officer's revocations could wait for a second officer. But the thief revokes the honest officer too, and then its own revocation waits, with every one that either had rightly signed: stolen devices read again.
+To keep them shut out until someone taps shuts the thief's victims out just the same. So either way it takes a word that the thief can't give, and that is the ruling.

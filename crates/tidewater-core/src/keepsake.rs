@@ -44,9 +44,11 @@ pub enum Deposit {
 pub(crate) struct Keepsake {
     pub blocks: BTreeMap<PersonId, Block>,
     pub groups: BTreeMap<GroupId, Notes>,
+    /// The devices that the user has reported lost, which blocks them from seats, or found.
+    pub reports: BTreeMap<PersonId, Block>,
 }
 
-/// The user's last word on an inviter.
+/// The user's last word on an inviter, or on a device.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Block {
     /// The wall clock then, but above that of every earlier word that was known.
@@ -78,6 +80,24 @@ pub(crate) struct Mark {
 /// Those follow the rest in a copy, if there are any.
 pub(crate) type Marks = BTreeMap<GroupId, BTreeMap<MessageId, Mark>>;
 
+impl Block {
+    /// What takes the place of `own` when a copy brings this word. What the user `has_decided` in this run is later than any copy.
+    pub fn over(self, own: Option<&Block>, has_decided: bool) -> Option<Block> {
+        match own {
+            Some(own) if *own >= self => None,
+            Some(own) if has_decided => {
+                Some(Block { stamp: self.stamp.saturating_add(1), ..own.clone() })
+            }
+            _ => Some(self),
+        }
+    }
+
+    /// The stamp of a word that follows the `last`.
+    pub fn stamp_after(last: Option<&Block>, unix_s: u64) -> u64 {
+        last.map_or(0, |it| it.stamp.saturating_add(1)).max(unix_s)
+    }
+}
+
 impl Notes {
     /// Takes in another's, and says whether they had anything new.
     pub fn merge(&mut self, other: Notes) -> bool {
@@ -108,7 +128,7 @@ impl Keepsake {
         marks
     }
 
-    /// As much as a copy has room for. The oldest read marks go first, and then the oldest of the rest.
+    /// As much as a copy has room for. The oldest read marks go first, then the oldest of the rest, and reports last.
     pub fn abridged(&self) -> Keepsake {
         let mut copy = self.clone();
         let mut bytes = codec::encode(&copy).len();
@@ -132,6 +152,13 @@ impl Keepsake {
                 Ok(id) => codec::encode(&copy.groups.remove_entry(&id)).len() - 1,
                 Err(id) => codec::encode(&copy.blocks.remove_entry(&id)).len() - 1,
             };
+        }
+        let mut reports = Vec::from_iter(copy.reports.iter().map(|(&id, it)| (it.stamp, id)));
+        reports.sort_unstable_by(|a, b| b.cmp(a));
+        while bytes > tuning::MOST_KEEPSAKE_BYTES
+            && let Some((_, id)) = reports.pop()
+        {
+            bytes -= codec::encode(&copy.reports.remove_entry(&id)).len() - 1;
         }
         copy
     }

@@ -18,6 +18,7 @@ mod ages;
 mod answers;
 mod diaries;
 mod ends;
+mod reports;
 
 use crate::{
     ids::PersonId,
@@ -52,6 +53,7 @@ const STEPS: &[Step] = &[
     // To 15: new rows and variants.
     |records| {
         ends::list_by_epoch(records);
+        reports::note_seats_known(records);
     },
 ];
 

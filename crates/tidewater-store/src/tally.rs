@@ -32,22 +32,30 @@ impl Tally {
             Vec::new()
         });
         let tally = Tally { file: open_private(&path)?, path, mark };
-        let records = bytes.first_chunk().copied().map(u64::from_le_bytes);
-        let records = records.filter(|&records| bytes.starts_with(&tally.encode(records)));
-        Ok((tally, records.unwrap_or(0)))
+        Ok((tally, decode(&bytes, mark).unwrap_or(0)))
+    }
+
+    /// The count, if there is one. This writes nothing.
+    pub fn read(dir: &Path, mark: [u8; 16]) -> Option<u64> {
+        decode(&fs::read(dir.join(FILE_NAME)).ok()?, mark)
     }
 
     pub fn write(&self, records: u64) -> Result<(), Error> {
-        self.file.write_all_at(&self.encode(records), 0).at(&self.path)
+        self.file.write_all_at(&encode(records, self.mark), 0).at(&self.path)
     }
 
     pub fn sync(&self) -> Result<(), Error> {
         self.file.sync_data().at(&self.path)
     }
+}
 
-    fn encode(&self, records: u64) -> Vec<u8> {
-        let records = records.to_le_bytes();
-        let check = blake3::Hasher::new().update(&self.mark).update(&records).finalize();
-        [&records[..], check.as_bytes()].concat()
-    }
+fn encode(records: u64, mark: [u8; 16]) -> Vec<u8> {
+    let records = records.to_le_bytes();
+    let check = blake3::Hasher::new().update(&mark).update(&records).finalize();
+    [&records[..], check.as_bytes()].concat()
+}
+
+fn decode(bytes: &[u8], mark: [u8; 16]) -> Option<u64> {
+    let records = u64::from_le_bytes(*bytes.first_chunk()?);
+    bytes.starts_with(&encode(records, mark)).then_some(records)
 }

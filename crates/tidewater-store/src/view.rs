@@ -12,6 +12,7 @@ use crate::error::{At, Error};
 use crate::folder::Folder;
 use crate::keys::Keys;
 use crate::layers::Layers;
+use crate::tally::Tally;
 use crate::{header, journal, recovery};
 
 /// All that a store has synced. What is written to it stays in memory, and is lost with it.
@@ -29,6 +30,16 @@ struct Inner {
 impl View {
     /// Locks the data folder `dir`, and reads the store in it.
     pub fn open(dir: &Path, key: &[u8; 32]) -> Result<View, Error> {
+        View::open_as(dir, key, false)
+    }
+
+    /// The same for a store that has failed in this process. A sync that failed has left its record in the system's
+    /// cache, where a second sync passes it over. No power cut has come between, so the tally tells which were made.
+    pub fn reopen(dir: &Path, key: &[u8; 32]) -> Result<View, Error> {
+        View::open_as(dir, key, true)
+    }
+
+    fn open_as(dir: &Path, key: &[u8; 32], is_tally_exact: bool) -> Result<View, Error> {
         let (folder, keys) = (Folder::lock_again(dir)?, Keys::derive(key));
         let dir = &folder.store();
         header::check(dir, &keys)?;
@@ -36,7 +47,8 @@ impl View {
         let last = database.folded()?;
         // The last record may be of a sync that failed, and nothing is shown that a power cut could take.
         journal::sync_all(dir)?;
-        let replay = journal::replay(dir, last.next, &keys)?;
+        let counted = Tally::read(dir, last.mark).filter(|_| is_tally_exact);
+        let replay = journal::replay_before(dir, last.next, counted.unwrap_or(u64::MAX), &keys)?;
         let mut mark = last.mark;
         if replay.has_gap || recovery::is_copy(dir, &last)? {
             database.verify()?;

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use futures_util::future::BoxFuture;
 use rusqlite::Connection;
 use tidewater_core::{
-    Node, PersonId,
+    GroupId, Node, PersonId,
     api::{self, Event},
 };
 #[cfg(unix)]
@@ -173,14 +173,27 @@ struct IndexFile {
     stand_in: Option<Index>,
     /// It has yet to be verified. Closing it removes the sign of that from the folder.
     is_suspect: bool,
+    /// The drafts of a file that has been deleted, until the next has them.
+    rescued: Vec<(GroupId, api::Content)>,
     hindsight: Option<Hindsight>,
     fates: Option<Fates>,
 }
 
 impl IndexFile {
     fn new(shelter: Box<dyn Shelter>, me: PersonId, disk_mark: [u8; 16]) -> IndexFile {
-        let (slice, index, stand_in, is_suspect, hindsight, fates) = Default::default();
-        IndexFile { shelter, slice, me, disk_mark, index, stand_in, is_suspect, hindsight, fates }
+        let (slice, index, stand_in, is_suspect, rescued, hindsight, fates) = Default::default();
+        IndexFile {
+            shelter,
+            slice,
+            me,
+            disk_mark,
+            index,
+            stand_in,
+            is_suspect,
+            rescued,
+            hindsight,
+            fates,
+        }
     }
 
     /// All that the index holds but read marks and drafts comes from the log, so the cure for one that
@@ -204,7 +217,9 @@ impl IndexFile {
         };
         let answer = match answer {
             Err(Failure::Unusable(reason)) => {
+                let drafts = self.shelter.open().map(|it| index::drafts::rescue(&it));
                 self.shelter.delete()?;
+                self.rescued.extend(drafts.unwrap_or_default());
                 tracing::warn!(reason, "building the conversation index again");
                 attempt(self)
             }
@@ -245,6 +260,7 @@ impl IndexFile {
             self.is_suspect |= self.shelter.log_path().is_some_and(|it| it.exists());
             self.index = Some(self.take_up(self.shelter.open()?, &log, lookup)?);
             self.is_suspect = false;
+            self.rescued.clear();
         }
         let index = self.index.as_mut().expect("it has just been opened");
         catch_up(index, log, self.slice).map(|()| index)
@@ -271,6 +287,7 @@ impl IndexFile {
         if is_copy {
             // Its log is this one's past, or else the user's marks are of no use either.
             log(index.cursor()?)?;
+            self.rescued.iter().try_for_each(|(group, draft)| index.keep_draft(*group, draft))?;
             index.start_over(self.disk_mark)?;
         }
         Ok(index)
@@ -609,6 +626,19 @@ mod tests {
         ask(&mut open, &Log::new(1, 200), |it| it.keep_draft(GROUP, &draft));
         ask(&mut open, &log, |_| Ok(()));
         assert!(ask(&mut again, &log, |it| it.conversation(GROUP)).draft.is_some());
+    }
+
+    #[test]
+    fn an_index_that_is_given_up_keeps_its_drafts() {
+        for (harm, length) in [("UPDATE progress SET arrival = 9999", 20), ("", 15)] {
+            let folder = tempfile::tempdir().unwrap();
+            let draft = api::Content { text: "A report".into(), ..Default::default() };
+            ask(&mut file_in(&folder), &Log::new(1, 20), |it| it.keep_draft(GROUP, &draft));
+            open_encrypted(&path_in(&folder), &KEY).unwrap().execute_batch(harm).unwrap();
+            fs::write(folder.path().join("conversations.db-wal"), []).unwrap();
+            let it = ask(&mut file_in(&folder), &Log::new(1, length), |it| it.conversation(GROUP));
+            assert_eq!((it.unread, it.draft.map(|it| it.content)), (length, Some(draft)));
+        }
     }
 
     #[test]

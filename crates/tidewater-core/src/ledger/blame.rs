@@ -56,7 +56,7 @@ pub struct Undoing {
     pub action: Action,
     /// The revoked key on whose account it is due.
     pub key: PersonId,
-    /// Whether it was that key's owner's, and was undone on a revocation which has been taken back.
+    /// Whether it was that key's owner's, and was undone by mistake, or on a revocation which has been taken back.
     pub is_amends: bool,
 }
 
@@ -68,6 +68,8 @@ pub(super) struct Blame {
     pub dismissed: Vec<(PersonId, usize)>,
     /// By topic.
     pub due: [Option<Undoing>; 3],
+    /// By topic, the place of the last rightful choice, if members have since undone something in its author's name.
+    pub displaced: [Option<usize>; 3],
     /// The lost key behind the last choice of admins, if one is.
     pub usurper: Option<PersonId>,
     /// Those whom a thief has invited, and who seem to have a right to a seat without that.
@@ -130,6 +132,7 @@ impl Blame {
             }
         }
         let (mut blame, mut choices) = (Blame::default(), story.choices.each_ref());
+        let mut rightful = [None; 3];
         for (at, deed @ &Deed { id, by, .. }) in story.deeds.iter().enumerate() {
             let thief = blame.thief_behind(case, by, is_thiefs[at]);
             let grounds = grounds.get(&(id, by)).copied();
@@ -155,6 +158,11 @@ impl Blame {
                 &Kind::Chose(topic, ref action) => {
                     let before = std::mem::replace(&mut choices[topic], action);
                     blame.choose(case, (topic, before), thief, grounds);
+                    if thief.is_none() && grounds.is_none() {
+                        rightful[topic] = Some(at);
+                    }
+                    blame.displaced[topic] = rightful[topic]
+                        .filter(|&at| grounds.is_some_and(|it| it.lost == story.deeds[at].by));
                 }
                 Kind::Held(_) | Kind::Nothing => {}
             }

@@ -1,13 +1,13 @@
 //! A ledger's updates since some time before a loss, as far as a thief's may have to be undone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Ledger,
     seats::Outcome,
     settings::Setting,
     summary::Summary,
-    update::{Action, Loss, SignedUpdate},
+    update::{Action, Cause, Loss, SignedUpdate},
 };
 use crate::ids::{PersonId, UpdateId};
 
@@ -34,13 +34,15 @@ pub(super) struct Deed {
     pub is_dropped: bool,
 }
 
-/// The topic of a choice of admins.
+/// The topic of a name.
+pub(super) const NAME: usize = 0;
+/// That of a choice of admins.
 pub(super) const ADMINS: usize = 2;
 
 /// Choices of one topic replace each other.
 fn topic(action: &Action) -> Option<usize> {
     match action {
-        Action::Rename(_) => Some(0),
+        Action::Rename(_) => Some(NAME),
         Action::Set(Setting::Keep(_)) => Some(1),
         Action::Set(Setting::Admins(_)) => Some(ADMINS),
         _ => None,
@@ -56,6 +58,8 @@ pub struct Story {
     pub(super) summarised: Option<UpdateId>,
     /// The keys whose loss had been recorded before that summary.
     pub(super) recorded: Vec<PersonId>,
+    /// Those whom anyone has removed for cause.
+    pub(super) distrusted: BTreeSet<PersonId>,
     places: BTreeMap<UpdateId, usize>,
 }
 
@@ -98,7 +102,10 @@ impl Story {
             }
         };
         let (mut name, first) = start.map(|it| (it.name.clone(), it.depth)).unwrap_or_default();
+        let mut distrusted = BTreeSet::new();
         for (depth, update) in updates {
+            let for_cause = update.ends().filter(|_| update.cause() != Some(Cause::Ordinary));
+            distrusted.extend(for_cause.map(|it| it.0));
             if let Action::Found { name: given, .. } = &update.action {
                 name.clone_from(given);
             }
@@ -133,7 +140,7 @@ impl Story {
             Action::Set(Setting::Admins(settings.admins().unwrap_or_default().to_vec())),
         ];
         let recorded = start.iter().flat_map(|it| it.official.revoked.keys()).copied().collect();
-        Story { deeds, choices, summarised: last, recorded, places }
+        Story { deeds, choices, summarised: last, recorded, distrusted, places }
     }
 
     /// For each deed, whether it is one of these or leads up to one.

@@ -15,7 +15,7 @@ pub use super::blame::Undoing;
 use super::{
     Ledger,
     blame::{Blame, Status},
-    deeds::{Deed, Kind, Story},
+    deeds::{ADMINS, Deed, Kind, NAME, Story},
     seats::Seat,
     settings::Setting,
     update::{Action, Certainty, Date, Loss, SignedUpdate, Witness},
@@ -103,6 +103,8 @@ pub struct Reckoning {
     pub removable: BTreeSet<PersonId>,
     /// Those who don't stand, and have only a thief to blame; each with the lost key behind it.
     pub wronged: BTreeMap<PersonId, PersonId>,
+    /// Those whom a lost key has removed without cause, where nobody is left who could say when.
+    pub undated: BTreeSet<PersonId>,
     /// Those who have been put out as puppets, and by another date are none.
     pub disputed: Vec<PersonId>,
     /// Those whom a thief has removed, and nobody else has.
@@ -113,6 +115,8 @@ pub struct Reckoning {
     pub undoings: Vec<Undoing>,
     /// The lost key behind it, if the admins are a thief's choice, or are all thieves and puppets.
     pub usurper: Option<PersonId>,
+    /// Whether that may be so, and another member who says so is to be believed.
+    pub may_be_usurped: bool,
     /// This member's date for each loss.
     pub dates: BTreeMap<PersonId, Date>,
     /// The lost keys for which that says more than any record does.
@@ -162,15 +166,31 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let (usual, wary) = case.horizons;
     // A record is believed only from someone who is rightful without any.
     let unaided = read(&timings, wary, |it| it > Timing::Before);
-    let (mut unattested, mut vouched_keep) = (BTreeSet::new(), false);
+    let by_diary = timings.clone();
+    let mut unattested = BTreeSet::new();
+    // The choices that may well be their owners', and those of them about which a member may have been wrong.
+    let (mut unproven, mut cleared) = (Vec::new(), BTreeSet::new());
     for &key in &keys {
         let records = case.records(story, key, |it| it == case.me || !unaided.is_intruder(it));
         case.time(story, key, &records, &mut timings);
         unattested.extend(case.knows_better(story, key, &records, &timings).then_some(key));
-        let last = story.deeds.iter().rposition(|it| Some(it.id) == ledger.choices()[1]);
-        vouched_keep |= last.is_some_and(|at| records.iter().any(|it| it.clears(at)))
-            && unaided.due[1].as_ref().is_some_and(|it| it.key == key);
+        let is_choice = |it: &Deed| it.by == key && matches!(it.kind, Kind::Chose(..));
+        for (at, deed) in story.deeds.iter().enumerate().filter(|it| is_choice(it.1)) {
+            let sure = || records.iter().filter(|it| it.certainty == Certainty::Sure);
+            let is_vouched = records.iter().any(|it| it.clears(at));
+            let is_seen =
+                case.was_there(key, deed) || sure().any(|it| it.is_before[at] == Some(false));
+            unproven.extend((is_vouched || !is_seen).then_some(at));
+            // Whoever has deposed the admins may have no right to choose them again.
+            let is_witness = matches!(deed.kind, Kind::Chose(ADMINS, _))
+                && sure().any(|it| it.by == case.me && it.clears(at));
+            let was_misled = is_vouched && by_diary[at] >= Timing::Likely;
+            cleared.extend((case.lost[&key].is_open && (was_misled || is_witness)).then_some(at));
+        }
     }
+    let mut proven = timings.clone();
+    unproven.into_iter().for_each(|at| proven[at] = Timing::Before);
+    let proven = read(&proven, usual, |it| it >= Timing::Likely);
     let own = read(&timings, usual, |it| it >= Timing::Likely);
     let seen = read(&timings, wary, |it| it == Timing::Shortly || it >= Timing::Likely);
     let alleged = read(&timings, usual, |it| it >= Timing::Alleged);
@@ -180,9 +200,12 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
         Reckoning { unattested, choices: Some(ledger.choices()), ..Reckoning::default() };
     found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
     found.find_offers(ledger, case, [&alleged, &best]);
-    let late = alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Alleged);
+    let late = alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Unknown);
     found.forestalled = late.map(|it| it.0).collect();
-    found.find_undoings(ledger, case, &own, vouched_keep);
+    found.find_undated(ledger, (story, case), &best);
+    found.find_usurper(ledger, case, [&own, &proven]);
+    let due = (0..3).filter_map(|it| choice_due(ledger, (story, &cleared), [&own, &proven], it));
+    found.find_undoings(ledger, case, &own, due);
     let touched = readings.values().flat_map(|it| it.concerned());
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
@@ -197,6 +220,36 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
         found.dates.insert(key, Date { heads, certainty, undone: Vec::new() });
     }
     found
+}
+
+/// What should hold for a topic. `own` takes for a thief's all that came after the loss, and `proven` only
+/// what a member saw come then, and no witness disputes.
+///
+/// Without such proof no message is erased sooner, and nobody gains a right. What was undone is given back once
+/// a witness has `cleared` it.
+fn choice_due(
+    ledger: &Ledger,
+    (story, cleared): (&Story, &BTreeSet<usize>),
+    [own, proven]: [&Blame; 2],
+    topic: usize,
+) -> Option<Undoing> {
+    let settings = ledger.settings();
+    let gives_away = |it: &Undoing| match &it.action {
+        Action::Set(Setting::Admins(seats)) => seats.is_empty(),
+        Action::Set(keep) => keep.shortens(settings.keep_s()),
+        _ => false,
+    };
+    let amends = |blame: &Blame| {
+        let deed = &story.deeds[blame.displaced[topic].filter(|it| cleared.contains(it))?];
+        let Kind::Chose(_, action) = &deed.kind else { return None };
+        Some(Undoing { action: (**action).clone(), key: deed.by, is_amends: true })
+    };
+    let (likely, certain) = (own.due[topic].clone(), proven.due[topic].clone());
+    let due = match topic {
+        ADMINS => certain.or(likely.filter(|_| settings.admins().is_none_or(<[_]>::is_empty))),
+        _ => likely.filter(|it| !gives_away(it)).or(certain),
+    };
+    due.or_else(|| amends(own)).or_else(|| amends(proven).filter(|it| !gives_away(it)))
 }
 
 impl Reckoning {
@@ -214,7 +267,9 @@ impl Reckoning {
         self.choices == Some(ledger.choices())
             && self.puppets.is_empty()
             && self.undoings.is_empty()
-            && self.usurper.is_none()
+            && !self.may_be_usurped
+            && self.undated.is_empty()
+            && ledger.seats.standing().len() > 1
             && new.all(is_apart)
             && self.concerned.iter().all(|(&it, seat)| ledger.seats.get(it) == *seat)
     }
@@ -274,22 +329,52 @@ impl Reckoning {
         }
     }
 
-    /// No message is erased sooner against the word of a witness, however unsure, who has `vouched` for
-    /// the present time to keep.
-    fn find_undoings(&mut self, ledger: &Ledger, case: &Case, own: &Blame, has_vouched: bool) {
-        let (admins, keep_s) = (ledger.authority().admins, ledger.settings().keep_s());
+    /// Any other member may be a witness. With none, only the user can tell a victim from the rightly removed.
+    fn find_undated(&mut self, ledger: &Ledger, (story, case): (&Story, &Case), best: &Blame) {
+        let is_undated = |&person: &PersonId| {
+            let seat = (person, ledger.seats.get(person).map_or(0, |it| it.generation));
+            ledger.seats.standing() == [case.me]
+                && person != case.me
+                && matches!(best.get(person).status, Status::Wronged(_))
+                && !self.wronged.contains_key(&person)
+                && !story.distrusted.contains(&person)
+                && !case.diary.declined.contains(&seat)
+        };
+        self.undated = best.people.keys().copied().filter(is_undated).collect();
+    }
+
+    fn find_usurper(&mut self, ledger: &Ledger, case: &Case, [own, proven]: [&Blame; 2]) {
+        let admins = ledger.authority().admins;
         let is_enemy = |it: &PersonId| case.lost.contains_key(it) || self.puppets.contains_key(it);
         let master = self.puppets.values().next().filter(|_| admins.iter().all(is_enemy));
-        self.usurper = own.usurper.or(master.map(|it| it.0)).filter(|_| !admins.is_empty());
+        let by = |it: &Blame| it.usurper.or(master.map(|it| it.0)).filter(|_| !admins.is_empty());
+        (self.usurper, self.may_be_usurped) = (by(proven), by(own).is_some());
+        debug_assert!(self.usurper.is_none() || self.may_be_usurped, "what is proven is likely");
+    }
+
+    /// Keeps those that are `due` and would change something.
+    fn find_undoings(
+        &mut self,
+        ledger: &Ledger,
+        case: &Case,
+        own: &Blame,
+        due: impl Iterator<Item = Undoing>,
+    ) {
+        let (admins, keep_s) = (ledger.authority().admins, ledger.settings().keep_s());
+        let is_enemy = |it: &PersonId| case.lost.contains_key(it) || self.puppets.contains_key(it);
         let seat_now = |&(person, generation): &(PersonId, u32)| {
             let now = ledger.seats.standing_seat(person).filter(|_| !is_enemy(&person))?.generation;
             (now == generation || own.get(person).is_victim()).then_some((person, now))
         };
-        for mut it in own.due.iter().flatten().cloned() {
+        for mut it in due {
             // A later ruling may yet uphold the revocation, so its victim has to have been brought back.
             let is_time =
                 !it.is_amends || ledger.seats.stands(it.key) || case.lost.contains_key(&it.key);
+            let was_mistake = it.is_amends && case.lost.contains_key(&it.key);
             let is_due = match &mut it.action {
+                Action::Set(Setting::Admins(seats)) if seats.is_empty() && was_mistake => {
+                    !admins.is_empty() && own.due[ADMINS].is_none()
+                }
                 Action::Rename(name) => is_time && name != ledger.name(),
                 // With none of them left, it still says whether the group is open, and whose replacement is an admin.
                 Action::Set(Setting::Admins(seats))
@@ -304,7 +389,7 @@ impl Reckoning {
                         && !seats.is_empty()
                         && present != seats.iter().map(|it| &it.0).collect()
                 }
-                Action::Set(keep) if keep.shortens(keep_s) => is_time && !has_vouched,
+                Action::Set(keep) if keep.shortens(keep_s) => is_time,
                 keep => *keep != Action::Set(Setting::Keep(keep_s)),
             };
             self.undoings.extend(is_due.then_some(it));
@@ -443,10 +528,12 @@ impl Case<'_> {
             let outweighs = |certainty| match (certainty, &deed.kind) {
                 (Certainty::Sure, Kind::Chose(..)) => true,
                 (Certainty::Sure, _) => !self.saw_first(key, deed),
-                (_, kind) => !self.was_there(key, deed) && !matches!(kind, Kind::Removed(..)),
+                _ => !self.was_there(key, deed),
             };
+            let is_name = matches!(deed.kind, Kind::Chose(NAME, _));
             timings[at] = match word {
                 _ if own == Timing::Before => own,
+                _ if is_name && records.iter().any(|it| it.clears(at)) => Timing::Before,
                 Some((by, true)) if own < Timing::Likely || outweighs(by) => Timing::Before,
                 Some((_, false)) if own < Timing::Likely => Timing::Alleged,
                 None if own == Timing::Unknown && led_here[at] => Timing::Before,

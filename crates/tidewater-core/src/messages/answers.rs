@@ -64,6 +64,13 @@ pub(crate) struct Heard {
     pub at_unix_s: Option<u64>,
 }
 
+impl Heard {
+    /// Whether a thief may have given that answer, on a device that was `lost_at`.
+    pub fn follows(self, lost_at: Option<u64>) -> bool {
+        self.at_unix_s.zip(lost_at).is_some_and(|(at, loss)| at > loss)
+    }
+}
+
 impl Answer {
     pub fn heard(self) -> Option<(Word, Heard)> {
         let at = |at_unix_s| Heard { cursor: 0, at_unix_s };
@@ -164,10 +171,18 @@ pub(crate) fn all(records: &Records, group: GroupId, id: MessageId) -> BTreeMap<
 }
 
 /// Those of them who have acknowledged, in the order in which that arrived. Of another's message this
-/// node knows only its own user, and those who have answered by a message.
-pub(crate) fn acknowledgers(records: &Records, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
+/// node knows only its own user, and those who have answered by a message. None counts from after its device was `lost_at`.
+pub(crate) fn acknowledgers(
+    records: &Records,
+    group: GroupId,
+    id: MessageId,
+    lost_at: impl Fn(PersonId) -> Option<u64>,
+) -> Vec<Acknowledger> {
     let acknowledger = |(person, answer): (_, Answer)| {
-        answer.heard().filter(|(word, _)| word.can).map(|(_, heard)| (heard, person))
+        answer
+            .heard()
+            .filter(|(word, when)| word.can && !when.follows(lost_at(person)))
+            .map(|(_, heard)| (heard, person))
     };
     let mut all = Vec::from_iter(all(records, group, id).into_iter().filter_map(acknowledger));
     all.sort_unstable();

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::{
     api::Error,
-    group::seats::{bar, reported},
+    group::seats::bar,
     identity::Card,
     ids::{GroupId, PersonId},
     records::{Key, Table},
@@ -63,7 +63,8 @@ impl Node {
 
     /// Takes back the user's [report](Node::note_lost) of a loss. It gives no seat, and ends no revocation.
     pub fn note_found(&mut self, person: PersonId) {
-        reported::forget(&mut self.cx.records, person);
+        self.note_report(person, false);
+        self.groups.on_report(&mut self.cx, person);
         self.trust_again(person);
         self.cx.records.sync_soon();
     }

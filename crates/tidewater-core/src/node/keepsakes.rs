@@ -17,6 +17,7 @@ use crate::{
     codec::{self, Bytes},
     context::Context,
     disk::SyncMark,
+    group::seats::reported,
     ids::{GroupId, PersonId},
     keepsake::{Block, CopyId, Deposit, Heard, Keepsake, Life, Marks, Notes, ReadMarks},
     messages::activities,
@@ -44,6 +45,15 @@ impl Node {
         for (group, read) in marks {
             self.keepsakes.note(&mut self.cx, group, Notes { read, ..Notes::default() });
         }
+    }
+
+    /// The user has reported a device lost, or found.
+    pub(super) fn note_report(&mut self, person: PersonId, is_lost: bool) {
+        let Node { cx, keepsakes, .. } = self;
+        let stamp = Block::stamp_after(keepsakes.own.reports.get(&person), cx.unix_s);
+        keepsakes.put_report(cx, person, Block { stamp, is_blocked: is_lost, name: None });
+        keepsakes.reported.insert(person);
+        keepsakes.hasten(cx.now);
     }
 
     /// After a lost disk: how far each group has been read, and a number to give next time. With
@@ -74,6 +84,10 @@ pub struct Keepsakes {
     answers: BTreeMap<PersonId, (SyncMark, Deposit)>,
     /// Those whom the user has blocked or unblocked in this run, which is later than any copy.
     decided: BTreeSet<PersonId>,
+    /// The same for those reported lost or found.
+    reported: BTreeSet<PersonId>,
+    /// Those of whom a copy has brought such a word, which the groups have yet to hear.
+    recalled: Vec<PersonId>,
     /// Those who have handed back a copy in this run.
     witnesses: BTreeSet<PersonId>,
     /// How many copies have brought news in this run.
@@ -84,7 +98,11 @@ impl Keepsakes {
     pub fn load(records: &Records, now: Instant, consent: &Consent) -> Keepsakes {
         let blocks = records.scan(&key("block"), usize::MAX).into_iter().collect();
         let groups = records.scan(&key("group"), usize::MAX).into_iter().collect();
-        let mut own = Keepsake { blocks, groups };
+        let reports = records.scan(&key("report"), usize::MAX).into_iter().collect();
+        let mut own = Keepsake { blocks, groups, reports };
+        for person in reported::all(records) {
+            own.reports.entry(person).or_insert(Block { is_blocked: true, ..Block::default() });
+        }
         for person in consent.blocked() {
             let name = records.get(&consent::blocked_name_key(person));
             own.blocks.entry(person).or_insert(Block { stamp: 0, is_blocked: true, name });
@@ -99,6 +117,8 @@ impl Keepsakes {
             rest: Duration::ZERO,
             answers: BTreeMap::new(),
             decided: BTreeSet::new(),
+            reported: BTreeSet::new(),
+            recalled: Vec::new(),
             witnesses: BTreeSet::new(),
             recalls: 0,
         }
@@ -117,9 +137,9 @@ impl Keepsakes {
 
     /// The user has blocked someone, or unblocked them.
     pub fn note_block(&mut self, cx: &mut Context, person: PersonId, is_blocked: bool) {
-        let stamp = self.own.blocks.get(&person).map_or(0, |it| it.stamp.saturating_add(1));
+        let stamp = Block::stamp_after(self.own.blocks.get(&person), cx.unix_s);
         let name = cx.records.get(&consent::blocked_name_key(person));
-        self.put_block(cx, person, Block { stamp: stamp.max(cx.unix_s), is_blocked, name });
+        self.put_block(cx, person, Block { stamp, is_blocked, name });
         self.decided.insert(person);
         self.hasten(cx.now);
     }
@@ -159,6 +179,7 @@ impl Keepsakes {
 
     /// Brings the keepsake and the node level with each other, and sends what is due.
     pub fn poll(&mut self, cx: &mut Context, groups: &mut Groups, consent: &mut Consent) {
+        self.recalled.drain(..).for_each(|person| groups.on_report(cx, person));
         for id in groups.ids() {
             let accepted = groups.get(id).ok().and_then(|it| it.accepted_seat());
             self.note(cx, id, Notes { accepted, ..Notes::default() });
@@ -198,12 +219,7 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                // Those of 0.2.0 end before the contacts, and many have no marks.
-                let older = || Some((cx.identity.open_own("keepsake", copy)?, Heard::new()));
-                let unmarked =
-                    || Some((cx.identity.open_own("keepsake", copy).or_else(older)?, Marks::new()));
-                let (((trustee, copy), heard), marks): (((PersonId, _), Heard), _) =
-                    cx.identity.open_own("keepsake", copy).or_else(unmarked)?;
+                let ((trustee, copy, heard), marks) = open(cx, copy)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
@@ -254,18 +270,25 @@ impl Keepsakes {
             self.recalls += u64::from(self.raise(cx, id, notes));
         }
         for (person, block) in copy.blocks {
-            match self.own.blocks.get(&person) {
-                Some(own) if *own >= block => {}
-                Some(own) if self.decided.contains(&person) => {
-                    self.put_block(
-                        cx,
-                        person,
-                        Block { stamp: block.stamp.saturating_add(1), ..own.clone() },
-                    );
-                }
-                _ => self.put_block(cx, person, block),
+            let has_decided = self.decided.contains(&person);
+            if let Some(block) = block.over(self.own.blocks.get(&person), has_decided) {
+                self.put_block(cx, person, block);
             }
         }
+        for (person, report) in copy.reports {
+            let has_decided = self.reported.contains(&person);
+            if let Some(report) = report.over(self.own.reports.get(&person), has_decided) {
+                self.put_report(cx, person, report);
+                self.recalled.push(person);
+            }
+        }
+    }
+
+    fn put_report(&mut self, cx: &mut Context, person: PersonId, report: Block) {
+        cx.records.put(&key("report").and(person.0), &(person, &report));
+        reported::note(&mut cx.records, person, report.is_blocked);
+        self.own.reports.insert(person, report);
+        self.send_at_leisure(cx.now);
     }
 
     fn put_block(&mut self, cx: &mut Context, person: PersonId, block: Block) {
@@ -312,6 +335,7 @@ impl Keepsakes {
             groups.is_with(cx.me, it)
                 && cx.view().reach(it) != Reach::Down
                 && !self.own.blocks.get(&it).is_some_and(|it| it.is_blocked)
+                && !self.own.reports.get(&it).is_some_and(|it| it.is_blocked)
         };
         self.trustees.retain(|&it, _| is_fit(it) && !self.asked.contains(&it));
         let mut others = Vec::from_iter(
@@ -338,6 +362,16 @@ impl Keepsakes {
             say(cx, trustee, Deposit::Keep(copy_for(cx, trustee)));
         }
     }
+}
+
+/// A copy, with the trustee and the contacts that it names. Those of 0.2.0 end before the reports, and many have no marks.
+fn open(cx: &Context, copy: &Bytes) -> Option<((PersonId, Keepsake, Heard), Marks)> {
+    let older = || {
+        let (trustee, blocks, groups) = cx.identity.open_own("keepsake", copy)?;
+        Some((trustee, Keepsake { blocks, groups, reports: BTreeMap::new() }, Heard::new()))
+    };
+    let unmarked = || Some((cx.identity.open_own("keepsake", copy).or_else(older)?, Marks::new()));
+    cx.identity.open_own("keepsake", copy).or_else(unmarked)
 }
 
 fn id_of(copy: &Bytes) -> CopyId {

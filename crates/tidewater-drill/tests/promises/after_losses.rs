@@ -1,8 +1,9 @@
 //! What members are told and offered once a device has been reported lost.
 
-use tidewater_core::api::{Error, Happening};
+use tidewater_core::api::{Addressees, Content, Error, Happening};
+use tidewater_drill::sim::Script;
 
-use crate::{organised, refusal, secs, settled};
+use crate::{organised, refusal, secs, settled, settled_on};
 
 #[test]
 fn a_report_that_could_remove_nobody_is_not_called_a_removal_when_the_group_is_joined_anew() {
@@ -39,4 +40,44 @@ fn nobody_is_said_to_have_claimed_anything_when_the_only_admins_device_is_lost()
         let told = Vec::from_iter(told.into_iter().map(|it| (it.admins, it.claimant)));
         assert_eq!(told, [(vec![admin], None), (Vec::new(), None)], "node {node}");
     }
+}
+
+#[test]
+fn an_acknowledgement_from_after_the_loss_counts_no_more_once_the_device_is_revoked() {
+    let (mut mesh, group) = organised(4, 3);
+    let (mentions, acknowledge) = (vec![mesh.person(2)], Some(Addressees::Mentioned));
+    let content = Content { mentions, acknowledge, ..Content::default() };
+    let orders = [(); 2].map(|()| {
+        mesh.run_for(secs(60));
+        let id = mesh.command(0, |node, now| node.send(now, group, content.clone(), None));
+        mesh.run_for(secs(2));
+        mesh.command(2, |node, now| node.acknowledge(now, group, id));
+        id
+    });
+    mesh.run_for(secs(5));
+    mesh.revoke(3, 2, 30);
+    mesh.run_for(secs(10));
+    let counts = orders.map(|id| {
+        let call = mesh.command(0, |node, now| node.roll_call(now, group, id));
+        let logged = mesh.node(0).unwrap().0.acknowledgers(group, id);
+        [call.acknowledged.len(), logged.len(), call.awaited.len()]
+    });
+    assert_eq!(counts, [[1, 1, 0], [0, 0, 1]]);
+}
+
+/// Node 2 is of no organisation, and has a conversation of two with node 0.
+#[test]
+fn an_outsider_who_sees_a_revocation_in_one_group_writes_to_that_device_in_no_other() {
+    let mut mesh = Script::start(4);
+    mesh.enrol([0, 1, 3], [3]);
+    let (mut mesh, joint) = settled_on(mesh, 3);
+    let two = mesh.create_group([0, 2]);
+    mesh.run_for(secs(10));
+    mesh.revoke(3, 0, 0);
+    mesh.run_for(secs(10));
+    [joint, two].into_iter().for_each(|it| _ = mesh.send(2, it, "secret"));
+    mesh.run_for(secs(10));
+    assert!(mesh.inbox(0, two).is_empty(), "the lost device reads it");
+    assert_eq!(mesh.group(2, two).unwrap().questions, [mesh.person(0)]);
+    assert_eq!(mesh.inbox(1, joint), ["secret"]);
 }

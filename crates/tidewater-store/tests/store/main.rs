@@ -9,6 +9,7 @@ mod faults;
 mod folder;
 mod map;
 mod plain;
+mod views;
 mod workload;
 
 use std::fs;

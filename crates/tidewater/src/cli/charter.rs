@@ -135,6 +135,17 @@ pub fn cards(register: &Register) -> Result<Vec<Card>> {
     register.in_use().map(read).collect()
 }
 
+/// A notice for each revoked device. Where the folder has kept none, a new one dates the loss now, so that
+/// the first still holds wherever it is known.
+pub fn revocations(signatory: &Signatory, register: &Register) -> Result<Vec<String>> {
+    let mut all = Vec::from_iter(register.revoked.values().flatten().cloned());
+    for (&lost, _) in register.revoked.iter().filter(|it| it.1.is_empty()) {
+        let order = Order::Revoke { at_unix_s: unix_s()?, age_s: 0, upheld: None };
+        all.push(signatory.announce(lost, order)?.to_text());
+    }
+    Ok(all)
+}
+
 pub fn run(
     CharterArgs { folder, passphrase_file, command }: CharterArgs,
     out: Output,

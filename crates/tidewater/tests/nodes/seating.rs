@@ -119,6 +119,17 @@ fn a_later_kit_knows_what_its_key_has_revoked() {
 }
 
 #[test]
+fn a_later_kit_knows_of_a_revocation_whose_notice_was_not_kept() {
+    let office = Office::open();
+    let mut roster = Roster::in_folder(office.0.path());
+    let lost = "ab".repeat(32);
+    fs::write(office.0.path().join("relief/revoked"), format!("{lost}\n")).unwrap();
+    roster.write(&["Cruz,,North"]);
+    let kit = roster.made(&chartered("kit"));
+    assert!(roster.start(0, &kit["people"][0]).cli(&["org", "revocations"]).contains(&lost[..8]));
+}
+
+#[test]
 fn an_id_that_nobody_knows_revokes_nothing_unless_it_is_meant_and_is_no_slip() {
     let office = Office::open();
     let (_, [ana, base]) = office.kit("kit", ["Ana,,,", "Base,,yes,"]);

@@ -1,9 +1,12 @@
 //! What the user has written and not sent. It is kept here because a browser's storage is not
 //! encrypted.
 
-use rusqlite::{OptionalExtension, Result, params};
+use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde::Serialize;
-use tidewater_core::api::{Content, Message};
+use tidewater_core::{
+    GroupId,
+    api::{Content, Message},
+};
 use utoipa::ToSchema;
 
 use super::{
@@ -26,6 +29,19 @@ pub(super) fn keep(db: &Index, conv: i64, content: &Content) -> Result<()> {
     }
     let mut replace = db.sql("REPLACE INTO draft VALUES (?, zeroblob(4096), ?)")?;
     replace.execute(params![conv, stored(content)]).map(drop)
+}
+
+/// Those that can still be read in a file which is to be given up.
+pub fn rescue(db: &Connection) -> Vec<(GroupId, Content)> {
+    let mut all = Vec::new();
+    for source in ["kept_conversation", "draft CROSS JOIN conversation ON number = conv"] {
+        let sql = format!("SELECT grp, content FROM {source} WHERE content IS NOT NULL");
+        let Ok(mut query) = db.prepare(&sql) else { continue };
+        let rows = query.query_map([], |row| Ok((row.get(0)?, row.get(1)?)));
+        let sound = rows.into_iter().flatten().flatten();
+        all.extend(sound.map(|(group, Stored(content))| (GroupId(group), content)));
+    }
+    all
 }
 
 pub(super) fn get(db: &Index, conv: i64) -> Result<Option<Unfinished>> {

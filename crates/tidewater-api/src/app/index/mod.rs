@@ -6,7 +6,7 @@
 //! is kept twice, and none outlives its message.
 
 mod copy;
-mod drafts;
+pub(super) mod drafts;
 mod entry;
 mod folding;
 mod pins;

@@ -113,7 +113,8 @@ impl Losses {
 
     /// Those whom a thief has put out, and who can be brought back.
     pub fn wronged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = PersonId> + 'a {
-        self.reckoning.wronged.keys().copied().filter(|&it| !cx.organisation.is_revoked(it))
+        let Reckoning { wronged, undated, .. } = &self.reckoning;
+        wronged.keys().chain(undated).copied().filter(|&it| !cx.organisation.is_revoked(it))
     }
 
     /// Whether this node vouches for an update, and so for its past, though its author has no seat:
@@ -267,7 +268,7 @@ fn review(cx: &mut Context, common: &mut Common) {
         losses.foreign.clear();
         losses.reckoning = reckon_anew(cx, book, losses, (&diary, &rulings)).unwrap_or_default();
     }
-    let Reckoning { unattested, usurper, removable, victims, .. } = &losses.reckoning;
+    let Reckoning { unattested, may_be_usurped, removable, victims, .. } = &losses.reckoning;
     // Those of other organisations, or of none, learn from the record to shut their doors too.
     let is_ours = book.organisation() == organisation.id();
     let is_due = |&key: &PersonId| {
@@ -279,7 +280,7 @@ fn review(cx: &mut Context, common: &mut Common) {
         organisation.revocations().map(|it| it.notice.lost).filter(is_due).collect();
 
     book.set_rulings(rulings);
-    book.set_usurped(usurper.is_some());
+    book.set_usurped(*may_be_usurped);
     if book.set_intruders(removable) && !book.authority().admins.is_empty() {
         // A removal that was refused before may be taken now.
         common.sync.ledgers.on_change(book.digest(), false);
@@ -394,10 +395,12 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
         let others = others.filter(|it| !unrecorded.contains(it) && !puppets.contains_key(it));
         let rank = committer::rank(common.keys.head.tag(), cx.me, others);
         // One who was away may take a rightful guest for a puppet, so those who see none go first.
-        // So do those who would have no message erased sooner.
+        // So do those who would have no message erased sooner, and those who have nothing to undo.
         let keep_s = book.settings().keep_s();
         let shortens = |it: &Undoing| matches!(&it.action, Action::Set(it) if it.shortens(keep_s));
-        let is_sure = puppets.is_empty() && suspects.is_empty() && !undoings.iter().any(shortens);
+        let undoes = reckoning.usurper.is_some()
+            || undoings.iter().any(|it| shortens(it) || unrecorded.contains(&it.key));
+        let is_sure = puppets.is_empty() && suspects.is_empty() && !undoes;
         let doubt = if is_sure { Duration::ZERO } else { tuning::PUPPET_WAIT };
         cx.now + committer::delay(cx.view().trips(1), rank) + doubt
     };

@@ -13,10 +13,11 @@ use crate::{
     records::{Key, Records, Table},
 };
 
-/// Keeps a report.
-pub fn note(records: &mut Records, person: PersonId) {
+/// Keeps a report, or drops the one about a device that has been found.
+pub fn note(records: &mut Records, person: PersonId, is_lost: bool) {
     let mut all = all(records);
-    if all.insert(person) {
+    let is_new = if is_lost { all.insert(person) } else { all.remove(&person) };
+    if is_new {
         records.put(&key(), &all);
     }
 }
@@ -26,45 +27,64 @@ pub fn has(records: &Records, person: PersonId) -> bool {
     all(records).contains(&person)
 }
 
-/// Notes that the user has been told that only an admin can remove someone from this seat.
-pub(in crate::group) fn leave_to_admins(records: &mut Records, common: &Common, person: PersonId) {
+/// Notes that the user knows of this seat, as when told that only an admin can end it.
+pub(in crate::group) fn ask_not(records: &mut Records, common: &Common, person: PersonId) {
     if let Some(seat) = common.keys.book.seats().standing_seat(person) {
         records.put(&asked_key(common, person), &u64::from(seat.generation));
     }
 }
 
-/// Drops the one about a device that has been found.
-pub fn forget(records: &mut Records, person: PersonId) {
-    let mut all = all(records);
-    if all.remove(&person) {
-        records.put(&key(), &all);
+/// Ends the question about a device that has been found, unless a removal is in question too.
+pub(in crate::group) fn on_found(records: &mut Records, common: &mut Common, person: PersonId) {
+    let asked = asked_key(common, person);
+    if records.has(&asked) {
+        records.delete(&asked);
+        if !common.keys.book.misses_a_removal(records, person) {
+            common.keys.book.withdraw(records, person);
+        }
     }
 }
 
 /// Makes a question of each of their seats, once, unless its removal waits.
 pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
     let reported = all(&cx.records);
+    let upgraded = Key::of(Table::Told, common.id).and("seats known");
+    if cx.records.has(&upgraded) {
+        cx.records.delete(&upgraded);
+        // The user has been writing to the seats that an earlier release had.
+        let known = reported.iter().filter(|_| !common.is_in_doubt());
+        known.for_each(|&it| ask_not(&mut cx.records, common, it));
+    }
     // The note that a seat was left to the admins has gone with a group that the user has deleted.
     let is_for_admins =
         || doubt::was_deleted(&cx.records, common.id) && !common.keys.book.may_invite(cx.me);
     if reported.is_empty() || !common.seats(cx.me) || is_for_admins() {
         return;
     }
-    for person in reported {
-        let Some(seat) = common.keys.book.seats().standing_seat(person) else { continue };
-        let asked = asked_key(common, person);
-        let generation = u64::from(seat.generation);
-        if person != cx.me
-            && cx.records.get(&asked) < Some(generation)
-            && reports.unsigned().iter().all(|it| it.person != person)
-        {
-            cx.records.put(&asked, &generation);
-            common.keys.book.ask(&mut cx.records, [(person, seat.generation)].into_iter());
-        }
+    reported.into_iter().for_each(|person| ask_once(cx, common, reports, person));
+}
+
+/// The same for one person.
+pub(in crate::group) fn ask_once(
+    cx: &mut Context,
+    common: &mut Common,
+    reports: &Reports,
+    person: PersonId,
+) {
+    let Some(seat) = common.keys.book.seats().standing_seat(person) else { return };
+    let asked = asked_key(common, person);
+    let generation = u64::from(seat.generation);
+    if person != cx.me
+        && cx.records.get(&asked) < Some(generation)
+        && reports.unsigned().iter().all(|it| it.person != person)
+    {
+        cx.records.put(&asked, &generation);
+        common.keys.book.ask(&mut cx.records, [(person, seat.generation)].into_iter());
     }
 }
 
-fn all(records: &Records) -> BTreeSet<PersonId> {
+/// Everyone of whom there is a report.
+pub fn all(records: &Records) -> BTreeSet<PersonId> {
     records.get(&key()).unwrap_or_default()
 }
 

@@ -57,7 +57,7 @@ impl Book {
                 .then_some((person, id))
         };
         for (person, id) in BTreeMap::from_iter(theirs.listed().filter_map(removal)) {
-            let key = Key::of(Table::Aside, self.group).and("elsewhere").and(person.0);
+            let key = self.elsewhere_key(person);
             if let Some(seat) = self.seats.standing_seat(person)
                 && records.get(&key) != Some(vec![id])
                 && !records.has(&self.dropped_key(id))
@@ -205,6 +205,20 @@ impl Book {
     /// Whether a removal of this person that this node has dropped was for cause.
     pub fn has_dropped_distrust(&self, person: PersonId) -> bool {
         self.aside.untold.iter().any(|it| it.removes(person) && it.cause() != Some(Cause::Ordinary))
+    }
+
+    /// Whether this node has dropped or refused a removal of this person, and lacks it still.
+    pub fn misses_a_removal(&self, records: &Records, person: PersonId) -> bool {
+        let refused: Vec<UpdateId> = records.get(&self.elsewhere_key(person)).unwrap_or_default();
+        let dropped = self.aside.untold.iter().filter(|it| it.removes(person)).map(|it| it.id());
+        let seat = self.seats.standing_seat(person);
+        self.unlinked.has(person)
+            || seat.is_some_and(|it| self.recalled.contains_key(&(person, it.generation)))
+            || dropped.chain(refused).any(|it| !self.has_all(records, &[it]))
+    }
+
+    fn elsewhere_key(&self, person: PersonId) -> Key {
+        Key::of(Table::Aside, self.group).and("elsewhere").and(person.0)
     }
 
     /// Withdraws such a removal.

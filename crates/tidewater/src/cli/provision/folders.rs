@@ -75,6 +75,7 @@ pub fn make(
     register.groups.extend(founded);
 
     let cards = charter::cards(register)?;
+    let revocations = signatory.map(|it| charter::revocations(it, register)).transpose()?;
     let (earlier, new) = cards.split_at(cards.len() - recipes.len());
     let anchors =
         new.iter().chain(earlier).filter(|it| !it.profile.whereabouts.addresses.is_empty());
@@ -104,7 +105,7 @@ pub fn make(
                 if let Some(signatory) = signatory {
                     let (entry, place) = (&register.people[first + at], earlier.len() + at);
                     node.enrol(now, &charter::enrolment(signatory, entry, place, &cards, true)?)?;
-                    for notice in register.revoked.values().flatten() {
+                    for notice in revocations.iter().flatten() {
                         node.take_notice(now, notice)?;
                     }
                 }

@@ -1,0 +1,158 @@
+//! What a device's owner did before its loss stands, though some member heard of it only afterwards.
+
+use test_case::test_matrix;
+use tidewater_core::{GroupId, ledger::settings::Setting};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{organised, secs};
+
+/// A name, a time to keep, and admins.
+type Choices = (&'static str, Option<u32>, &'static [NodeIndex]);
+
+fn choose(mesh: &mut Script, group: GroupId, (name, keep_s, admins): Choices) {
+    let admins = Vec::from_iter(admins.iter().map(|&it| mesh.person(it)));
+    mesh.command(0, |node, now| {
+        node.choose_admins(now, group, &admins)?;
+        node.set(now, group, Setting::Keep(keep_s))?;
+        node.rename(now, group, name)
+    });
+}
+
+#[track_caller]
+fn check(mesh: &Script, node: NodeIndex, group: GroupId, (name, keep_s, admins): Choices) {
+    let view = mesh.group(node, group).unwrap();
+    let now = Vec::from_iter((0..4).filter(|&it| view.authority.admins.contains(&mesh.person(it))));
+    assert_eq!((&view.name[..], view.keep_s, &now[..]), (name, keep_s, admins));
+}
+
+/// Node 1 is off or cut off while node 0 changes its mind, and catches up after that one's loss.
+fn missed([old, new]: [Choices; 2], is_off: bool, commits: u32) -> (Script, GroupId) {
+    let (mut mesh, group) = organised(5, 4);
+    // Who acts first goes by the epoch.
+    mesh.commit(0, group, commits);
+    choose(&mut mesh, group, old);
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([0, 2, 3, 4]), NodeSet::from([1])]);
+    choose(&mut mesh, group, new);
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(5));
+    is_off.then(|| mesh.restart(1, NodeFault::Kill));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    check(&mesh, 1, group, new);
+    (mesh, group)
+}
+
+#[test_matrix([false, true])]
+fn a_returner_undoes_nothing_of_the_owners_while_a_witness_is_in_reach(is_off: bool) {
+    for commits in 0..6 {
+        let choices: [Choices; 2] = [("old", None, &[0, 1, 2, 3]), ("new", Some(9000), &[0, 1, 2])];
+        let (mut mesh, group) = missed(choices, is_off, commits);
+        mesh.revoke(4, 0, 40);
+        mesh.run_for(secs(30));
+        check(&mesh, 2, group, ("new", Some(9000), &[1, 2]));
+    }
+}
+
+/// Node 0 had ended an expiry and unmade an admin. Those who know that are off at the report.
+fn reported_with_no_witness(is_off: bool) -> (Script, GroupId) {
+    let choices: [Choices; 2] = [("old", Some(60), &[0, 1, 2, 3]), ("new", None, &[0, 1, 2])];
+    let (mut mesh, group) = missed(choices, is_off, 0);
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(20));
+    if is_off {
+        let view = mesh.group(1, group).unwrap();
+        assert_eq!((view.keep_s, view.authority.admins.len()), (None, 2));
+    }
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn a_member_who_was_off_puts_back_no_expiry_and_no_admin_without_a_witness() {
+    let (mesh, group) = reported_with_no_witness(true);
+    (1..4).for_each(|it| check(&mesh, it, group, ("new", None, &[1, 2])));
+}
+
+#[test]
+fn a_member_who_was_cut_off_gives_back_the_name_and_ends_the_expiry_at_a_witnesss_word() {
+    let (mesh, group) = reported_with_no_witness(false);
+    let view = mesh.group(2, group).unwrap();
+    assert_eq!((&view.name[..], view.keep_s), ("new", None));
+}
+
+/// It has no right to unmake an admin who is its senior.
+#[test]
+#[should_panic(expected = "the unmade admin is back")]
+fn known_issue_a_member_who_was_cut_off_puts_back_no_admin_whom_the_owner_had_unmade() {
+    let (mesh, group) = reported_with_no_witness(false);
+    let admins = mesh.group(2, group).unwrap().authority.admins;
+    assert!(!admins.contains(&mesh.person(3)), "the unmade admin is back");
+}
+
+#[test]
+fn a_witness_who_speaks_late_has_the_owners_expiry_and_open_group_given_back() {
+    let (mut mesh, group) = missed([("old", None, &[0, 1]), ("new", Some(9000), &[])], true, 0);
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(20));
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(30));
+    (1..4).for_each(|it| check(&mesh, it, group, ("new", Some(9000), &[])));
+}
+
+#[test]
+fn a_thiefs_expiry_and_opening_are_undone_though_every_member_was_off() {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("ours", None, &[0, 1]));
+    mesh.run_for(secs(120));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    choose(&mut mesh, group, ("mine", Some(60), &[]));
+    mesh.run_for(secs(5));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(20));
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(30));
+    check(&mesh, 2, group, ("ours", None, &[1]));
+}
+
+#[test]
+fn a_returner_is_not_offered_the_rightly_removed_though_the_witness_has_restarted() {
+    let (mut mesh, group) = organised(6, 5);
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.remove(0, group, 4);
+    mesh.run_for(secs(120));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(5));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.restart(2, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    mesh.revoke(5, 0, 30);
+    mesh.run_for(secs(20));
+    (1..3).for_each(|it| assert_eq!(mesh.group(it, group).unwrap().wronged, [mesh.person(3)]));
+}
+
+#[test]
+fn the_one_member_left_is_offered_the_victims_after_a_wipe_and_nobody_who_went_for_cause() {
+    let (mut mesh, group) = organised(5, 4);
+    let [victim, rogue] = [2, 3].map(|it| mesh.person(it));
+    mesh.keep_papers(1);
+    mesh.command(0, |node, now| node.remove_for_cause(now, group, rogue));
+    mesh.run_for(secs(120));
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    mesh.revoke(4, 0, 80);
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.group(1, group).unwrap().wronged, [victim]);
+    mesh.command(1, |node, now| node.bring_back(now, group, &[victim]));
+    mesh.converge(group, 1..3);
+}

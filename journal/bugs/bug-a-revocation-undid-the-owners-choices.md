@@ -1,0 +1,27 @@
+# A revocation undid what the owner had chosen before the loss
+
+**Partly fixed.** W1. Loss. Found by an outside test of the operator's tools and the disk.
+
+## How it showed
+
+A member was off while the owner chose admins, a time to keep and a name, and caught up after the loss. Up to half of eight groups then went back, and had no admins. With the witnesses off for 15 s, all went back to an expiry of 60 s, and a saved message was erased.
+
+## Cause
+
+A member dates a deed by when it took it. It waited for a witness only if it saw puppets or a shorter time, and nothing took an undoing back.
+
+## Fix
+
+`choice_due` in `reckoning.rs`. Without proof that a choice is the thief's, no time is shortened and no admin deposed. Whoever has anything to undo waits for a witness. A witness's date has the owner's choice made again.
+
+To undo nothing at all without proof was rejected on paper: if every member was off, a thief's expiry would erase their messages, and a group that it opened would stay open.
+
+**What is left.** A member who ran on behind a split takes itself for a witness. If no other is in reach, it undoes the owner's choices until one is. It then gives back the name and the time, but has no right to unmake an admin who is its senior.
+
+## Cost
+
+A thief's choices stand 1.5 s longer. If every member was away, its list of admins and its longer time stand. A witness with a wrong clock can keep a thief's name.
+
+## Tests
+
+`owners_choices::`, with its known issue, and the case `losses/returner_undoes_owners_choices`.
