@@ -30,7 +30,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
 | loss | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
 | loss | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
-| loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
 | loss | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
@@ -53,11 +52,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
-| wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
 | wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
 | wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
-| wrong answer | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
@@ -94,6 +91,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
@@ -239,6 +238,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
+| loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
 | loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
 | loss | [A message was called saved on receipts for another sealing of it](bug-receipts-counted-for-another-sealing.md) |
@@ -380,6 +380,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [No tap cleared an order](bug-an-order-could-not-be-cleared.md) |
 | wrong answer | [Nobody was told of a store that was set aside](bug-nobody-was-told-of-a-store-set-aside.md) |
 | wrong answer | [Old messages lost their sender's name](bug-old-messages-lost-their-senders-name.md) |
+| wrong answer | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
 | wrong answer | [Removals that had fallen were told again at each later invitation](bug-a-fallen-removal-was-told-again.md) |
 | wrong answer | [Seven more small untruths in the clients](bug-seven-more-untruths-in-the-clients.md) |
 | wrong answer | [Someone who had left was put back for good, and a new name was lost, if admins were chosen meanwhile](bug-a-leave-was-undone-by-admins.md) |
@@ -405,6 +406,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [Those who were out kept a ledger that nobody went by, and said untrue things of their updates](bug-those-who-were-out-kept-a-dead-ledger.md) |
 | wrong answer | [Turning expiry off left a sender *ahead* for ever](bug-turning-expiry-off-left-a-sender-ahead.md) |
 | wrong answer | [Two messages of one run were shown out of order](bug-a-chain-dropped-its-own-end.md) |
+| wrong answer | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | wrong answer | [Two who had been removed made a third side of their stale ledgers](bug-two-who-were-out-made-a-third-side.md) |
 | wrong answer | [What a member wrote at a start was called unsent, because they had once been removed](bug-what-was-written-at-a-start-was-unsent.md) |
 | wrong answer | [What arrived behind a dialog was marked read](bug-what-arrived-behind-a-dialog-was-read.md) |
@@ -512,8 +514,6 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 | loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
-| wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
-| wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md) |
@@ -647,9 +647,9 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | R7 | fixed | [A withdrawal or an "unable" expired before its order](bug-a-withdrawal-expired-before-its-order.md); [An expired "unable" left "acknowledged" standing](bug-an-expired-unable-left-acknowledged.md) |
 | R8 | fixed | [An acknowledgement was confirmed and never sent](bug-an-acknowledgement-was-swallowed.md) |
 | R9 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
-| R10 | open | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
+| R10 | fixed | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
 | R11 | fixed | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
-| R12 | open | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
+| R12 | fixed | [Readers sort a restored sender's message differently](bug-readers-sort-a-restored-senders-message-differently.md) |
 | R13 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | R14 | fixed | [A wiped sender's log lacked the answers to its orders](bug-a-wiped-senders-log-lacked-answers.md) |
 | R15 | fixed | [A stream gave a deleted group's texts, twice](bug-a-stream-gave-a-deleted-groups-texts.md) |
@@ -765,7 +765,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
 | V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
 | V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
-| X1 | open | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
+| X1 | fixed | [Two nodes had one message at different clocks](bug-two-nodes-had-one-message-at-different-clocks.md) |
 | X2 | fixed | [A mark stayed after its sender was let in](bug-a-mark-stayed-after-its-sender-was-let-in.md) |
 | X3 | open | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
 | N1 | fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |

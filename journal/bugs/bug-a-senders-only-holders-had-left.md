@@ -34,8 +34,12 @@ After a lost disk, a former member who is gone costs up to 20 s, and two cost on
 ## Tests
 
 `former_holders::` has leavers, the removed, a summary that hides them, a deleted group, a single holder and the tap. All of those failed before. Two more show who is not waited for.
-`a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` was the known issue. What is left: `former_holders::known_issue_a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder`.
+`a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` was the known issue. So was `a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder`.
 
 ## Attempts to break it
 
 A tester ran the first case ten times on real processes, and 17 others on who is waited for. All went as is said here. Another set the sender's clock back an hour at its wipe or restore, with the single holder off. The old message was given as late in 5 runs of 5, and shown out of order in 5 of 5 by the program before the fix.
+
+## Narrowed since
+
+A sender who gives up a single former holder now [says so in its envelopes](bug-order-when-no-holder-is-in-reach.md), so the old message is late whatever the clock says, and its test is plain. It is still not in the inbox: `former_holders::known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox`.

@@ -1,6 +1,6 @@
 # After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach
 
-**No fix is possible.** Wrong answer. Found by the review of cd740aa.
+**Partly fixed.** K56. Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -26,3 +26,10 @@ None.
 ## Attempts to break it
 
 A second reader noted that a reader can sometimes tell afterwards, if the new message names an earlier end of the old one's run. It could then call the old one *late*. But the new one has been shown by then, so the order is as wrong. It was not built.
+
+## Narrowed since
+
+A sender who has gone on without holders says so in its envelopes. A reader that has shown such a message gives an older one as *late*: one that no chain leads to from there, of a lower epoch, or no later in one as high. So the inbox is in order, and lacks it.
+One of a higher epoch, or of the same after the clock was set back, is still shown, since a later image would write just the same.
+
+`order::what_a_restored_sender_has_gone_on_without_is_late_and_what_follows_is_not`.

@@ -1,6 +1,6 @@
 # The mark *ahead* stays for good if an earlier message is lost with every disk
 
-**No fix is possible.** Wrong answer. Found by the review of cd740aa.
+**Partly fixed.** K58. Wrong answer. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -26,3 +26,10 @@ None.
 
 A second reader weighed two ways out, on paper. If every reader of the missing message answered that it lacks it, it would not be behind a split. But those who lost it may be dead, as in the test, and a backup can bring it back afterwards.
 Its sender could seal it again, but has then lost it too. The argument stands, and the mark says nothing untrue: an earlier message is missing.
+
+## Narrowed since
+
+No reader can know, but a living sender knows that it could not get the message back. Its next one names it as expiring: in ten minutes if all who may hold it have answered, and else in a day. A copy that comes after that is late.
+What is left takes a sender who never writes again, so the number of marked messages no longer grows.
+
+`ahead::a_sender_who_lacks_its_own_message_has_readers_wait_for_it_no_longer`.

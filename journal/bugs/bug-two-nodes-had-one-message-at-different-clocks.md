@@ -1,15 +1,19 @@
 # Two nodes had one message at different clocks
 
-**Open.** X1. Wrong answer. Found by the check of the promises.
+**Fixed.** X1. Wrong answer. Found by the check of the promises.
 
-## How it shows
+## How it showed
 
 The check of the promises saw that in three profiles on seed 50917, in two after a restore. It may be R12.
 
-## Likely cause
+## Cause
 
-Not traced. R11 and R12 look alike.
+Two of the three records were kept, and in both a client retried after a restore. One is R11. In the other the holders were passed over, so the message was sealed twice, and each reader kept the clocks of the sealing that came first.
+
+## Fix
+
+When the first sealing comes second, `dated` gives its clocks.
 
 ## Test
 
-None.
+`outbox::a_retry_that_was_sealed_twice_ends_with_the_same_clocks_everywhere`.

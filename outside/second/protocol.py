@@ -41,7 +41,7 @@ HEADER = record(
 EPOCH_ID = record(height=U64, hash=HASH)
 SEALED_KEY = record(enc=array(32), ciphertext=BYTES)
 END = record(number=NUMBER, keep_s=optional(U32))
-AFTER = choice(Nothing=UNIT, Previous=UNIT, Messages=listof(NUMBER), Expiring=listof(END))
+AFTER = choice(Nothing=UNIT, Previous=UNIT, Messages=listof(NUMBER), Expiring=listof(END), Dated=sequence(listof(END), U64, U64))
 ENVELOPE = record(
     epoch=record(height=U64, hash=array(20)), sender=U16, number=NUMBER, after=AFTER,
     exceptions=listof(sequence(U16, AFTER)), run_ends=listof(NUMBER), urgent=BOOL, is_leftover=BOOL,

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{early::Early, inbox::Letter};
 use crate::{
-    ids::GroupId,
+    ids::{GroupId, Run},
     records::{Key, Records, Table},
+    tuning,
 };
 
 /// One sender's horizons. What is dated before them is *late*.
@@ -54,6 +55,49 @@ impl Horizons {
         let mut horizons = records.get(&key(group, letter)).unwrap_or_default();
         act(&mut horizons);
         records.put(&key(group, letter), &horizons);
+    }
+}
+
+/// Where a sender has gone on after a lost disk, perhaps without those who held its last messages.
+#[derive(Serialize, Deserialize)]
+pub struct Resumption {
+    date: Date,
+    /// The latest runs that are known to be from then on.
+    runs: Vec<Run>,
+}
+
+impl Resumption {
+    /// The first message of a run has been shown.
+    pub fn on_new_run(group: GroupId, records: &mut Records, letter: &Letter) {
+        let (key, envelope) = (key(group, letter).and("resumed"), &letter.sealed.envelope);
+        let begun = || {
+            Some(Resumption { date: envelope.clocks().and(Date::of(letter))?, runs: Vec::new() })
+        };
+        let known = records.get::<Resumption>(&key).filter(|it| it.leads_to(letter));
+        if let Some(mut it) = known.or_else(begun) {
+            it.runs.insert(0, envelope.number.run);
+            it.runs.truncate(tuning::MOST_RUNS_SEEN);
+            records.put(&key, &it);
+        }
+    }
+
+    /// Whether a message is of the life that was lost: no chain leads to it from there, and it is of an earlier
+    /// epoch, or of an earlier time in one as high.
+    pub fn has_passed(group: GroupId, records: &Records, letter: &Letter) -> bool {
+        let known = records.get::<Resumption>(&key(group, letter).and("resumed"));
+        known.zip(Date::of(letter)).is_some_and(|(it, date)| {
+            letter.sealed.envelope.clocks().is_none()
+                && !it.leads_to(letter)
+                && (date.height, date.steady_unix_s) <= (it.date.height, it.date.steady_unix_s)
+        })
+    }
+
+    fn leads_to(&self, Letter { sealed, .. }: &Letter) -> bool {
+        sealed
+            .envelope
+            .earlier()
+            .chain([sealed.envelope.number])
+            .any(|it| self.runs.contains(&it.run))
     }
 }
 

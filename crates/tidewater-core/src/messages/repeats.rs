@@ -38,10 +38,14 @@ pub fn on_level(records: &mut Records, group: GroupId, person: PersonId) {
 
 /// Whether a lost life may have sealed this too, for those.
 pub fn may_be_one(records: &Records, group: GroupId, body: &Body) -> bool {
+    body.retry_tag.is_some() && has_recent_gap(records, group)
+}
+
+/// Whether this node has lately gone on so.
+pub fn has_recent_gap(records: &Records, group: GroupId) -> bool {
     let is_recent = |age: Age| age.secs(records.ran()) < tuning::REPEATS_FOR_S;
-    body.retry_tag.is_some()
-        && (records.get(&passed_over_key(group)).is_some_and(is_recent)
-            || !records.scan::<bool>(&unheard_key(group), 1).is_empty())
+    records.get(&passed_over_key(group)).is_some_and(is_recent)
+        || records.has_any(&unheard_key(group))
 }
 
 /// What a reader knows of one group's.

@@ -145,3 +145,18 @@ fn a_retry_of_a_message_that_has_come_back_ahead_leaves_its_clocks_as_they_were(
     let clocks = Vec::from_iter(given.map(|it| (it.steady_unix_s, it.clock)));
     assert_eq!(clocks, [clocks[0]; 2]);
 }
+
+#[test]
+fn a_sender_who_lacks_its_own_message_has_readers_wait_for_it_no_longer() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    (0..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
+    mesh.heal();
+    mesh.run_for(secs(600));
+    mesh.send(0, group, "third");
+    mesh.run_for(secs(28 * 3600));
+    mesh.send(0, group, "fourth");
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(READER, group), ["second", "third", "fourth"]);
+}

@@ -146,9 +146,15 @@ fn a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back()
 }
 
 #[test]
-#[should_panic(expected = "the order of sending")]
-fn known_issue_a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder() {
+fn a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder() {
     set_the_clock_back(lose_a_single_holder_of(true));
+}
+
+#[test]
+#[should_panic(expected = "it is late")]
+fn known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox() {
+    let (mesh, group) = set_the_clock_back(lose_a_single_holder());
+    assert_eq!(mesh.inbox(READER, group), ["zero", "first", "second"], "it is late");
 }
 
 fn set_the_clock_back((mut mesh, group): (Script, GroupId)) -> (Script, GroupId) {

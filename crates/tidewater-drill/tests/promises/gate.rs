@@ -73,3 +73,20 @@ fn what_waited_at_the_gate_outlives_its_author_and_reaches_an_empty_disk() {
     mesh.restart(3, NodeFault::Wipe);
     mesh.wait_for(secs(60), |mesh| mesh.inbox(3, group) == ["meanwhile"]);
 }
+
+#[test]
+fn after_a_heal_nothing_is_sealed_without_a_member_whom_the_sender_lists() {
+    for seed in 0..5 {
+        let (mut mesh, group) =
+            crate::settled_on(Script::start_with(seed, 4, crate::reference_link()), 3);
+        mesh.partition([[0, 2], [1, 3]]);
+        mesh.add(1, group, 3);
+        mesh.commit(0, group, 3);
+        mesh.heal();
+        let is_listed = |mesh: &Script| mesh.group(0, group).unwrap().members.len() == 4;
+        mesh.wait_for(secs(60), is_listed);
+        mesh.send(0, group, "evacuate");
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.inbox(3, group), ["evacuate"], "seed {seed}");
+    }
+}

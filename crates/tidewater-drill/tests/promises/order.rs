@@ -469,3 +469,47 @@ fn a_revoked_device_hands_no_message_that_was_written_off_to_a_member_who_is_not
         }
     }
 }
+
+#[test]
+fn what_a_restored_sender_has_gone_on_without_is_late_and_what_follows_is_not() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..2, 2..3]);
+    mesh.send(0, group, "first");
+    mesh.run_for(secs(5));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "second");
+    pass_over(&mut mesh, 0, group, &[1]);
+    mesh.run_for(secs(30));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.send(0, group, "third");
+    mesh.run_for(secs(60));
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.inflict(0, NodeFault::Clock(-3600.0));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, group, "fourth");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(2, group), ["second", "third", "fourth"]);
+    assert_eq!(crate::late(&mesh, 2, group), ["first"]);
+}
+
+#[test]
+fn a_joiner_gives_a_restored_senders_message_the_clocks_that_the_others_do() {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    (0..20).for_each(|_| _ = save(&mut mesh, 0, group, "old"));
+    mesh.add(1, group, 3);
+    mesh.converge(group, 0..4);
+    mesh.inflict(0, NodeFault::Clock(-3600.0));
+    mesh.restart(0, NodeFault::Restore);
+    let id = mesh.send(0, group, "new");
+    mesh.run_for(secs(60));
+    let [old_hand, joiner] = [1, 3].map(|at| {
+        let new = crate::handovers::messages(&mesh, at, group).into_iter().find(|it| it.id == id);
+        new.map(|it| (it.steady_unix_s, it.clock)).unwrap()
+    });
+    assert!(old_hand == joiner && joiner.1 > 20, "{old_hand:?} and {joiner:?}");
+}

@@ -368,3 +368,22 @@ fn a_retry_after_a_day_is_shown_once_although_its_holders_were_passed_over() {
     mesh.run_for(secs(120));
     assert!((1..4).all(|it| mesh.inbox(it, group).len() < 2), "it is shown twice");
 }
+
+#[test]
+fn a_retry_that_was_sealed_twice_ends_with_the_same_clocks_everywhere() {
+    let (mut mesh, group, id) = restored_without_the_holders();
+    mesh.send(0, group, "between");
+    assert_eq!(send_once(&mut mesh, group, "two boats"), id);
+    let id = id.unwrap();
+    crate::pass_over(&mut mesh, 0, group, &[1, 2]);
+    mesh.wait_for(secs(30), |mesh| mesh.inbox(3, group).len() == 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let clocks = [0, 1, 2, 3].map(|node| {
+        mesh.events(node, group).iter().rev().find_map(|what| match what {
+            tidewater_core::api::Happening::Dated(it) => (it.id == id).then_some(it.clock),
+            what => what.message().filter(|it| it.id == id).map(|it| it.clock),
+        })
+    });
+    assert_eq!(clocks, [clocks[1]; 4]);
+}

@@ -298,7 +298,11 @@ impl Hearing {
         self.would_be_over = is_due
             && advance.is_ahead()
             && listening.would_be_over(cx.now, &facts, |it| advance.has_assent_of(it));
-        let has_ended = self.listening.take_if(|_| is_over && is_due).is_some();
+        let ended = self.listening.take_if(|_| is_over && is_due);
+        if ended.as_ref().is_some_and(|it| !it.leavers.is_empty()) {
+            crate::messages::repeats::note_gap(&mut cx.records, *id);
+        }
+        let has_ended = ended.is_some();
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }
