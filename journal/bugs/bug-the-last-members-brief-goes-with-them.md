@@ -10,7 +10,7 @@ The leave came before the node's turn to send the copy. And no member was left t
 
 ## Fix
 
-A node passes on what is owed before it signs its leave. A leaver's own word counts for the one reader whom it invited, if that is the only member.
+A node passes on what is owed before it signs its leave. A leaver's own word counts for the one reader whom it invited, if that is the only member. Several reliefs are shown the brief as unconfirmed, since a founder who has left would else be heard unmarked for good.
 
 ## Test
 

@@ -65,7 +65,7 @@ pub struct Pinned {
     pub sent_at_unix_s: u64,
     /// Whether this node lacks that message, and has only the word of who passed it on.
     pub is_copy: bool,
-    /// Whether it is from before this node was out of the group, and may have been replaced since.
+    /// Whether no member has confirmed it: it is from before this node was out, or from an inviter who has gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unconfirmed: bool,
 }

@@ -164,6 +164,10 @@ pub(super) fn judge(
     let pointer = Pointer { marks: Some(Marks::of(&message)), ..pointer };
     let told = Told::Cleared;
     super::heed(records, book.group(), &message, place);
+    if cursor <= log::deleted_up_to(records, book.group()) {
+        super::markers::hide(records, book.group(), &message);
+        return Some(());
+    }
     records
         .emit_as(book.group(), told.of(message), |_| Logged::Message(Pointer { told, ..pointer }));
     Some(())

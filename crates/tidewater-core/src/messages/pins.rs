@@ -82,6 +82,30 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
     records.put(&current_key(group), &all);
 }
 
+/// Takes in a marked one. Nobody can vouch for the copy that a group's only member has left to several reliefs.
+pub fn note_marked(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    if words_of(message).is_some_and(|it| !it.replaces.contains(&it.of)) {
+        records.put(&marked_key(group, message.sender), &place);
+    }
+}
+
+/// That one, if it is from this node's inviter, who is not distrusted.
+fn left_by_inviter(Present { records, keys, me }: Present) -> Option<Current> {
+    let (book, group) = (&keys.book, keys.book.group());
+    let inviter = Some(book.seats().get(me)?.inviter).filter(|&it| !book.is_distrusted(it))?;
+    let place = records.get(&marked_key(group, inviter))?;
+    let PinCopy { of, replaces, .. } = words_of(&archive::message_at(records, group, place)?.1)?;
+    let is_current = !records.has(&replaced_key(group, of));
+    is_current.then_some(Current {
+        of,
+        replaces,
+        words: [0; 16],
+        place,
+        is_copy: true,
+        epochs: Vec::new(),
+    })
+}
+
 /// The readers of some epochs were `given` a pin that has been replaced, and those of one have been `told` so.
 fn note_holders(
     records: &mut Records,
@@ -129,9 +153,11 @@ pub fn is_replaced(records: &Records, group: GroupId, message: &Message) -> bool
     message.pin().is_some() && records.has(&replaced_key(group, message.id))
 }
 
-/// It has the pins of an earlier seat only for as long as this one has been given none.
+/// It has the pins of an earlier seat, or one that nobody vouches for, only for as long as there is no other.
 pub fn brief(present: Present) -> Brief {
-    let (all, mut brief) = (load(present.records, present.group()), Brief::default());
+    let (mut all, mut brief) = (load(present.records, present.group()), Brief::default());
+    let has_none = all.is_empty();
+    all.extend(has_none.then(|| left_by_inviter(present)).flatten());
     for (current, (message, pin)) in all.iter().filter_map(|it| Some((it, it.read(present)?))) {
         brief.pins.push(Pinned {
             id: pin.of,
@@ -139,7 +165,7 @@ pub fn brief(present: Present) -> Brief {
             by: message.sender,
             sent_at_unix_s: message.sent_at_unix_s,
             is_copy: current.is_copy,
-            is_unconfirmed: !current.is_confirmed(present),
+            is_unconfirmed: has_none || !current.is_confirmed(present),
         });
     }
     if brief.pins.iter().any(|it| !it.is_unconfirmed) {
@@ -248,6 +274,10 @@ fn current_key(group: GroupId) -> Key {
 
 fn replaced_key(group: GroupId, pin: MessageId) -> Key {
     Key::of(Table::Pin, group).and("replaced").and(pin.0)
+}
+
+fn marked_key(group: GroupId, sender: PersonId) -> Key {
+    Key::of(Table::Pin, group).and("marked").and(sender.0)
 }
 
 fn stale_key(group: GroupId) -> Key {

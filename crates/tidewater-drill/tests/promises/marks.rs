@@ -458,3 +458,25 @@ fn what_a_guest_wrote_before_it_had_to_wait_outside_is_cleared_once_it_is_let_in
     mesh.run_for(secs(30));
     assert_eq!(marked(&mesh, 0, group), [""; 0]);
 }
+
+#[test]
+fn a_deleted_message_does_not_come_back_when_its_mark_is_taken_off() {
+    let (mut mesh, group) = meet_only_the_leaver();
+    for whom in [0, 2].map(|it| mesh.person(it)) {
+        mesh.command(3, |node, now| node.pass_over(now, group, whom));
+    }
+    mesh.remove(3, group, 3);
+    mesh.run_for(secs(30));
+    mesh.command(3, |node, now| node.delete(now, group));
+    mesh.partition([0..3, 3..4]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(60));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(120));
+    assert!(mesh.agree(group, [0, 3]));
+    assert!(!mesh.events(3, group).iter().any(|it| matches!(it, Happening::Cleared(_))));
+}

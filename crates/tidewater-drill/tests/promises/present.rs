@@ -292,3 +292,17 @@ fn a_members_word_cancels_no_order_of_anothers_for_those_who_have_stayed() {
     );
     mesh.command(2, |node, now| node.acknowledge(now, group, order));
 }
+
+#[test]
+fn several_reliefs_who_were_off_are_shown_the_brief_that_the_only_member_left() {
+    let (mut mesh, group) = accepted(3, 1);
+    pin(&mut mesh, 0, group, "channel 4");
+    mesh.partition([0..1, 1..3]);
+    (1..3).for_each(|relief| _ = mesh.add(0, group, relief));
+    leave(&mut mesh, 0, group);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (1..3).for_each(|relief| assert_eq!(brief(&mesh, relief, group), ["channel 4"]));
+    pin(&mut mesh, 1, group, "channel 5");
+    assert_eq!(brief(&mesh, 2, group), ["channel 5"]);
+}

@@ -161,8 +161,7 @@ impl Style {
 
     fn pin(&self, pinned: &Pinned) -> String {
         let Pinned { text, by, sent_at_unix_s, is_copy, is_unconfirmed, .. } = pinned;
-        let doubt =
-            if *is_unconfirmed { "(FROM BEFORE YOU WERE OUT; MAY NO LONGER HOLD) " } else { "" };
+        let doubt = if *is_unconfirmed { "(NO MEMBER HAS CONFIRMED THIS) " } else { "" };
         let deed = if *is_copy { "Passed on" } else { "Pinned" };
         let text = if text.is_empty() { "(TAKEN DOWN)" } else { &text.replace('\n', "\n    ") };
         let time = read::time(&self.clock, Some(*sent_at_unix_s));
