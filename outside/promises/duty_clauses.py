@@ -56,10 +56,10 @@ def silent_messages(judge: "Judge") -> Findings:
     revised = {call["g"] for call in judge.calls if any(extension(call, it) for it in ("revise", "pin", "unmark"))}
     shared = {call["g"] for call in judge.calls if call.get("to")}
     replacing = naming(judge, "pin")
-    # Readers of different messages: only they can have missed an end.
-    rosters: dict[str, set[frozenset[int]]] = defaultdict(set)
-    for (group, _), roster in judge.rosters_of.items():
-        rosters[group].add(frozenset(roster))
+    rosters: dict[str, set[frozenset[int]]] = defaultdict(set)  # Of the messages that end others.
+    for message in judge.messages.values():
+        if extension(call := message["call"], "revise") or extension(call, "unmark"):
+            rosters[call["g"]] |= {frozenset(judge.rosters_of.get((call["g"], it), ())) for it in message["sealed"]}
     for life in judge.all_lives:
         for _, _, group, kind, x, _ in life.events:
             if kind != "silent":
@@ -72,7 +72,10 @@ def silent_messages(judge: "Judge") -> Findings:
                     yield "false_brief", group, f"{life} has an end of {x['copy'][0]}, which nobody replaced"
             elif x["copy"] and not is_pin(judge, group, *x["copy"]):
                 yield "false_brief", group, f"{life} has a copy by node {x['by']} of {x['copy']}, which nobody pinned"
-            may_be_missed = group in revised and (group in shared or len(rosters[group]) > 1)
+            readers = set(judge.rosters_of.get((group, x["ep"]), ()))
+            # One that is still to be sealed is judged where it is shown.
+            was_absent = any(not readers or readers - roster for roster in rosters[group])
+            may_be_missed = group in revised and (group in shared or was_absent)
             if not x["copy"] and x.get("marks", 1) and not may_be_missed:
                 yield "false_outdated", group, f"{life} has {x['id']} from node {x['by']}, and no quote is outdated"
             for n in x.get("back", ()):
