@@ -12,4 +12,4 @@ A joiner is not waited for, and members' word about the network is believed.
 
 ## Test
 
-`limits::known_issue_a_member_who_commits_on_stale_heads_keeps_no_joiner_from_reading`.
+`limits::known_issue_a_member_who_outbids_every_commit_holds_up_no_join`. Since the fix of R10 the joiner misses no message: `limits::a_member_who_commits_on_stale_heads_keeps_no_joiner_from_reading`.

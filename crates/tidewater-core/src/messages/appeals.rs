@@ -32,19 +32,27 @@ pub struct Appeals {
     /// The members who have been asked about the first since the last was noted, and about them all.
     begun: BTreeSet<PersonId>,
     heard: BTreeSet<PersonId>,
+    /// Whether one has been noted since this was last taken.
+    pub has_new: bool,
 }
 
 impl Appeals {
     pub fn load(group: GroupId, records: &Records) -> Appeals {
         let may_have_any = !records.scan::<Row>(&all_key(group), 1).is_empty();
-        Appeals { group, may_have_any, begun: BTreeSet::new(), heard: BTreeSet::new() }
+        Appeals {
+            group,
+            may_have_any,
+            begun: BTreeSet::new(),
+            heard: BTreeSet::new(),
+            has_new: false,
+        }
     }
 
     /// The last event has brought one.
     pub fn note(&mut self, records: &mut Records, Letter { sealed, .. }: &Letter) {
         let row: Row = (records.last_cursor(), sealed.envelope.generation);
         records.put(&key(self.group, sealed.envelope.place()), &row);
-        self.may_have_any = true;
+        (self.may_have_any, self.has_new) = (true, true);
         (self.begun, self.heard) = Default::default();
     }
 

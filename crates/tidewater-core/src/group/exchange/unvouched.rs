@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use rand::seq::IteratorRandom;
+
 use crate::{
     api::MAX_MEMBERS,
     context::Context,
@@ -15,9 +17,9 @@ use crate::{
     ids::PersonId,
     messages::{Arrival, sealed::Sealed, twins::Place},
     rations::Source,
-    seam::GroupView,
-    sync::Topic,
-    time::Instant,
+    seam::{GroupOutput, GroupView, Reach, View},
+    sync::{Topic, Want},
+    time::{Instant, earliest},
     tuning,
     wire::Batch,
 };
@@ -30,11 +32,14 @@ pub struct Unvouched {
     /// A page of them, each with who gave it and may not do so again. The rest are asked for anew.
     kept: Vec<(PersonId, Sealed)>,
     due_at: Option<Instant>,
+    /// When to ask some members about new marks, and when that was last done.
+    appeal_at: Option<Instant>,
+    appealed_at: Option<Instant>,
 }
 
 impl Unvouched {
     pub fn deadline(&self) -> Option<Instant> {
-        self.due_at
+        earliest([self.due_at, self.appeal_at])
     }
 
     /// About how many bytes they take.
@@ -74,8 +79,31 @@ impl Unvouched {
         true
     }
 
+    /// Asks a few members about new marks. The others are asked when they say hello, which a quiet group seldom does.
+    fn appeal(&mut self, cx: &mut Context, common: &mut Common) {
+        let (least, most) = tuning::MEMBERS_WORD_PATIENCE;
+        if std::mem::take(&mut common.mail.inbox.appeals.has_new) {
+            let rested_at = self.appealed_at.map_or(cx.now, |at| at + most);
+            self.appeal_at.get_or_insert(rested_at.max(cx.now + least));
+        }
+        if self.appeal_at.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        self.appealed_at = Some(cx.now);
+        let is_to_ask = |&it: &PersonId| {
+            common.clears(it)
+                && common.mail.inbox.appeals.awaits(it)
+                && cx.view().reach(it) != Reach::Down
+        };
+        let members = Vec::from_iter(common.mesh.others().iter().copied().filter(is_to_ask));
+        for member in members.into_iter().sample(&mut cx.rng, tuning::MOST_APPEALED_TO / 2) {
+            common.emit(cx, GroupOutput::Fetch(member, Want::Word { after: None, until: None }));
+        }
+    }
+
     /// Takes those that no member has brought in its time.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common) {
+        self.appeal(cx, common);
         if self.due_at.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
