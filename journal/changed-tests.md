@@ -1227,3 +1227,11 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 ## A message that its sender went on without
 
 `lost_disks::a_message_follows_those_that_its_sender_has_got_back` demanded that an old message be *shown* after a later one, which is K56. It now demands the whole order of what the reader is given, in which that one is *late*, and still before the newest.
+## The app's unsent messages and handovers
+
+| test | change | why |
+|---|---|---|
+| `port.test.js`, "a page that is loaded from it gets no token, and no text" | It waits for "It is sent once…", and not for "lost if you reload or close it" | Those words were the bug. What it demands of the loot is the same |
+| `page-ends.test.js`, "a large file's message leaves a trace…" | It no longer waits for the node's draft to be emptied before the page is closed, and demands both the caption and "Not sent" | That emptying was the bug |
+| `shared-hours.test.js`, "whoever is added beside someone distrusted…" | It demands the warning, the join and the hours, where a refusal of all would have passed | It took the new warning for the end of the command |
+| `shared-hours.test.js`, "a joiner sees which shared order is cancelled" | It waits for the order's words | They are fetched after the cancellation is drawn |

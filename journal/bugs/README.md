@@ -553,7 +553,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K9 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | K10 | partly fixed | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
 | K11 | no bug | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
-| K12 | open | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| K12 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | K13 | open | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | K20 | fixed | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | K21 | no bug | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
@@ -601,7 +601,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K64 | partly fixed | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | K65 | open | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | K66 | partly fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
-| K67 | open | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
+| K67 | fixed | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
 | K68 | fixed | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md); [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
 | K70 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
 | K71 | partly fixed | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
@@ -727,31 +727,31 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
 | G6 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
-| A2 | open | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
-| A3 | open | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
-| A4 | open | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
-| A5 | open | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
-| A6 | open | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
-| A7 | open | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
-| A8 | open | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| A2 | fixed | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
+| A3 | fixed | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
+| A4 | fixed | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
+| A5 | fixed | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
+| A6 | fixed | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
+| A7 | fixed | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
+| A8 | fixed | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
 | A9 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
 | A10 | fixed | [A relief gets no brief from a member who has left](bug-the-last-members-brief-goes-with-them.md) |
-| A11 | open | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
-| A12 | open | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| A11 | fixed | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
+| A12 | fixed | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | A13 | fixed | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
-| A14 | open | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
-| A15 | open | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
-| A16 | open | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| A14 | fixed | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
+| A15 | fixed | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| A16 | fixed | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
 | A18 | fixed | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | A19 | fixed | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | A20 | fixed | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
 | A17 | fixed | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
-| A21 | open | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
-| A22 | open | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
-| A23 | open | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
-| A24 | open | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
-| A25 | open | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
-| A26 | open | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
+| A21 | fixed | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
+| A22 | fixed | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
+| A23 | fixed | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| A24 | fixed | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| A25 | fixed | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| A26 | fixed | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
 | Q2 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | Q3 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | U1 | fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
@@ -775,16 +775,18 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | N5 | fixed | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | N6 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | N7 | fixed | [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
-| N8 | open | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
+| N8 | partly fixed | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | N9 | fixed | [A replacement's receipt saved nothing](bug-a-replacements-receipt-saved-nothing.md) |
 | P1 | fixed | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
 | P2 | fixed | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
 | P3 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
-| P4 | open | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
+| P4 | fixed | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | P5 | fixed | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
 | P7 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
-| P8 | open | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| P8 | fixed | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| Q12 | fixed | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
+| Q13 | fixed | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | B1 | partly fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B2 | fixed | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | B3 | fixed | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |

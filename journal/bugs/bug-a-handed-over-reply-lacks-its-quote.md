@@ -1,9 +1,11 @@
 # A shared reply lacks its quote
 
-**Open.** A11. Wrong answer. Found by an outside test of the app.
+**Fixed.** A11. Wrong answer. Found by an outside test of the app.
 
 In a handover, a bare "Yes, safe for trucks" stands by the question about the wrong bridge. So does an "Unable", which `tidewater shared` leaves out.
 
-The cause, from reading: `Quote` in `dialogs/handover.js` ignores `reply_to`. No fix has been tried.
+**Cause.** A quote's view ignored `reply_to`, and the command line its answer.
 
-**Test.** "known issue A11" in `web/tests/known-handover.test.js`. "Unable" has no test.
+**Fix.** A reply is shown with what it answers, from any handover on the device, or says that this is missing.
+
+**Test.** In `web/tests/shared-hours.test.js`.

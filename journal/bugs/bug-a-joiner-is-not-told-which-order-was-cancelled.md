@@ -1,9 +1,13 @@
 # A joiner can't tell which shared order is cancelled
 
-**Open.** A12. Wrong answer. Found by an outside test of the app.
+**Fixed.** A12. Wrong answer. Found by an outside test of the app.
 
 The joiner sees "Order cancelled" and "What it replaces is not on this device". Search and export lack all shared messages.
 
-The cause has not been looked into. No fix has been tried.
+**Cause.** Quotes are in no log or index, and only their own dialog opened them.
 
-**Test.** "known issue A12" in `web/tests/known-handover.test.js`. The export has no test.
+**Fix.** `shared::find` looks through a group's handovers. Cancellations, replies, the search and the export as text or CSV use it.
+
+**Cost.** Each search opens the handovers' files.
+
+**Test.** In `web/tests/shared-hours.test.js`.

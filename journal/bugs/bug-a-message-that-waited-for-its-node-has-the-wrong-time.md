@@ -1,9 +1,11 @@
 # A message that waited in the page has a late time
 
-**Open.** A15. Wrong answer. Found by an outside test of the app.
+**Fixed.** A15. Wrong answer. Found by an outside test of the app.
 
 What is written while one's node is off has the time of its next start, under "Written" and in the log.
 
-The cause, from reading: `node/outbox.js` never sends `at`. No fix has been tried.
+**Cause.** The API had no way to say when a message was written.
 
-**Test.** "known issue A15" in `web/tests/known-delivery.test.js`.
+**Fix.** A send takes `waited_s`, and is dated that much earlier. Its order and its age still run from when the node took it.
+
+**Test.** In `web/tests/delivery.test.js`.

@@ -1,6 +1,6 @@
 # A replacement can't open its lost device's handover
 
-**Open.** N8. Loss. Found by an outside test of the core with admins, organisations and mail.
+**Partly fixed.** N8. Loss. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ The key is wrapped for the lost identity, and no other member may open it.
 
 ## Fix
 
-None has been tried. The sharer would have to be asked to share it again.
+The key is wrapped for the sharer too. Its node, or that of another whom the handover was for, wraps it for the replacement, in a message with no text.
+
+If all of those have left, no member can open it, and the app says to have the hours shared again. Wrapping it for every member would let any earlier joiner read what was never shared with them.
 
 ## Cost
 
-None.
+81 bytes for each handover, and one message for each replacement. A thief of the sharer's disk can open it. A sharer has no key to one from before this release.
 
 ## Tests
 
-The case `heirs/replacement_cannot_open_a_handover`.
+The case `heirs/replacement_cannot_open_a_handover`. What is left: `heirs/handover_of_a_sharer_who_left`.

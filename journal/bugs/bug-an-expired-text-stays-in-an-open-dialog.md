@@ -1,9 +1,11 @@
 # An expired text stays in an open dialog
 
-**Open.** P8. Leak. Found by an outside test of the app.
+**Fixed.** P8. Leak. Found by an outside test of the app.
 
 A message that expires while "Correct" or "Forward" is open stays there, and its correction can still be sent.
 
-The cause, from reading: Those dialogs lack `useExpiry`. No fix has been tried.
+**Cause.** Those dialogs held a copy of the message.
 
-**Test.** "known issue P8" in `web/tests/known-corrections.test.js`. The expiry is simulated in the page, since a real one takes two minutes.
+**Fix.** They [follow it by its ID](bug-an-open-sheet-or-search-result-keeps-corrected-words.md), and close once it is gone. The test simulates the expiry in the page.
+
+**Test.** In `web/tests/stale-views.test.js`.

@@ -1,9 +1,13 @@
 # The last phone to be unpaired keeps its screen
 
-**Open.** A22. Leak. Found by an outside test of the app.
+**Fixed.** A22. Leak. Found by an outside test of the app.
 
 After `tidewater unpair` the only paired phone keeps its messages and composer, under "Reconnecting".
 
-The cause, from reading: The page clears itself at a 401, and a node with no phone left stops listening. No fix has been tried.
+**Cause.** The page clears itself when it is refused, and a node with no phone left stopped listening.
 
-**Test.** "known issue A22" in `web/tests/known-phone.test.js`.
+**Fix.** The node goes on listening for the rest of its run.
+
+**Cost.** That port stays open until the next start, and admits nobody. A phone that stays out of reach until then keeps its screen.
+
+**Test.** In `web/tests/page-ends.test.js`.

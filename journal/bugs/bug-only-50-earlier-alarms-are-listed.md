@@ -1,9 +1,11 @@
 # One tap dismisses earlier alarms that were not listed
 
-**Open.** P4. Wrong answer. Found by an outside test of the app.
+**Fixed.** P4. Wrong answer. Found by an outside test of the app.
 
 After a lost disk the strip counted 121 earlier alarms, the dialog listed 50, and "Understood" dismissed all.
 
-The cause, from reading: `EarlierList` ignores `more`. No fix has been tried.
+**Cause.** The list ignored `more`, and the tap dismissed all.
 
-**Test.** "known issue P4" in `web/tests/known-delivery.test.js`.
+**Fix.** It lists all, and dismisses just those that it lists.
+
+**Test.** In `web/tests/delivery.test.js`.

@@ -1,9 +1,13 @@
 # Three small things mislead in the app
 
-**Open.** A26. Wrong answer. Found by an outside test of the app.
+**Fixed.** A26. Wrong answer. Found by an outside test of the app.
 
 A withdrawn urgent message keeps its group's badge red. After a new invitation an unsent message still says "You are not a member". A reload just after "Enrol this phone" skips the characters to compare.
 
-The cause has not been looked into. No fix has been tried.
+**Cause.** The index kept a message urgent whatever became of it. A refusal's words were kept, and not its code. The last dialog of an enrolment was only in memory.
 
-**Test.** "known issue A26" in `web/tests/known-corrections.test.js`, `web/tests/known-delivery.test.js`, `web/tests/known-phone.test.js`.
+**Fix.** A message that no longer holds counts neither as urgent nor as for the user. The refusal is worded by the present seat. The dialog comes back until it has been closed.
+
+**Cost.** The search's "Urgent" and "For me" leave out what no longer holds.
+
+**Test.** In `web/tests/stale-views.test.js`, `delivery.test.js` and `page-ends.test.js`.

@@ -1,15 +1,11 @@
 # The app says that a saved message can't be lost
 
-**Open.** K67. Wrong answer. Found by a reading of the documents, the tests and the journal.
+**Fixed.** K67. Wrong answer. Found by a reading of the documents, the tests and the journal.
 
-## How it shows
+It said "Saved means that it can't be lost", though [the known losses](../../docs/known-issues.md#loss) say when it can.
 
-The rows under [Loss](../../docs/known-issues.md#loss) say when it can.
+**Cause.** Its words were stronger than three disks can make true.
 
-## Likely cause
+**Fix.** The app and the manual say what is known: this device and two others have stored it.
 
-Its words are stronger than the promise is kept.
-
-## Test
-
-None.
+**Test.** In `web/tests/strings.test.js`.

@@ -1,9 +1,11 @@
 # The banner of a lone start is hard to read
 
-**Open.** A24. Hard to read. Found by an outside test of the app.
+**Fixed.** A24. Hard to read. Found by an outside test of the app.
 
 On a phone "No member has answered" is a narrow column, cut off before it names who can read. For 5 s it has no button, and advises removing the others. It speaks of backups to phones, which have none.
 
-The cause, from reading: The banner's text may shrink to 9em beside its buttons. No fix has been tried.
+**Cause.** The banner's text could shrink to 9em beside its buttons.
 
-**Test.** "known issue A24" in `web/tests/known-delivery.test.js`. The wording has no test.
+**Fix.** The buttons go below. The first seconds no longer advise removing anyone, and a phone's own node does not speak of backups.
+
+**Test.** In `web/tests/delivery.test.js`.

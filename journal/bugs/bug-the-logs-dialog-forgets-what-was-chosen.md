@@ -1,15 +1,11 @@
 # The log's dialog forgets what was chosen
 
-**Open.** A14. Wrong answer. Found by an outside test of the app.
+**Fixed.** A14. Wrong answer. Found by an outside test of the app.
 
-## How it shows
+Once it is opened again it prints private messages, and a date with no time is ignored.
 
-Once it is opened again it prints private messages, and a date with no time is ignored. Check the printout.
+**Cause.** Every group was ticked at each opening, and a browser gives half a date as none.
 
-## Likely cause
+**Fix.** The choice is stored, by the groups' IDs. Once a private conversation is left out, new ones are too. Half a date is refused.
 
-Not traced.
-
-## Test
-
-`web/tests/known-map-and-log.test.js`.
+**Test.** In `web/tests/log-choices.test.js`.

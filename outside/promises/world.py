@@ -429,7 +429,7 @@ class World:
         what, who = event["what"], self.who
         kind, x = (what, None) if isinstance(what, str) else next(iter(what.items()))
         is_message = kind in ("shown", "ahead", "late", "accepted")
-        if is_message and not x["content"]["text"] and list(extensions_of(x)) in (["pin_copy"], ["outdated"]):
+        if is_message and not x["content"]["text"] and list(extensions_of(x)) in (["pin_copy"], ["outdated"], ["spare_key"]):
             copy, word = extensions_of(x).get("pin_copy"), extensions_of(x).get("outdated", {})
             kind, x = "silent", {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "copy": copy and [copy["of"][:16], digest(copy["text"])],
                                  "ends": bool(copy and copy["of"] in copy["replaces"]), "marks": len(word.get("marks", ())), "back": [who(it["person"]) for it in word.get("caught_up", ())]}

@@ -121,3 +121,24 @@ test("the demo's mail brings both sides to one key while they are split", async 
   await newcomer.sees("All 9 members share one key");
   await west.reads("Anyone there?");
 });
+
+test("an order that is acknowledged by mail is not called unconfirmed", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  await mesh.split(nodes[1]);
+  const base = await openAt(nodes[0], "North sector");
+  const medic = await openAt(nodes[1], "North sector");
+  await nodes[0].say(group, "Leave the valley", { acknowledge: "everyone" });
+  await base.reads("Leave the valley", "Sent, not yet confirmed");
+  await medic.press("Mail");
+  await load(medic, readFileSync(await base.download("Mail", "Write a file")));
+  await medic.pinned.getByRole("button", { name: "Acknowledge" }).click();
+  await medic.pinned.waitFor({ state: "detached" });
+  await load(base, readFileSync(await medic.download("Write a file")));
+  await base.sees("Loaded");
+  await base.confirm("Close");
+  await base.reads("Leave the valley", "1 of 1 acknowledged");
+  await base.message("Leave the valley").locator(".text").click();
+  await base.lists("Acknowledged", ["Medic 2"]);
+  assert.doesNotMatch(await base.dialog.innerText(), /No device has confirmed/);
+});

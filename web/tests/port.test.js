@@ -92,7 +92,7 @@ testInEachBrowser("a page that is loaded from it gets no token, and no text", as
   const { heard, leave } = await squat(t, node, thief);
   await user.sees("Tidewater has stopped on this device");
   await user.say("The safe house is at 12");
-  await user.sees("Only on this page, and lost if you reload or close it");
+  await user.sees("Only on this page. It is sent once");
   await (await user.page.context().newPage()).goto(`${origin}/any`);
   const loot = await lootIn(heard);
   assert.doesNotMatch(loot.body, new RegExp(`${node.token}|safe house`));
@@ -142,6 +142,42 @@ test("a page that needs a new link shows what it has yet to send", async (t) => 
   await node.launch(new URL(node.url).host);
   for (const text of ["Copy it before you open the new link", "Send the medic", "Half a report"])
     await user.sees(text);
+});
+
+testInEachBrowser(
+  "what waits in a page outlasts its reload, and goes on from the next link",
+  async (t) => {
+    const { node, user } = await openAtAGroup(t);
+    node.cli("stop");
+    await user.sees("Tidewater has stopped on this device");
+    const texts = ["Send the medic", "And a boat", "And a rope"];
+    for (const text of texts) await user.say(text);
+    await user.page.locator(".composer textarea").fill("Half a report");
+    const stored = () => user.page.evaluate(() => JSON.stringify(localStorage));
+    await until("the draft is stored", async () => (await stored()).includes("draft"));
+    await user.sees("Only on this page. It is sent once");
+    assert.doesNotMatch(await stored(), /medic|report/);
+    const address = user.page.url();
+    await user.page.goto("about:blank");
+    await node.launch(new URL(node.url).host);
+    await user.page.goto(address);
+    await user.sees("that wait here: 4");
+
+    const again = await Responder.openIn(user.page.context(), printedLink(node), []);
+    await again.openGroup("River");
+    await again.reads(texts[2], "Reached Boat 2");
+    assert.deepEqual(await again.transcript(), texts);
+    assert.equal(await again.page.locator(".composer textarea").inputValue(), "Half a report");
+    await until("the first page has let go", async () => !(await stored()).includes("sealed"));
+  },
+);
+
+test("the node holds nothing for a page that never had its token, and gives it nothing", async (t) => {
+  const [{ url }] = (await beside(t, 1)).nodes;
+  const body = JSON.stringify({ parcels: [{ sealed: "AAAA", proof: "00" }], proofs: [] });
+  const call = { method: "POST", headers: { "content-type": "application/json" }, body };
+  for (const path of ["/parcels", "/parcels/collect"])
+    assert.equal((await fetch(url + path, call)).status, 401);
 });
 
 test("a link for one run can be reloaded while that lasts", async (t) => {

@@ -44,3 +44,8 @@ test("the protocol's words stay in the technical view", () => {
     [],
   );
 });
+
+test("no language says that a saved message can't be lost", () => {
+  assert.doesNotMatch(JSON.stringify(LANGUAGES), /can't be lost|no se puede perder/);
+  assert.match(JSON.stringify(LANGUAGES), /two others have stored it/);
+});

@@ -80,6 +80,7 @@ async fn send_file(api: Api, Path(group): Path<GroupId>, body: Body) -> Reply<Ac
     let json = to_bytes(body, MAX_UPLOAD_BYTES).await.or(Err(Error::FileTooLong))?;
     let axum::Json(Object(Upload { name, bytes, preview, message })) =
         api.aside(move || axum::Json::from_bytes(&json)).await??;
+    let waited_s = message.waited_s.unwrap_or(0);
     let (content, extensions, retry_key) = message.into_parts()?;
     let key = retry_key.clone();
     let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
@@ -87,7 +88,7 @@ async fn send_file(api: Api, Path(group): Path<GroupId>, body: Body) -> Reply<Ac
         move || Ok::<_, Problem>(sealer.seal(&name, &decode(&preview)?, &decode(&bytes)?)?);
     let file = api.aside(seal).await??;
     messages::accept(api, (group, retry_key), move |node, now, key| {
-        node.send_file(now, file, content, &extensions, key)
+        node.backdated(waited_s, |node| node.send_file(now, file, content, &extensions, key))
     })
     .await
 }

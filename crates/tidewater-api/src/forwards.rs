@@ -75,7 +75,7 @@ async fn forward(
     let Content { text, position, .. } = message.content;
     let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
     if is_void && earlier == Earlier::Nothing {
-        return refuse("that message has been corrected or withdrawn; forward its latest version");
+        return Err(no_longer_holds());
     } else if message.after_removal {
         return refuse(
             "that message may have been sent after its sender's removal; write your own",
@@ -95,7 +95,31 @@ async fn forward(
             Some(file) => node.send_file(now, file, content, &extensions, key),
             None => node.send_with(now, to, content, &extensions, key),
         }
-        .inspect(|&id| asked.on_sent(node, id))
+        .inspect(|&copy| {
+            asked.on_sent(node, copy);
+            node.note_source((to, copy), (group, id));
+        })
     })
     .await
+}
+
+/// What an unsent forward is a copy of, if that is known. It is refused if that no longer holds.
+pub(crate) async fn source(
+    api: &Api,
+    to: GroupId,
+    copy: MessageId,
+) -> Result<Option<(GroupId, MessageId)>, Problem> {
+    let source = api.node.read(move |node, _| Ok(node.source(to, copy))).await?;
+    if let Some((group, id)) = source
+        && let Some(message) = crate::shared::if_here(logbook::message(api, group, id).await)?
+        && api.node.read(move |node, _| Ok(node.is_void(group, &message))).await?
+    {
+        return Err(no_longer_holds());
+    }
+    Ok(source)
+}
+
+fn no_longer_holds() -> Problem {
+    let advice = "that message has been corrected or withdrawn; forward its latest version";
+    Problem::new(StatusCode::CONFLICT, "not_forwarded", advice)
 }

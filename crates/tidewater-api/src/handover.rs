@@ -6,28 +6,30 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Brief, Error, MAX_QUOTES, Pick, Quoted, Sieve},
+    api::{Brief, Error, Handover, MAX_QUOTES, Message, Pick, Quoted, Sieve},
     messages::quotes::{Quotable, Quotes},
 };
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Api, Json, Path, Problem, Query, Reply, Routes, files, logbook,
+    Api, Json, Path, Problem, Query, Reply, Routes, logbook,
     messages::Accepted,
     retry::{Derived, Earlier},
     search::Search,
+    shared::{self, PAGE},
 };
 
 /// A week.
 pub const MAX_HOURS: u32 = 168;
-/// Checking so many signatures takes about 10 ms.
-const PAGE: usize = 200;
+/// A handover is gathered again if a message comes meanwhile, up to so many times.
+const MOST_GATHERINGS: usize = 5;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .with(route!(brief))
         .with(route!(plan_handover))
         .with(route!(hand_over))
+        .with(route!(remainder))
         .with(route!(quotes))
 }
 
@@ -57,8 +59,9 @@ pub struct Sharing {
     pub to: Vec<PersonId>,
     /// The time from which the group is told that messages were shared.
     pub since_unix_s: u64,
-    /// Those of these that may still be shared are.
-    pub messages: Vec<MessageId>,
+    /// Those of these that may still be shared are. Without it, all up to this moment are.
+    #[serde(default)]
+    pub messages: Option<Vec<MessageId>>,
     /// Makes this safe to retry: the same key sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
@@ -71,6 +74,12 @@ pub struct SharingPlan {
     pub handover: Sharing,
     /// How many more came in those hours and are dated before them, or the other way round. They stay behind.
     pub misdated: usize,
+    /// How many handovers that this node was given can't be passed on, since their files are not here.
+    #[serde(default)]
+    pub unopened: usize,
+    /// Those of the people who are lost or were removed as untrusted. A handover that names one is refused.
+    #[serde(default)]
+    pub barred: Vec<PersonId>,
 }
 
 /// Lists the messages of the last hours that can be shared. It sends nothing.
@@ -87,12 +96,41 @@ async fn plan_handover(
     }
     let now = api.node.read(move |node, now| node.brief(group).map(|_| now.unix_s)).await?;
     let since_unix_s = now.saturating_sub(u64::from(hours) * 3600);
-    let (found, misdated) = gather(&api, group, &to, since_unix_s, |_| true).await?;
-    let messages = found.iter().map(|it| it.message.id).collect();
-    Ok(Json(SharingPlan {
-        handover: Sharing { to, since_unix_s, messages, retry_key: None },
-        misdated,
-    }))
+    Ok(Json(plan(&api, group, to, since_unix_s, 0).await?))
+}
+
+/// Lists what those whom a handover was for still lack: messages that have come here since, and were not sent to them.
+#[utoipa::path(get, path = "/v1/groups/{group}/messages/{id}/remainder", tag = "messages",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = SharingPlan)))]
+async fn remainder(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<SharingPlan> {
+    let message = logbook::message(&api, group, id).await?;
+    let Handover { mut to, since_unix_s, .. } =
+        message.handover().ok_or(Error::NotHandedOver)?.clone();
+    let members = api.node.read(move |node, now| node.group(now, group)).await?.members;
+    to.retain(|&person| members.iter().any(|it| it.id == person));
+    let after = logbook::entry(&api, id).await?.ok_or(Error::NotHandedOver)?.cursor;
+    Ok(Json(plan(&api, group, to, since_unix_s, after).await?))
+}
+
+async fn plan(
+    api: &Api,
+    group: GroupId,
+    to: Vec<PersonId>,
+    since_unix_s: u64,
+    after: u64,
+) -> Result<SharingPlan, Problem> {
+    let asked = to.clone();
+    let barred = api.node.read(move |node, _| node.barred_from_handovers(group, &asked)).await?;
+    let fit = Vec::from_iter(to.iter().copied().filter(|it| !barred.contains(it)));
+    let Gathered { found, misdated, unopened, .. } =
+        match fit.is_empty() && (after > 0 || !barred.is_empty()) {
+            true => Gathered::default(),
+            false => gather(api, group, &fit, (since_unix_s, after), |_| true).await?,
+        };
+    let messages = Some(found.iter().map(|it| it.message.id).collect());
+    let handover = Sharing { to, since_unix_s, messages, retry_key: None };
+    Ok(SharingPlan { handover, misdated, unopened, barred })
 }
 
 /// Shares earlier messages with some members. The whole group is told who shared which hours with whom.
@@ -103,44 +141,89 @@ async fn hand_over(
     Path(group): Path<GroupId>,
     Json(Sharing { to, since_unix_s, messages, retry_key }): Json<Sharing>,
 ) -> Reply<Accepted> {
-    let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), BTreeSet::from_iter(messages));
-    let request = ("handover", to.clone(), since_unix_s, named.clone());
-    let asked = Derived { to: group, key: retry_key.clone(), request };
+    let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), messages.map(BTreeSet::from_iter));
+    let request = ("handover", to.clone(), since_unix_s, named.clone().unwrap_or_default());
+    let asked = Derived { to: group, key: retry_key, request };
     if let Earlier::TheSame(id) = asked.clone().look_up(&api).await? {
         return Ok(Json(Accepted { id }));
     }
-    let key = retry_key.clone();
-    let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
-    let (found, _) = gather(&api, group, &to, since_unix_s, |id| named.contains(&id)).await?;
-    if found.is_empty() {
-        let advice =
-            "those hours have no message that can be shared and that they lack; choose more hours";
-        return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));
+    for _ in 0..MOST_GATHERINGS {
+        let (key, asked, is_all) = (asked.key.clone(), asked.clone(), named.is_none());
+        let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
+        let is_chosen = |id| named.as_ref().is_none_or(|it| it.contains(&id));
+        let Gathered { found, until, .. } =
+            gather(&api, group, &to, (since_unix_s, 0), is_chosen).await?;
+        if found.is_empty() {
+            let advice = "those hours have no message that can be shared and that they lack; choose more hours";
+            return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));
+        }
+        let to = to.clone();
+        let seal = move || sealer.seal_handover(&Quotes::from_iter(found), to, since_unix_s);
+        let sealed = api.aside(seal).await??;
+        let id = api.node.command(move |node, now| {
+            // What came while it was sealed would be neither in it nor in its remainder.
+            let mut since = node.events_after(until, MAX_QUOTES)?;
+            since.retain(|it| is_all && it.group == group);
+            if !node.quote(since, &sealed.0.to).is_empty() {
+                return Ok(None);
+            }
+            let id = node.send_handover(now, sealed, asked.key.as_deref())?;
+            asked.on_sent(node, id);
+            Ok(Some(id))
+        });
+        if let Some(id) = id.await? {
+            return Ok(Json(Accepted { id }));
+        }
     }
-    let seal = move || sealer.seal_handover(&Quotes::from_iter(found), to, since_unix_s);
-    let sealed = api.aside(seal).await??;
-    let id = api.node.command(move |node, now| {
-        node.send_handover(now, sealed, retry_key.as_deref()).inspect(|&id| asked.on_sent(node, id))
-    });
-    Ok(Json(Accepted { id: id.await? }))
+    Err(Error::NotCaughtUp.into())
 }
 
-/// The chosen messages that may be shared, in the order of the app's timeline, and how many are misdated.
+#[derive(Default)]
+struct Gathered {
+    /// In the order of the app's timeline.
+    found: Vec<Quotable>,
+    misdated: usize,
+    unopened: usize,
+    /// The cursor up to which the log has been read.
+    until: u64,
+}
+
+/// The chosen messages that may be shared, of those since a time that have come after a cursor, by themselves or in a handover.
 ///
 /// Either clock may be wrong, and after a lost disk all has just come. So both have to say that a message is recent.
 async fn gather(
     api: &Api,
     group: GroupId,
     to: &[PersonId],
-    since_unix_s: u64,
+    (since_unix_s, after): (u64, u64),
     is_chosen: impl Fn(MessageId) -> bool,
-) -> Result<(Vec<Quotable>, usize), Problem> {
+) -> Result<Gathered, Problem> {
     let sieve = Sieve { groups: Some([group].into()), pick: Pick::Period(since_unix_s..u64::MAX) };
-    let (mut search, mut seen, mut found) =
-        (Search::new(&api.node, sieve, 0), HashSet::new(), Vec::new());
+    let (mut search, me) = (Search::new(&api.node, sieve, after), api.identity.id());
+    let (mut all, mut seen) = (Gathered::default(), HashSet::new());
+    let mut given =
+        BTreeSet::from_iter(api.node.read(move |node, _| Ok(node.handovers_given(group))).await?);
     while let Some(events) = search.next().await? {
+        let mut handed = Vec::new();
+        for message in events.iter().filter_map(|it| it.what.latest_message()) {
+            let Some(told) = message.handover().filter(|_| !message.after_removal) else {
+                continue;
+            };
+            let have_it =
+                !to.is_empty() && to.iter().all(|it| told.to.contains(it) || *it == message.sender);
+            if after > 0 && have_it && message.sender == me && told.since_unix_s <= since_unix_s {
+                // The remainder is that later handover's now.
+                return Ok(Gathered::default());
+            }
+            if !have_it && given.remove(&message.id) {
+                let more = shared::if_here(pass_on(api, group, message, since_unix_s).await)?;
+                all.unopened += usize::from(more.is_none());
+                handed.extend(more.into_iter().flatten());
+            }
+        }
         let to = to.to_vec();
         let mut more = api.node.read(move |node, _| Ok(node.quote(events, &to))).await?;
+        more.extend(handed);
         more.retain(|Quotable { message, came_at_unix_s, .. }| {
             is_chosen(message.id)
                 && seen.insert(message.id)
@@ -149,12 +232,35 @@ async fn gather(
                     .chain([&message.sent_at_unix_s])
                     .all(|&it| it >= since_unix_s)
         });
-        found.extend(more);
-        (found.len() <= MAX_QUOTES).then_some(()).ok_or(Error::HandoverTooLong)?;
+        all.found.extend(more);
+        (all.found.len() <= MAX_QUOTES).then_some(()).ok_or(Error::HandoverTooLong)?;
     }
-    found.sort_by_key(|it| it.message.clock);
-    let misdated = seen.len() - found.len();
-    Ok((found, misdated))
+    all.found.sort_by_key(|it| it.message.clock);
+    Ok(Gathered { misdated: seen.len() - all.found.len(), until: search.until, ..all })
+}
+
+/// Those messages of a handover for this node that still hold.
+async fn pass_on(
+    api: &Api,
+    group: GroupId,
+    handover: &Message,
+    since_unix_s: u64,
+) -> Result<Vec<Quotable>, Problem> {
+    let recent = shared::open(api, group, handover, move |all, told| {
+        Vec::from_iter(
+            all.pick(group, told, 0..all.quotes.len(), |it| it.sent_at_unix_s >= since_unix_s),
+        )
+    });
+    let (mut rest, mut holding) = (recent.await?.into_iter(), Vec::new());
+    while rest.len() > 0 {
+        let mut page = Vec::from_iter(rest.by_ref().take(PAGE));
+        let page = api.node.read(move |node, now| {
+            page.retain(|it| node.may_pass_on(now, group, it));
+            Ok(page)
+        });
+        holding.extend(page.await?);
+    }
+    Ok(holding)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -186,20 +292,15 @@ async fn quotes(
     Query(Before { before }): Query<Before>,
 ) -> Reply<QuotePage> {
     let message = logbook::message(&api, group, id).await?;
-    let handover = message.handover().filter(|it| it.to.contains(&api.identity.id()));
-    let (handover, identity) =
-        (handover.ok_or(Error::NotHandedOver)?.clone(), api.identity.clone());
-    let bytes = files::read(&api, group, id).await?;
-    let end = before.unwrap_or(u32::MAX).min(handover.messages) as usize;
+    let end =
+        before.unwrap_or(u32::MAX).min(message.handover().map_or(0, |it| it.messages)) as usize;
     let earlier = end.saturating_sub(PAGE);
-    let check = move || {
-        let all = Quotes::open(&identity, (group, message.sender), &handover, &bytes);
-        all.map(|it| {
-            let markers = before.is_none().then(|| it.markers(group).check(group, &handover, ..));
-            (markers.unwrap_or_default(), it.check(group, &handover, earlier..end))
-        })
+    let check = move |all: &Quotes, told: &Handover| {
+        let some = if before.is_none() { 0..all.quotes.len() } else { 0..0 };
+        let markers = all.pick(group, told, some, |it| it.marker().is_some()).map(|it| it.message);
+        (markers.collect(), all.check(group, told, earlier..end))
     };
-    let (markers, page) = api.aside(check).await??;
+    let (markers, page) = shared::open(&api, group, &message, check).await?;
     let take = move |node: &mut tidewater_core::Node, now| {
         node.take_quotes(now, (group, id), markers)?;
         node.take_quotes(now, (group, id), page)

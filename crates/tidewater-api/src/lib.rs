@@ -33,6 +33,7 @@ mod retry;
 pub mod rosters;
 mod schema;
 pub mod search;
+mod shared;
 mod stamps;
 mod strict;
 pub mod vital;
@@ -123,6 +124,7 @@ pub fn routes() -> Routes {
         .merge(mail::routes())
         .merge(corrections::routes())
         .merge(handover::routes())
+        .merge(shared::routes())
         .merge(forwards::routes())
         .merge(map::routes())
         .merge(health::routes())

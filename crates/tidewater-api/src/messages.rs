@@ -49,6 +49,9 @@ pub struct Draft {
     /// Makes the send safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// For how long the client has held it, as while the node was off. It is dated that much earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waited_s: Option<u32>,
 }
 
 impl Draft {
@@ -65,6 +68,7 @@ impl Draft {
             acknowledge,
             extensions,
             retry_key,
+            waited_s: _,
         } = self;
         if extensions.iter().any(Extension::is_of_node) {
             let advice = "only a node makes that kind of extension; post a file's bytes to the group's /files, and a handover to its /handovers";
@@ -90,6 +94,7 @@ pub struct Accepted {
 #[utoipa::path(post, path = "/v1/groups/{group}/messages", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
+    let waited_s = draft.waited_s.unwrap_or(0);
     let (content, extensions, retry_key) = draft.into_parts()?;
     let Content { text, position, .. } = &content;
     if position.is_none() && extensions.is_empty() && tidewater_core::api::is_blank(text) {
@@ -101,7 +106,7 @@ async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) ->
         ));
     }
     accept(api, (group, retry_key), move |node, now, key| {
-        node.send_with(now, group, content, &extensions, key)
+        node.backdated(waited_s, |node| node.send_with(now, group, content, &extensions, key))
     })
     .await
 }
@@ -149,7 +154,13 @@ async fn send_anew(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
     if let Some(id) = api.node.command(move |node, _| Ok(node.successor(group, id))).await? {
         return Ok(Json(Accepted { id }));
     }
-    accept(api, (group, None), move |node, now, _| node.send_anew(now, group, id)).await
+    let source = crate::forwards::source(&api, group, id).await?;
+    accept(api, (group, None), move |node, now, _| {
+        let sent = node.send_anew(now, group, id)?;
+        source.inspect(|&it| node.note_source((group, sent), it));
+        Ok(sent)
+    })
+    .await
 }
 
 /// Discards one of those.

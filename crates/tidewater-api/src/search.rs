@@ -93,7 +93,7 @@ pub struct Search {
     /// How far that is, and whether it is the end.
     listed: (u64, bool),
     /// All up to this cursor has been given.
-    until: u64,
+    pub(crate) until: u64,
 }
 
 impl Search {

@@ -4,7 +4,7 @@ import { openInvite } from "../dialogs/invite.js";
 import { otherSideBanner } from "../dialogs/other-side.js";
 import { openReturns } from "../dialogs/returns.js";
 import { openQuestions, openWaiting } from "../dialogs/waiting.js";
-import { api } from "../node/api.js";
+import { api, hasOwnNode } from "../node/api.js";
 import { bringBack, letIn, letStay, remove } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { go, state } from "../state.js";
@@ -216,7 +216,12 @@ function unheard(group) {
   if (state.groups.filter(isHeldUp).length > 1) {
     choices.push([t.passOverEverywhere, () => api.delete("/unheard")]);
   }
-  const why = group.is_in_doubt && names ? t.unheardInDoubt(names) : t.startedAlone;
+  const why =
+    group.is_in_doubt && names
+      ? t.unheardInDoubt(names)
+      : hasOwnNode
+        ? t.phoneStartedAlone
+        : t.startedAlone;
   const readers = t.readers(listOf(group, others, MOST_READERS_NAMED));
   return { icon: "warning", text: `${why} ${readers}`, choices };
 }

@@ -1,7 +1,7 @@
 // One entry of the timeline: a message, or a notice about the group.
 
 import { openUnable } from "../dialogs/corrections.js";
-import { HandoverNote } from "../dialogs/handover.js";
+import { HandoverNote, SharedQuote } from "../dialogs/handover.js";
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
 import { MessageFile } from "../files/view.js";
@@ -29,7 +29,7 @@ import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
-import { changeOf, fateOf, isVoid, lead, revisionOf } from "../words/versions.js";
+import { changeOf, fateOf, handoverOf, isVoid, lead, revisionOf } from "../words/versions.js";
 
 export class Entry extends Component {
   /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
@@ -73,6 +73,13 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     entry.pin,
     entry.answered,
     entry.unable,
+    entry.answer_waits && listOf(group, [message.sender]),
+    entry.left_out.length > 0 && listOf(group, entry.left_out),
+    // These ask the node for themselves.
+    (handoverOf(message) || revisionOf(message) || message.content.reply_to) && [
+      state.amendments,
+      state.erasures,
+    ],
     JSON.stringify([entry.fate, entry.quoted_fate, entry.replaces?.id]),
     asksMe(group, message),
     continues,
@@ -86,7 +93,10 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
 function markOf(group, entry) {
   const { delivery, tally } = entry;
   if (!delivery) return undefined;
-  const isOut = delivery.state === "saved" || delivery.holders.length > 0;
+  const isOut =
+    delivery.state === "saved" ||
+    delivery.holders.length > 0 ||
+    tally?.acknowledged + tally?.unable > 0;
   if (!isOut || !messageOf(entry).content.acknowledge) return deliveryMark(group, delivery);
   if (!tally) return { icon: "order", short: t.whoAcknowledged };
   const { acknowledged, asked } = tally;
@@ -131,8 +141,8 @@ function Message({ group, entry, message, continues, onShow }) {
                   ${order && html`<b class="flag"><${Icon} name="order" />${t.order}</b>`}
                   ${content.mentions.length > 0 && html`<b class="flag">${t.to(listOf(group, content.mentions))}</b>`}
                 </p>
-                ${revisionOf(message) && html`<${Replaced} earlier=${entry.replaces} onShow=${onShow} />`}
-                ${content.reply_to && html`<${Quote} group=${group} quoted=${entry.quoted} fate=${entry.quoted_fate} onShow=${onShow} />`}
+                ${revisionOf(message) && html`<${Replaced} group=${group} revision=${revisionOf(message)} earlier=${entry.replaces} onShow=${onShow} />`}
+                ${content.reply_to && html`<${Quote} group=${group} id=${content.reply_to} quoted=${entry.quoted} fate=${entry.quoted_fate} onShow=${onShow} />`}
                 <${MessageFile}
                   group=${group}
                   message=${message}
@@ -148,10 +158,12 @@ function Message({ group, entry, message, continues, onShow }) {
         <p class="meta">
           ${(entry.late || entry.what.late) && html`<span class="tag">${t.arrivedLate}</span>`}
           ${message.left_out > 0 && html`<span class="tag">${t.notSentTo(message.left_out)}</span>`}
+          ${entry.left_out.length > 0 && html`<span class="tag">${t.notSentToThem(listOf(group, entry.left_out))}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
           ${entry.answered && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
           ${entry.unable && html`<span class="mark"><${Icon} name="close" />${t.youAreUnable}</span>`}
+          ${entry.answer_waits && html`<span class="tag">${t.answerWaits(nameOf(group, sender))}</span>`}
         </p>
       </div>
       ${mayWrite(group) && html`<${IconButton} icon="reply" label=${t.reply} tabindex="-1" onClick=${() => replyTo(group.id, message)} />`}
@@ -175,15 +187,17 @@ function Acknowledge({ entry }) {
   `;
 }
 
-function Replaced({ earlier, onShow }) {
-  if (!earlier) return html`<p class="quote">${t.replacedMissing}</p>`;
+function Replaced({ group, revision, earlier, onShow }) {
+  const id = revision.replaces?.[0] ?? revision.of;
+  if (!earlier)
+    return html`<${SharedQuote} group=${group} id=${id} missing=${t.replacedMissing} />`;
   return html`<button class="quote lines" tabindex="-1" onClick=${() => onShow(earlier.id)}>
     <s>${earlier.after_removal ? t.fromFormerMember : lead(earlier) + gistOf(earlier)}</s>
   </button>`;
 }
 
-function Quote({ group, quoted, fate, onShow }) {
-  if (!quoted) return html`<p class="quote">${t.quoteMissing}</p>`;
+function Quote({ group, id, quoted, fate, onShow }) {
+  if (!quoted) return html`<${SharedQuote} group=${group} id=${id} missing=${t.quoteMissing} />`;
   return html`
     <button class="quote lines" tabindex="-1" onClick=${() => onShow(quoted.id)}>
       <b>${who(group, quoted.sender)}</b>

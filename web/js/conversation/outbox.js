@@ -1,13 +1,20 @@
 // @ts-check
 // What the user has sent and the node has failed to take. As a rule it takes a message at once.
 
-import { mayTakeBack, NOT_THEIRS, refused, stalledIn, takeBack } from "../node/outbox.js";
-import { hasTicket } from "../node/pass.js";
-import { acceptedGroups, state } from "../state.js";
+import {
+  isFleeting,
+  mayTakeBack,
+  NOT_THEIRS,
+  refused,
+  stalledIn,
+  takeBack,
+} from "../node/outbox.js";
+import { acceptedGroups, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Icon } from "../widgets/icon.js";
 import { gist } from "../words/entries.js";
+import { hasSeat } from "../words/network.js";
 
 /**
  * @typedef {object} Item
@@ -19,10 +26,10 @@ import { gist } from "../words/entries.js";
  */
 
 /** @param {Item} item */
-function why({ error }, count = 1) {
-  const isFleeting =
-    hasTicket || state.outbox.some((/** @type {Item} */ it) => it.content.file && !it.isStored);
-  const reason = error?.status ? error.message : isFleeting ? t.onlyOnOpenPage : t.onlyOnPage;
+function why({ error, group }, count = 1) {
+  const isBack = error?.code === "not_a_member" && groupById(group) && hasSeat(groupById(group));
+  const refusal = isBack ? t.wasNoMember : error?.message;
+  const reason = error?.status ? refusal : isFleeting() ? t.onlyOnOpenPage : t.onlyOnPage;
   return error?.code === NOT_THEIRS ? reason : `${t.unsentCount(count)}. ${reason}`;
 }
 
@@ -39,7 +46,7 @@ export function Outbox({ group, onTakeBack }) {
     <div key=${item.key} class="attached">
       <${Icon} name=${refused(item) ? "warning" : "clock"} />
       <span class="lines">
-        <b>${gist(item.content)}</b>
+        <b>${gist(item.content) || t.message}</b>
         ${refused(item) && html`<small class="wraps">${why(item)}</small>`}
       </span>
       ${mayTakeBack(item) && html`<button type="button" onClick=${() => withdraw(item)}>${onTakeBack ? t.edit : t.delete}</button>`}

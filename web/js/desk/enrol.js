@@ -3,7 +3,7 @@
 
 import { api, hasOwnNode, sleep, wordsFor } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
-import { change, closeDialog, openDialog, state } from "../state.js";
+import { change, closeDialog, onChange, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { Logo } from "../views/welcome.js";
@@ -15,6 +15,8 @@ import { store } from "../storage.js";
 
 /** Where a code is kept until its last step, so that a reload on the way goes on with it. */
 const KEPT = "enrolment";
+/** Likewise its outcome, until the user has closed the dialog with the characters to compare. */
+const DONE = "enrolment-done";
 /** A desk that is out of range does not refuse, it only never answers. */
 const PATIENCE_MS = 20_000;
 /** Only Safari has this, and it is false outside the home screen, whose app has storage of its own. */
@@ -80,8 +82,9 @@ export function Enrol({ code }) {
     const me = await api.post("/me/admission", admission);
     const { groups } = await askDesk({ code, card: me.card, is_admitted: true });
     change({ me });
+    store(DONE, JSON.stringify(groups));
     keep(null);
-    openDialog(() => html`<${Done} groups=${groups} />`);
+    showDone(groups);
   }
   const button = html`<button
     class="primary"
@@ -112,3 +115,15 @@ const Done = ({ groups }) => html`
     <button class="primary" onClick=${closeDialog}>${t.start}</button>
   <//>
 `;
+
+/** @type {Function | null} */
+let doneDialog = null;
+
+/** @param {import("./placings.js").Placing[]} groups */
+const showDone = (groups) => openDialog((doneDialog = () => html`<${Done} groups=${groups} />`));
+
+onChange(() => {
+  const groups = hasOwnNode && state.me && localStorage.getItem(DONE);
+  if (groups && !doneDialog) showDone(JSON.parse(groups));
+  else if (groups && state.dialog !== doneDialog) localStorage.removeItem(DONE);
+});

@@ -2,13 +2,13 @@
 // A group's brief: the bar above its conversation, and reading, changing and taking it down.
 
 import { api } from "../node/api.js";
-import { useAnswer, useCommand } from "../node/hooks.js";
-import { closeDialog, latest, openDialog, state } from "../state.js";
+import { useAnswer } from "../node/hooks.js";
+import { latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useState } from "../ui.js";
-import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
+import { html } from "../ui.js";
+import { CommandDialog, Dialog } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { TextField, useRetryKey } from "../widgets/text-field.js";
+import { TextField, useRetryKey, useText } from "../widgets/text-field.js";
 import { UserText } from "../widgets/user-text.js";
 import { mayWrite } from "../words/network.js";
 import { whom } from "../words/people.js";
@@ -50,12 +50,12 @@ export const openBrief = (group) => openDialog(() => html`<${Reading} group=${la
 
 /** @param {{ group: Group }} props */
 function Reading({ group }) {
-  const [brief, retryKey, { run, busy, error }] = [useBrief(group), useRetryKey(), useCommand()];
+  const brief = useBrief(group);
   if (!brief) return null;
   const has = textsOf(brief).length > 0;
   // It replaces only what the user has seen. A pin that comes while they write stays beside theirs.
   const edit = () => openDialog(() => html`<${Editing} ...${{ group, brief }} />`);
-  const takeDown = async () => (await run(() => pin(group, brief, "", retryKey))) && closeDialog();
+  const takeDown = () => openDialog(() => html`<${TakingDown} ...${{ group, brief }} />`);
   /** @param {Pinned} pinned */
   const version = ({ text, by, sent_at_unix_s, is_copy }) => html`
     <p class="quoted-in-full" dir="auto" tabindex="0">
@@ -69,11 +69,10 @@ function Reading({ group }) {
     ${brief.pins[0]?.is_unconfirmed && html`<p class="problem">${t.fateNotes.unknown}</p>`}
     ${brief.pins.length > 1 && html`<p class="problem">${t.brief.rivalsNote}</p>`}
     ${brief.pins.length === 0 && html`<p>${t.brief.none}</p>`} ${brief.pins.map(version)}
-    <${Problem} error=${error} />
     ${
       mayWrite(group) &&
       html`<div class="buttons even">
-        ${has && html`<button disabled=${busy} onClick=${takeDown}>${t.brief.takeDown}</button>`}
+        ${has && html`<button onClick=${takeDown}>${t.brief.takeDown}</button>`}
         <button class="primary" onClick=${edit}>${has ? t.brief.change : t.brief.write}</button>
       </div>`
     }
@@ -81,12 +80,23 @@ function Reading({ group }) {
 }
 
 /** @param {{ group: Group, brief: Brief }} props */
+function TakingDown({ group, brief }) {
+  const [title, retryKey] = [t.brief.takeDown, useRetryKey()];
+  const command = () => pin(group, brief, "", retryKey);
+  return html`<${CommandDialog} ...${{ title, command }} verb=${title} danger>
+    <p>${t.brief.takeDownNote}</p>
+  <//>`;
+}
+
+/** @param {{ group: Group, brief: Brief }} props */
 function Editing({ group, brief }) {
-  const [[text, setText], retryKey] = [useState(textsOf(brief).join("\n\n")), useRetryKey()];
+  const { text, setText, onEnd } = useText(group.id, "brief", textsOf(brief).join("\n\n"));
+  const retryKey = useRetryKey();
   const command = () => pin(group, brief, wellFormed(text.trim()), retryKey);
   return html`<${CommandDialog}
     title=${t.brief.title}
     verb=${t.brief.pin}
+    onEnd=${onEnd}
     command=${command}
     disabled=${!text.trim()}
   >

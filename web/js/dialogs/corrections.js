@@ -3,12 +3,12 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { closeDialog, go, groupById, openDialog, state } from "../state.js";
+import { closeDialog, go, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { PlaceField } from "../widgets/place-field.js";
-import { TextField, useRetryKey } from "../widgets/text-field.js";
+import { TextField, useRetryKey, useText } from "../widgets/text-field.js";
 import { asksMe, gistOf, messageOf, placeName } from "../words/entries.js";
 import { readMentions } from "../words/mentions.js";
 import { mayWrite, othersIn } from "../words/network.js";
@@ -24,6 +24,7 @@ import {
   pinOf,
   revisionOf,
 } from "../words/versions.js";
+import { openOn } from "./on-message.js";
 
 /** @typedef {import("../words/versions.js").Message} Message */
 /**
@@ -55,8 +56,7 @@ export function Changes({ entry }) {
   /** @param {string} id */
   const show = (id) => () => (closeDialog(), go({ group: entry.group, message: id }));
   /** @param {Function} Sheet */
-  const open = (Sheet) => () =>
-    openDialog(() => groupById(entry.group) && html`<${Sheet} entry=${entry} />`);
+  const open = (Sheet) => () => openOn(entry, Sheet);
   if (!(entry.fate || entry.replaces || mayChange || mayDecline)) return null;
   return html`
     ${entry.fate && html`<p class="problem">${fateOf(message, entry.fate)}. ${t.fateNotes[entry.fate.state]}</p>`}
@@ -71,15 +71,24 @@ export function Changes({ entry }) {
 }
 
 /** @param {Entry} entry */
-export const openUnable = (entry) => openDialog(() => html`<${Unable} entry=${entry} />`);
+export const openUnable = (entry) => openOn(entry, Unable);
 
 /** @param {{ entry: Entry }} props */
 function Unable({ entry }) {
-  const [[text, setText], retry_key] = [useState(""), useRetryKey()];
+  const { text, setText, onEnd } = useText(entry.group, `unable ${messageOf(entry).id}`);
+  const retry_key = useRetryKey();
   const command = () =>
     api.post(`${pathOf(entry)}/unable`, { text: wellFormed(text.trim()), retry_key });
-  return html`<${CommandDialog} title=${t.changes.unable} verb=${t.sendUnable} command=${command}>
-    <p class="quoted-in-full" dir="auto">${gistOf(messageOf(entry))}</p>
+  return html`<${CommandDialog}
+    title=${t.changes.unable}
+    verb=${t.sendUnable}
+    onEnd=${onEnd}
+    command=${command}
+    disabled=${isVoid(entry.fate)}
+  >
+    <p class="quoted-in-full" dir="auto">
+      ${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}
+    </p>
     <${TextField} label=${t.reasonIfAny} ...${{ text, setText }} />
     <p class="hint">${t.unableNote}</p>
   <//>`;
@@ -105,11 +114,17 @@ function useDrafts(entry) {
 
 /** @param {{ entry: Entry }} props */
 function Withdraw({ entry }) {
-  const [{ drafts, send, notes }, [text, setText]] = [useDrafts(entry), useState("")];
+  const { drafts, send, notes } = useDrafts(entry);
+  const { text, setText, onEnd } = useText(entry.group, `withdraw ${messageOf(entry).id}`);
   const { content } = messageOf(entry);
   const title = content.acknowledge ? t.cancelOrder : t.withdraw;
   const command = () => send({ ...drafts.withdrawal, text: wellFormed(text.trim()) });
-  return html`<${CommandDialog} ...${{ title, command }} verb=${title} danger disabled=${!drafts}>
+  return html`<${CommandDialog}
+    ...${{ title, command, onEnd }}
+    verb=${title}
+    danger
+    disabled=${!drafts}
+  >
     <p class="quoted-in-full" dir="auto">${gistOf(messageOf(entry))}</p>
     <${TextField} label=${t.reasonIfAny} ...${{ text, setText }} />
     ${notes}
@@ -122,7 +137,12 @@ function Correct({ entry }) {
   const { drafts, send, notes } = useDrafts(entry);
   const [group, { content }] = [groupById(entry.group), messageOf(entry)];
   const placeBefore = content.position ? placeName(content.position) : "";
-  const [[text, setText], [place, setPlace]] = [useState(content.text), useState(placeBefore)];
+  const { text, setText, onEnd } = useText(
+    entry.group,
+    `correct ${messageOf(entry).id}`,
+    content.text,
+  );
+  const [place, setPlace] = useState(placeBefore);
   const position = place === placeBefore ? content.position : parsePosition(place);
   // Whoever the original was for has to hear of its correction, even if that no longer names them.
   const { ids, strays } = readMentions(text, othersIn(group), content.mentions, tagOf);
@@ -139,6 +159,7 @@ function Correct({ entry }) {
   return html`<${CommandDialog}
     title=${t.correct}
     verb=${t.sendCorrection}
+    onEnd=${onEnd}
     command=${command}
     disabled=${!isReady}
   >

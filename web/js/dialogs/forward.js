@@ -3,7 +3,7 @@
 
 import { fileOf } from "../files/words.js";
 import { api } from "../node/api.js";
-import { acceptedGroups, groupById, openDialog } from "../state.js";
+import { acceptedGroups, groupById } from "../state.js";
 import { language, t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
@@ -11,7 +11,8 @@ import { useRetryKey } from "../widgets/text-field.js";
 import { gistOf, messageOf } from "../words/entries.js";
 import { mayWrite } from "../words/network.js";
 import { titleOf } from "../words/people.js";
-import { isVoid } from "../words/versions.js";
+import { isVoid, lead } from "../words/versions.js";
+import { openOn } from "./on-message.js";
 
 /** @typedef {import("./corrections.js").Entry} Entry */
 
@@ -26,17 +27,12 @@ export function ForwardButton({ entry }) {
   const message = messageOf(entry);
   const saysSomething = message.content.text || message.content.position || fileOf(message);
   if (!saysSomething || message.after_removal || isVoid(entry.fate)) return null;
-  const open = () =>
-    openDialog(
-      () =>
-        groupById(entry.group) &&
-        html`<${Forward} entry=${entry} source=${groupById(entry.group)} />`,
-    );
+  const open = () => openOn(entry, Forward);
   return targetsOf(entry).length > 0 && html`<button onClick=${open}>${t.forward.verb}</button>`;
 }
 
-/** @param {{ entry: Entry, source: { keep_s: number | null } }} props */
-function Forward({ entry, source }) {
+/** @param {{ entry: Entry }} props */
+function Forward({ entry }) {
   const [[to, setTo], retry_key, message] = [useState(null), useRetryKey(), messageOf(entry)];
   const command = () =>
     api.post(`/groups/${entry.group}/messages/${message.id}/forward`, { to, retry_key, language });
@@ -50,10 +46,12 @@ function Forward({ entry, source }) {
     title=${t.forward.title}
     verb=${t.forward.verb}
     command=${command}
-    disabled=${!to}
+    disabled=${!to || isVoid(entry.fate)}
   >
-    <p class="quoted-in-full" dir="auto">${gistOf(message)}</p>
+    <p class="quoted-in-full" dir="auto">${lead(message, entry.fate)}${gistOf(message)}</p>
     <div role="radiogroup" aria-label=${t.forward.title}>${targetsOf(entry).map(row)}</div>
-    <p class="hint">${t.forward.note} ${source.keep_s && t.forward.outlasts}</p>
+    <p class="hint">
+      ${t.forward.note} ${Object(groupById(entry.group)).keep_s && t.forward.outlasts}
+    </p>
   <//>`;
 }

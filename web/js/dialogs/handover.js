@@ -3,22 +3,27 @@
 
 import { useFile } from "../files/hooks.js";
 import { MessageFile, noteOn } from "../files/view.js";
-import { api } from "../node/api.js";
+import { fileOf } from "../files/words.js";
+import { api, sleep } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { groupById, latest, openDialog, state } from "../state.js";
+import { letJoinersIn } from "../node/outbox.js";
+import { change, closeDialog, groupById, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html, useEffect, useRef, useState } from "../ui.js";
 import { hue } from "../widgets/avatar.js";
 import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
 import { useRetryKey } from "../widgets/text-field.js";
 import { UserText } from "../widgets/user-text.js";
-import { messageOf, placeName } from "../words/entries.js";
-import { isMe, listOf, who, whom } from "../words/people.js";
+import { gistOf, messageOf, placeName } from "../words/entries.js";
+import { mayWrite } from "../words/network.js";
+import { isMe, isMine, listOf, who, whom } from "../words/people.js";
 import { sentAt, span } from "../words/text.js";
-import { changeOf, handoverOf } from "../words/versions.js";
-import { useExpiry } from "./message.js";
+import { changeOf, handoverOf, lead, revisionOf } from "../words/versions.js";
+import { openOn } from "./on-message.js";
 
 const HOURS = [1, 4, 8, 12, 24, 72];
+/** How often, and how many times at most, a handover looks whether the messages before it have gone. */
+const [LOOK_MS, MOST_LOOKS] = [200, 10];
 
 /** @typedef {{ id: string }} Group */
 /** @typedef {{ group: string, what: unknown }} Entry */
@@ -27,8 +32,9 @@ const HOURS = [1, 4, 8, 12, 24, 72];
  * The choice of hours to share with some people, of which none is the default, and the way to share them.
  * @param {Group} group
  * @param {string[]} to
+ * @param {(people: string[]) => string} nameAll
  */
-export function useSharing(group, to) {
+export function useSharing(group, to, nameAll = (people) => listOf(group, people)) {
   const [[hours, setHours], [plan, setPlan]] = [useState(0), useState(null)];
   const [retry_key, path] = [useRetryKey(), `/groups/${group.id}/handovers`];
   useEffect(() => {
@@ -40,6 +46,8 @@ export function useSharing(group, to) {
     return () => (isCurrent = false);
   }, [hours, to.join()]);
   const count = plan?.handover?.messages.length;
+  const barred = plan?.barred ?? [];
+  const fit = to.filter((it) => !barred.includes(it));
   /** @param {{ target: HTMLSelectElement }} event */
   const onChange = ({ target }) => setHours(Number(target.value));
   const choice = html`
@@ -50,11 +58,31 @@ export function useSharing(group, to) {
         ${HOURS.map((it) => html`<option value=${it}>${span(it * 3600)}</option>`)}
       </select>
     </label>
-    ${plan?.handover && html`<b>${t.handover.plan(count)} ${plan.misdated > 0 && t.handover.misdated(plan.misdated)}</b>`}
+    ${plan?.handover && fit.length > 0 && html`<b>${t.handover.plan(count)} ${plan.misdated > 0 && t.handover.misdated(plan.misdated)}</b>`}
+    <${Problem} error=${plan?.unopened > 0 && t.handover.unopened} />
+    <${Problem} error=${barred.length > 0 && t.handover.barred(nameAll(barred))} />
     <${Problem} error=${plan?.message} />
   `;
-  const share = () => count > 0 && api.post(path, { ...plan.handover, retry_key });
+  const share = () =>
+    count >= 0 && fit.length > 0 && shareSince(group, fit, plan.handover.since_unix_s, retry_key);
   return { choice, share, count, isReady: hours === 0 || count >= 0 };
+}
+
+/**
+ * Shares all that these people lack since a time. The node lists that only now, once they can read what follows.
+ * @type {(group: Group, to: string[], since_unix_s: number, retry_key: string) => Promise<void>}
+ */
+async function shareSince({ id }, to, since_unix_s, retry_key) {
+  await letJoinersIn(id);
+  for (let look = 1; ; look++, await sleep(LOOK_MS)) {
+    const sharing = api.post(`/groups/${id}/handovers`, { to, since_unix_s, retry_key });
+    const error = await sharing.then(
+      () => null,
+      (/** @type {{ code: string }} */ it) => it,
+    );
+    if (!error || error.code === "nothing_to_share") return;
+    if (error.code !== "not_caught_up" || look === MOST_LOOKS) throw error;
+  }
 }
 
 /** @type {(group: Group, person: string) => void} */
@@ -82,73 +110,158 @@ export function HandoverNote({ group, entry }) {
   const handover = handoverOf(messageOf(entry));
   if (!handover) return null;
   const { to, since_unix_s, messages } = handover;
-  const open = () => openDialog(() => groupById(entry.group) && html`<${Shared} entry=${entry} />`);
+  const [open, { id, sender }] = [() => openOn(entry, Shared), messageOf(entry)];
   return html`
     <p class="text">
       ${t.handover.told(messages, sentAt(since_unix_s), listOf(group, to, Infinity))}
     </p>
-    ${to.some(isMe) && html`<button class="primary" onClick=${open}>${t.handover.read}</button>`}
+    ${to.some((it) => isMine(group, it)) && html`<button class="primary" onClick=${open}>${t.handover.read}</button>`}
+    ${isMe(sender) && html`<${Remainder} group=${group} id=${id} />`}
   `;
+}
+
+/**
+ * For a handover of the user's: what has come since that its readers lack too, and the way to share that.
+ * @param {{ group: Group, id: string }} props
+ */
+function Remainder({ group, id }) {
+  const plan = useAnswer(
+    `/groups/${group.id}/messages/${id}/remainder`,
+    useSlowly(state.amendments),
+  );
+  const { to, since_unix_s, messages = [] } = plan?.handover ?? {};
+  if (messages.length === 0 || !mayWrite(group)) return null;
+  const text = t.handover.remainder(messages.length, listOf(group, to));
+  function Again() {
+    const retry_key = useRetryKey();
+    const command = () => shareSince(group, to, since_unix_s, retry_key);
+    return html`<${CommandDialog}
+      title=${t.handover.share}
+      verb=${t.handover.verb}
+      command=${command}
+      ><p>${text}</p><//
+    >`;
+  }
+  return html`<b>${text}</b>
+    <button onClick=${() => openDialog(Again)}>${t.handover.again}</button>`;
+}
+
+/**
+ * A message that was handed over, by its ID. It is undefined unless that is here.
+ * @type {(group: string, id: string, onGone?: () => void) => { quote: any } | undefined}
+ */
+function useShared(group, id, onGone = () => {}) {
+  const [found, setFound] = useState();
+  const news = useSlowly(state.amendments);
+  useEffect(() => {
+    /** @param {{ status: number }} error */
+    const onError = ({ status }) => status === 404 && (setFound(undefined), onGone());
+    api.get(`/app/conversations/${group}/shared/${id}`).then(setFound, onError);
+  }, [id, news, state.erasures]);
+  return found;
+}
+
+/**
+ * What a message answers or replaces, where that is not in the conversation. A handover may have it.
+ * @param {{ group: Group, id: string, missing: string }} props
+ */
+export function SharedQuote({ group, id, missing }) {
+  const quote = useShared(group.id, id)?.quote;
+  return quote
+    ? html`<${QuoteLine} group=${group} ...${quote} />`
+    : html`<p class="quote">${missing}</p>`;
+}
+
+/** @param {{ group: Group, message: any, is_outdated: boolean }} props */
+const QuoteLine = ({ group, message, is_outdated }) =>
+  html`<p class="quote lines">
+    <b>${who(group, message.sender)}</b>
+    <${is_outdated ? "s" : "span"}>${lead(message)}${gistOf(message)}<//>
+  </p>`;
+
+/** @type {(group: string, id: string) => void} */
+export const openShared = (group, id) =>
+  openDialog(() => groupById(group) && html`<${OneShared} group=${groupById(group)} id=${id} />`);
+
+/** @param {{ group: Group, id: string }} props */
+function OneShared({ group, id }) {
+  const quote = useShared(group.id, id, closeDialog)?.quote;
+  return html`<${Dialog} title=${t.handover.title}
+    >${quote && html`<${Quote} group=${group} ...${quote} />`}<//
+  >`;
 }
 
 /** @param {{ entry: Entry }} props */
 function Shared({ entry }) {
-  useExpiry(entry);
   const [group, message] = [groupById(entry.group), messageOf(entry)];
   const path = `/groups/${entry.group}/messages/${message.id}`;
   const { progress, error, fetch } = useFile(`${path}/file`, { isOn: true, isMedia: false });
   useEffect(() => void (progress?.state === "absent" && fetch()), [progress?.state]);
+  // No event says that it has come, and what quotes it may be waiting.
+  useEffect(
+    () => void (progress?.state === "whole" && change({ amendments: state.amendments + 1 })),
+    [progress?.state],
+  );
+  const pending = handoverOf(message)?.to.some(isMe) ? undefined : t.handover.forLostDevice;
   const before = handoverOf(message)?.messages;
   return html`<${Dialog} title=${t.handover.title}>
     <p class="hint">${t.handover.incomplete(whom(group, message.sender))}</p>
     <${Problem} error=${error} />
-    ${progress?.state === "whole" ? html`<${Page} ...${{ group, path, before }} />` : progress && html`<p role="status">${noteOn(progress, progress)}</p>`}
+    ${progress?.state === "whole" ? html`<${Page} ...${{ group, path, before, pending }} />` : progress && html`<p role="status">${noteOn(progress, progress)}</p>`}
   <//>`;
 }
 
 /**
  * Some quotes, the latest first, and after a tap those before them.
- * @param {{ group: Group, path: string, before: number }} props
+ * @param {{ group: Group, path: string, before: number, pending?: string }} props
  * @returns {unknown}
  */
-function Page({ group, path, before }) {
-  const page = useAnswer(`${path}/quotes?before=${before}`, useCorrections());
+function Page({ group, path, before, pending = t.handover.checking }) {
+  const page = useAnswer(`${path}/quotes?before=${before}`, useSlowly(state.revision));
   const [goesOn, setGoesOn] = useState(false);
-  if (!page) return html`<p role="status">${t.handover.checking}</p>`;
+  if (!page) return html`<p role="status">${pending}</p>`;
   return html`
     ${page.refused > 0 && html`<p class="problem">${t.handover.refused(page.refused)}</p>`}
-    ${[...page.quotes].reverse().map((it) => html`<${Quote} key=${it.message.id} group=${group} ...${it} />`)}
+    ${[...page.quotes].reverse().map((it) => html`<${Quote} key=${it.message.id} group=${group} beside=${page.quotes} ...${it} />`)}
     ${page.earlier > 0 && !goesOn && html`<button onClick=${() => setGoesOn(true)}>${t.handover.earlier}</button>`}
     ${goesOn && html`<${Page} ...${{ group, path }} before=${page.earlier} />`}
   `;
 }
 
-/** Changes when a correction may have come, but at most every few seconds: a page is checked anew each time. */
-function useCorrections() {
-  const [[seen, setSeen], timer] = [useState(state.revision), useRef()];
+/**
+ * Follows a count, but at most every few seconds: quotes are checked anew each time.
+ * @param {number} count
+ */
+function useSlowly(count) {
+  const [[seen, setSeen], timer, last] = [useState(count), useRef(), useRef()];
+  last.current = count;
   useEffect(() => {
-    timer.current ??= setTimeout(() => ((timer.current = null), setSeen(state.revision)), 3000);
-  }, [state.revision]);
+    timer.current ??= setTimeout(() => ((timer.current = null), setSeen(last.current)), 3000);
+  }, [count]);
   return seen;
 }
 
-/** @param {{ group: Group, message: any, is_by_member: boolean, is_outdated: boolean }} props */
-function Quote({ group, message, is_by_member, is_outdated }) {
+/** @param {{ group: Group, message: any, is_by_member: boolean, is_outdated: boolean, beside?: { message: { id: string } }[] }} props */
+function Quote({ group, message, is_by_member, is_outdated, beside }) {
   const { sender, content, sent_at_unix_s } = message;
   const flags = [
     is_outdated && t.handover.outdated,
     !is_by_member && t.handover.noMember,
     changeOf(message),
+    revisionOf(message) && fileOf(message) && t.handover.enclosed,
     content.urgent && t.urgent,
     content.acknowledge && t.order,
     content.mentions.length > 0 && t.to(listOf(group, content.mentions)),
   ];
+  const answered = content.reply_to && beside?.find((it) => it.message.id === content.reply_to);
   // A file of someone who may have been removed is not decoded.
   const shown = { ...message, after_removal: !is_by_member };
   return html`<div class=${classes({ message: true, struck: is_outdated })}>
     <div class="bubble">
       <b class=${`sender ${hue(sender)}`}>${who(group, sender)}</b>
       <p class="flags">${flags.filter(Boolean).map((it) => html`<b class="flag">${it}</b>`)}</p>
+      ${answered && html`<${QuoteLine} group=${group} ...${answered} />`}
+      ${content.reply_to && !answered && html`<${SharedQuote} group=${group} id=${content.reply_to} missing=${t.quoteMissing} />`}
       <${MessageFile} group=${group} message=${shown} isWithdrawn=${is_outdated} />
       ${content.position && html`<b>${placeName(content.position)}</b>`}
       ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}

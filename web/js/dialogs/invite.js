@@ -31,7 +31,12 @@ function Invite({ group }) {
   useEffect(() => void (state.link === "up" && setError(null)), [state.link]);
   const nearby = useAnswer("/nearby", state.revision) ?? [];
   const members = new Set(group.members.map(({ id }) => id));
-  const sharing = useSharing(group, [...chosen.keys()]);
+  const sharing = useSharing(group, [...chosen.keys()], (people) =>
+    people
+      .flatMap((id) => chosen.get(id) ?? [])
+      .map((it) => labelOf(it))
+      .join(", "),
+  );
 
   async function take(sources) {
     setError(null);

@@ -5,11 +5,12 @@ import { api, request } from "../node/api.js";
 import { saveFile } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { acceptedGroups, openDialog } from "../state.js";
+import { store } from "../storage.js";
 import { language, t } from "../strings/index.js";
 import { html, useRef, useState } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
-import { titleOf } from "../words/people.js";
+import { partnerIn, titleOf } from "../words/people.js";
 import { isolated, sentAt } from "../words/text.js";
 
 /**
@@ -34,15 +35,42 @@ const PAGE_LIFE_MS = 3600_000;
  */
 let typed = { form: "309", zone: Intl.DateTimeFormat().resolvedOptions().timeZone };
 
+/** Where it is stored, by their IDs, which groups were ticked. */
+const TICKED = "log-groups";
+
+/** @returns {Record<string, boolean>} */
+const ticked = () => JSON.parse(localStorage.getItem(TICKED) ?? "{}");
+
+/**
+ * Whoever has left out a private conversation would not have a new one printed unasked.
+ * @param {any} group
+ */
+function isTicked(group, known = ticked()) {
+  /** @param {any} it */
+  const isKeptPrivate = (it) => partnerIn(it) && known[it.id] === false;
+  return known[group.id] ?? !(partnerIn(group) && acceptedGroups().some(isKeptPrivate));
+}
+
 export const openLog = () => openDialog(() => html`<${LogDialog} />`);
 
 /** @param {HTMLFormElement} form */
-function queryOf(form) {
+function remember(form) {
   const fields = new FormData(form);
-  const groups = fields.getAll("groups").join();
-  if (!groups) throw new Error(t.log.noGroup);
+  const groups = fields.getAll("groups");
   const filled = [...fields].filter(([, value]) => value).map(([name, it]) => [name, String(it)]);
   typed = Object.fromEntries(filled);
+  const choices = acceptedGroups().map(({ id }) => [id, groups.includes(id)]);
+  store(TICKED, JSON.stringify(Object.fromEntries(choices)));
+  return groups;
+}
+
+/** @param {HTMLFormElement} form */
+function queryOf(form) {
+  const groups = remember(form).join();
+  if (!groups) throw new Error(t.log.noGroup);
+  // A browser gives half a date as none.
+  if ([...form.querySelectorAll("input")].some((it) => it.validity.badInput))
+    throw new Error(t.log.halfATime);
   return { ...typed, groups, language };
 }
 
@@ -119,12 +147,22 @@ function LogDialog() {
   /** @param {{ id: string }} group */
   const choice = (group) => html`
     <label class="row" key=${group.id}>
-      <input type="checkbox" name="groups" value=${group.id} defaultChecked />${titleOf(group)}
+      <input
+        type="checkbox"
+        name="groups"
+        value=${group.id}
+        defaultChecked=${isTicked(group)}
+      />${titleOf(group)}
     </label>
   `;
   return html`
     <${Dialog} title=${t.log.title}>
-      <form class="stack" ref=${form} onSubmit=${(/** @type {Event} */ it) => it.preventDefault()}>
+      <form
+        class="stack"
+        ref=${form}
+        onChange=${() => remember(form.current)}
+        onSubmit=${(/** @type {Event} */ it) => it.preventDefault()}
+      >
         <div role="radiogroup" aria-label=${t.log.form}>
           ${Object.entries(t.log.forms).map(kind)}
         </div>

@@ -1,14 +1,14 @@
 // All that is known about one message, and what can be done with it.
 
-import { WhyWaiting } from "../conversation/banners.js";
+import { WhyWaiting, isHeldUp } from "../conversation/banners.js";
 import { MessageFile } from "../files/view.js";
 import { api } from "../node/api.js";
 import { settle, writeTo } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
-import { closeDialog, go, groupById, openDialog, state } from "../state.js";
+import { closeDialog, go, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useEffect } from "../ui.js";
+import { html } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { UserText } from "../widgets/user-text.js";
@@ -22,27 +22,13 @@ import { Changes } from "./corrections.js";
 import { ForwardButton } from "./forward.js";
 import { HandoverNote } from "./handover.js";
 import { MessageMark } from "./log.js";
+import { openOn } from "./on-message.js";
 import { openMyPosition } from "./position.js";
 import { RollCall } from "./roll-call.js";
 
-export const openMessage = (entry) =>
-  openDialog(() => groupById(entry.group) && html`<${MessageDialog} entry=${entry} />`);
-
-/** Closes the dialog once its message has expired. */
-export function useExpiry(entry) {
-  const { id } = messageOf(entry);
-  useEffect(() => {
-    const self = state.dialog;
-    const isIt = (each) => messageOf(each)?.id === id;
-    api.get(`/app/conversations/${entry.group}/entries`, { message: id }).then(
-      ({ entries }) => !entries.some(isIt) && state.dialog === self && closeDialog(),
-      () => {}, // It is asked again when the node is back.
-    );
-  }, [state.erasures, state.link]);
-}
+export const openMessage = (entry) => openOn(entry, MessageDialog);
 
 function MessageDialog({ entry }) {
-  useExpiry(entry);
   const { run, busy, error } = useCommand();
   const group = groupById(entry.group);
   const message = messageOf(entry);
@@ -80,6 +66,8 @@ function MessageDialog({ entry }) {
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
       <${Facts} entry=${entry} message=${message} />
+      ${entry.answer_waits && html`<b class="mark"><${Icon} name="clock" />${t.answerWaits(nameOf(group, sender))}</b>`}
+      ${entry.answer_waits && isHeldUp(group) && html`<${WhyWaiting} group=${group} />`}
       ${asksMe(group, message) && !entry.unable && html`<p class="hint">${t.acknowledgeNote(nameOf(group, sender))}</p>`}
       <${MessageMark} id=${message.id} />
       <${Problem} error=${error} />
@@ -127,8 +115,9 @@ function Delivery({ group, message, known }) {
       ${delivery.state.waiting && html`<${WhyWaiting} group=${group} reason=${delivery.state.waiting} />`}
     </div>`;
   }
-  return html`
-    <${RollCall} group=${group} message=${message} />
-    ${mark?.long && html`<p class="hint">${mark.long}</p>`}
-  `;
+  // By mail, an answer can come with no receipt.
+  const note = ({ reached, acknowledged, unable }) =>
+    (delivery?.holders.length > 0 || [reached, acknowledged, unable].flat().length === 0) &&
+    mark?.long;
+  return html`<${RollCall} group=${group} message=${message} note=${note} />`;
 }

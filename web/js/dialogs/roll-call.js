@@ -28,7 +28,7 @@ const Meter = ({ label, value, max }) => html`
   <label class="meter"><b>${label}</b><progress value=${value} max=${Math.max(max, 1)} /></label>
 `;
 
-export function RollCall({ group, message: { id, content } }) {
+export function RollCall({ group, message: { id, content }, note }) {
   const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
   if (!roll) return null;
   const { reached, missing, without_file, left_out, acknowledged, unable } = roll;
@@ -70,5 +70,6 @@ export function RollCall({ group, message: { id, content } }) {
     <${Meter} label=${t.reached(reached.length, readers)} value=${reached.length} max=${readers} />
     ${missing.length > 0 && html`<p class="hint">${t.asking}</p>`}
     <${PeopleList} sections=${sections} />
+    ${note(roll) && html`<p class="hint">${note(roll)}</p>`}
   `;
 }

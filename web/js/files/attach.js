@@ -51,8 +51,8 @@ export async function changeTray(group, work) {
 export function sendWithFiles(group, content) {
   const [first, ...rest] = trayOf(group).files;
   trays.delete(group);
-  send(group, { ...content, file: first?.file });
-  for (const { file } of rest) send(group, { text: "", file });
+  send(group, { ...content, file: first?.file }, t.nthFile(1, rest.length + 1));
+  rest.forEach(({ file }, n) => send(group, { text: "", file }, t.nthFile(n + 2, rest.length + 1)));
 }
 
 /** @param {{ group: string }} props */

@@ -11,12 +11,13 @@ const MAX_NAME_BYTES = 255;
 /**
  * The longer sides and the qualities that are tried, until one is small enough. Every reader's device
  * fetches a photo of that size unasked, and a preview goes ahead of it as part of the message.
- * @typedef {{ bytes: number, tries: number[][] }} Aim
+ * The longer side counts as at most `slenderest` times the other, or a long screenshot could not be read.
+ * @typedef {{ bytes: number, slenderest: number, tries: number[][] }} Aim
  */
 // prettier-ignore
 const [PHOTO, PREVIEW] = [
-  { bytes: 256 * 1024, tries: [[1280, 0.75], [1280, 0.55], [1024, 0.5], [720, 0.5]] },
-  { bytes: 2 * 1024, tries: [[128, 0.4], [96, 0.4], [64, 0.4], [40, 0.4]] },
+  { bytes: 256 * 1024, slenderest: 2, tries: [[1280, 0.75], [1280, 0.55], [1024, 0.5], [720, 0.5]] },
+  { bytes: 2 * 1024, slenderest: Infinity, tries: [[128, 0.4], [96, 0.4], [64, 0.4], [40, 0.4]] },
 ];
 
 /**
@@ -37,8 +38,9 @@ const base64 = (blob) =>
   });
 
 /** @type {(image: HTMLImageElement, aim: Aim) => Promise<Blob>} */
-async function redrawn(image, { bytes, tries: [[side, quality], ...tries] }) {
-  const scale = Math.min(1, side / Math.max(image.naturalWidth, image.naturalHeight));
+async function redrawn(image, { bytes, slenderest, tries: [[side, quality], ...tries] }) {
+  const [short, long] = [image.naturalWidth, image.naturalHeight].sort((a, b) => a - b);
+  const scale = Math.min(1, side / Math.min(long, short * slenderest));
   const [width, height] = [image.naturalWidth, image.naturalHeight].map((it) =>
     Math.ceil(it * scale),
   );
@@ -56,7 +58,9 @@ async function redrawn(image, { bytes, tries: [[side, quality], ...tries] }) {
       quality,
     ),
   );
-  return blob.size <= bytes || tries.length === 0 ? blob : redrawn(image, { bytes, tries });
+  return blob.size <= bytes || tries.length === 0
+    ? blob
+    : redrawn(image, { bytes, slenderest, tries });
 }
 
 /**

@@ -4,6 +4,7 @@ import { fetchOwn } from "../own/node.js";
 import { change } from "../state.js";
 import { t } from "../strings/index.js";
 import { gate } from "./gate.js";
+import { collectParcels, unlock } from "./held.js";
 import { forgetPort, hasTicket, isOverheard, passFor } from "./pass.js";
 import { store } from "../storage.js";
 
@@ -86,13 +87,19 @@ export function hangUp() {
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
 export const request = (method, path, body) => send(method, `/v1${path}`, body);
 
+/** Takes over what waited in the page of an earlier link. */
+export const takeParcels = () =>
+  collectParcels(async (proofs) => (await send("POST", "/parcels/collect", { proofs })).json());
+
 async function getPass(signal) {
   const proven = await passFor(lastingToken ?? token, signal);
+  if (proven && !proven.isByTicket) unlock(lastingToken ?? token);
   if (!proven?.isByTicket || !hasTicket) return proven?.pass ?? null;
   const headers = { authorization: `Bearer ${proven.pass}` };
   const response = await fetch("/token", { headers, signal });
   if (!response.ok) throw new Error("the node has started again");
   lastingToken = await response.json();
+  unlock(lastingToken);
   return proven.pass;
 }
 

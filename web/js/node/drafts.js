@@ -4,8 +4,8 @@
 import { change, onChange, state } from "../state.js";
 import { wellFormed } from "../words/text.js";
 import { api, coalesced, sleep } from "./api.js";
-import { hasTicket } from "./pass.js";
-import { store } from "../storage.js";
+import { heldNames, heldText, hold, isAllStored, letGo, onHeldChange } from "./held.js";
+import { needsDraft, nextKey } from "./outbox.js";
 
 const SAVE_EVERY_MS = 500;
 const RETRY_MS = 2000;
@@ -38,7 +38,7 @@ const quotes = new Map();
 
 /** To a browser, any two nodes at one address are the same. So a stored draft says whose it is. */
 function storedText(group) {
-  const text = hasTicket ? null : localStorage.getItem(STRANDED + group);
+  const text = heldText(STRANDED + group);
   const owner = JSON.parse(text)?.owner;
   return !owner || owner === state.me?.id ? text : null;
 }
@@ -46,7 +46,7 @@ function storedText(group) {
 const pending = (group) => unsaved.get(group) ?? JSON.parse(storedText(group));
 
 function strandedGroups() {
-  const names = hasTicket ? [] : Object.keys(localStorage);
+  const names = heldNames();
   return names.filter((it) => it.startsWith(STRANDED)).map((it) => it.slice(STRANDED.length));
 }
 
@@ -63,7 +63,10 @@ export function draftOf(group) {
 }
 
 /** The texts that only this page has. */
-export const unsavedTexts = () => [...unsaved.values()].map(({ content }) => content.text);
+export const unsavedTexts = () =>
+  [...new Set([...unsaved.keys(), ...strandedGroups()])].map(
+    (group) => (unsaved.get(group) ?? JSON.parse(heldText(STRANDED + group))).content.text,
+  );
 
 export function setDraft(group, { content }, replaced = draftOf(group).content) {
   const { over = [], isLate } = pending(group) ?? {};
@@ -73,6 +76,8 @@ export function setDraft(group, { content }, replaced = draftOf(group).content) 
     isLate,
     owner: state.me?.id,
   });
+  // What is stored may just have been sent.
+  if (storedText(group)) strand();
   change({});
   save();
 }
@@ -87,13 +92,13 @@ export function onErased({ group, what }) {
   quotes.delete(group);
   if (what !== "deleted") return;
   unsaved.delete(group);
-  localStorage.removeItem(STRANDED + group);
+  letGo(STRANDED + group);
 }
 
 function strand() {
   for (const [group, draft] of unsaved) {
     draft.isLate = true;
-    if (!hasTicket && store(STRANDED + group, JSON.stringify(draft))) unsaved.delete(group);
+    if (hold(STRANDED + group, JSON.stringify(draft))) unsaved.delete(group);
   }
 }
 
@@ -114,16 +119,18 @@ async function give(group) {
   if (pending(group)?.isLate) await takeInOthers(group);
   const [draft, stored] = [pending(group), storedText(group)];
   if (!draft) return;
+  if (!draft.content.text && needsDraft(group)) return void retry();
   const content = { ...draft.content, text: wellFormed(draft.content.text) };
   try {
-    await api.put(`/app/conversations/${group}/draft`, content);
+    // A send with that key ends it, whatever becomes of this page.
+    await api.put(`/app/conversations/${group}/draft`, { ...content, retry_key: nextKey(group) });
   } catch (error) {
     // A group may come back, as after a lost disk. Only an empty draft is not worth the wait.
     if (error.status !== 404 || content.text || content.position) throw error;
   }
   saved.set(group, { content, at: performance.now() });
   if (unsaved.get(group) === draft) unsaved.delete(group);
-  if (stored && storedText(group) === stored) localStorage.removeItem(STRANDED + group);
+  if (stored && storedText(group) === stored) letGo(STRANDED + group);
 }
 
 const retry = coalesced(() => sleep(RETRY_MS).then(() => void save()), 0);
@@ -142,10 +149,10 @@ document.addEventListener("visibilitychange", () => document.hidden && strandAnd
 addEventListener("pagehide", strandAndSave);
 addEventListener("beforeunload", (event) => {
   strand();
-  if (unsaved.size > 0) event.preventDefault();
+  if (unsaved.size > 0 || !isAllStored()) event.preventDefault();
 });
-addEventListener("storage", ({ key, oldValue, newValue }) => {
-  if (hasTicket || !key?.startsWith(STRANDED)) return;
+onHeldChange(({ key, oldValue, newValue }) => {
+  if (!key?.startsWith(STRANDED)) return;
   // Another tab has given it to the node.
   if (newValue === null)
     saved.set(key.slice(STRANDED.length), { ...JSON.parse(oldValue), at: performance.now() });
@@ -165,7 +172,7 @@ function strandAndSave() {
   save();
 }
 
-const earlier = hasTicket ? null : JSON.parse(localStorage.getItem(ALL_STRANDED));
+const earlier = JSON.parse(heldText(ALL_STRANDED));
 for (const [group, { content }] of Object.entries(earlier ?? {}))
   unsaved.set(group, { content, over: [] });
 strandAndSave();

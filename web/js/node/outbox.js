@@ -1,12 +1,14 @@
 // Holds what the user has sent until the node has it on disk. Each message has a retry key, so
 // trying again after a lost answer can't send it twice, and nor can a second tab. Every tab tries
 // all that is stored, since the one that stored it may be closed at any time.
+//
+// The browser's storage is small, and keeps traces of what it has held. So it gets a message only if that
+// has to wait, and fits. Until then it has a stub, from which the next page can tell that one was lost.
 
 import { change, onChange, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { api, coalesced, sleep } from "./api.js";
-import { hasTicket } from "./pass.js";
-import { store } from "../storage.js";
+import { heldNames, heldText, hold, isAllStored, letGo, onHeldChange } from "./held.js";
 
 const RETRY_MS = 1000;
 /** As a rule the node takes a message at once. One that it has not by now is shown, and stored. */
@@ -21,13 +23,36 @@ const STORED = "unsent-";
 const MOST_STORED_FILE_BYTES = 1_200_000;
 export const NOT_THEIRS = "written_for_another";
 
-export function send(group, content) {
-  const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+const newKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
+
+const nextKeys = new Map();
+
+/** The key that this page's next message in a group will have. */
+export const nextKey = (group) => nextKeys.get(group) ?? nextKeys.set(group, newKey()).get(group);
+
+/** Each page holds a lock of this name for as long as it lives. */
+const thisPage = `page ${newKey()}`;
+navigator.locks.request(thisPage, () => new Promise(() => {}));
+const endedPages = new Map([[thisPage, false]]);
+
+function hasEnded(page) {
+  if (!endedPages.has(page)) {
+    endedPages.set(page, false);
+    navigator.locks.request(page, () => (endedPages.set(page, true), takeStored()));
+  }
+  return endedPages.get(page);
+}
+
+/** `label` stands for its file's name in the stub. */
+export function send(group, content, label) {
+  const key = nextKey(group);
+  nextKeys.delete(group);
   takeStored();
   // The clock may have been set back.
   const at = Math.max(Date.now(), ...state.outbox.map((each) => each.at + 1));
   const item = { key, group, content, at, error: null, owner: state.me.id };
   change({ outbox: [...state.outbox, item] });
+  holdStub(item, { text: "", file: content.file && { name: label } });
   setTimeout(() => {
     item.isSlow = true;
     strand();
@@ -36,6 +61,20 @@ export function send(group, content) {
   strand();
   drain(group);
 }
+
+const holdStub = (item, content) =>
+  hold(
+    STORED + item.key,
+    JSON.stringify({ ...item, content, error: null, isSlow: false, stubOf: thisPage }),
+  );
+
+/** Whether the node's draft may be the only copy of a message that would outlast this page. */
+export const needsDraft = (group) =>
+  state.outbox.some((item) => item.group === group && !item.isStored && !item.stubOf);
+
+/** Whether something that waits would end with this page. */
+export const isFleeting = () =>
+  !isAllStored() || state.outbox.some((it) => !it.isStored && (it.isSlow || it.content.file));
 
 /** Whether the node is failing to take what is written in a group. */
 const isStalled = (group) =>
@@ -46,37 +85,38 @@ export const stalledIn = (group) =>
   state.link === "down" || isStalled(group) ? state.outbox.filter((it) => it.group === group) : [];
 
 export function discard(item) {
-  localStorage.removeItem(STORED + item.key);
+  letGo(STORED + item.key);
   change({ outbox: state.outbox.filter((each) => each !== item) });
 }
 
 /** A phone ends a page without a word. Only what the node is failing to take is stored. */
 function strand(isLeaving) {
-  if (hasTicket) return;
   takeStored();
   let room = MOST_STORED_FILE_BYTES;
   for (const item of state.outbox.filter(({ group }) => isLeaving || isStalled(group))) {
-    const size = item.content.file?.size ?? 0;
-    if (size > room) continue;
-    room -= size;
+    const { name, size = 0 } = item.content.file ?? {};
     // What was turned down must not go out by itself some other day.
     const error = refused(item)
       ? { ...item.error, message: item.error.message, passing: false }
       : null;
-    if (store(STORED + item.key, JSON.stringify({ ...item, error, isSlow: true })))
+    if (
+      (size <= room || item.isStored || !size) &&
+      hold(STORED + item.key, JSON.stringify({ ...item, error, isSlow: true, isStored: undefined }))
+    )
       item.isStored = true;
+    if (item.isStored) room -= size;
+    else holdStub(item, { ...item.content, file: name && { name } });
   }
 }
 
 /** Takes up what other pages have stored, and lets go of what they have sent or taken back. */
 function takeStored() {
-  if (hasTicket) return;
-  const names = Object.keys(localStorage).filter((name) => name.startsWith(STORED));
+  const names = heldNames().filter((name) => name.startsWith(STORED));
   const outbox = state.outbox.filter((it) => !it.isStored || names.includes(STORED + it.key));
-  for (const stored of names.flatMap((name) => JSON.parse(localStorage.getItem(name)) ?? [])) {
+  for (const stored of names.flatMap((name) => JSON.parse(heldText(name)) ?? [])) {
     const known = outbox.find(({ key }) => key === stored.key);
     if (known && refused(stored) && stored.error.code !== NOT_THEIRS) known.error = stored.error;
-    if (known) continue;
+    if (known || (stored.stubOf && !hasEnded(stored.stubOf))) continue;
     outbox.push({ ...stored, isStored: true });
     drain(stored.group);
   }
@@ -131,12 +171,17 @@ async function tryToSend(item) {
   try {
     // A node that has lost its disk gets its groups back as requests, on anyone's word. To send
     // would accept one, and so give the message to members whom the user has not looked over.
-    const hasWaited = item.error || item.isSlow;
+    const hasWaited = item.error || item.isSlow || item.stubOf;
     // To a browser, any two nodes at one address are the same.
     if (hasWaited && item.owner && (await api.get("/me")).id !== item.owner) throw notTheirs();
+    if (item.stubOf) {
+      if (await api.get(`/app/conversations/${item.group}/sent/${item.key}`)) return discard(item);
+      throw { status: 410, message: t.pageEnded, passing: false };
+    }
     if (hasWaited && (await api.get(`/groups/${item.group}`)).is_request) throw notBack();
     await letJoinersIn(item.group);
-    const { file, ...message } = { ...item.content, retry_key: item.key };
+    const waited_s = hasWaited ? Math.max(0, Math.round((Date.now() - item.at) / 1000)) : 0;
+    const { file, ...message } = { ...item.content, retry_key: item.key, waited_s };
     if (file) await api.post(`/groups/${item.group}/files`, { ...file, size: undefined, message });
     else await api.post(`/groups/${item.group}/messages`, message);
     discard(item);
@@ -155,7 +200,7 @@ async function tryToSend(item) {
  * A joiner can read only what is sealed after the join's commit, which can take a moment. Whoever
  * adds someone and then greets them means them to read it.
  */
-async function letJoinersIn(group) {
+export async function letJoinersIn(group) {
   const isJoining = (update) => update.kind.join && update.state === "pending";
 
   for (let look = 0; look < MOST_JOIN_LOOKS; look++) {
@@ -178,9 +223,9 @@ onChange(() => {
 
 document.addEventListener("visibilitychange", () => strand(document.hidden));
 addEventListener("pagehide", () => strand(true));
-addEventListener("storage", takeStored);
+onHeldChange(takeStored);
 addEventListener("beforeunload", (event) => {
   strand(true);
-  if (state.outbox.some((it) => !it.isStored)) event.preventDefault();
+  if (!isAllStored() || state.outbox.some((it) => !it.isStored)) event.preventDefault();
 });
 takeStored();

@@ -5,7 +5,7 @@
 /**
  * Whether the page came by a link that is good for one run of the node, as at any port that others
  * can bind. Whoever takes the port can run scripts at this address, in other tabs. So this page stores no
- * token and no text, has no service worker, and loads no script after its start.
+ * token and no open text, has no service worker, and loads no script after its start.
  */
 export const hasTicket = location.hostname.endsWith(".localhost");
 
@@ -40,7 +40,7 @@ export async function passFor(token, signal) {
   return { pass: await sign(token, `pass ${answer.run}`), isByTicket: proof !== answer.proof };
 }
 
-async function sign(token, text) {
+export async function sign(token, text) {
   const bytes = (string) => new TextEncoder().encode(string);
   const kind = { name: "HMAC", hash: "SHA-256" };
   const key = await crypto.subtle.importKey("raw", bytes(token), kind, false, ["sign"]);

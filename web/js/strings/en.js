@@ -143,6 +143,7 @@ export default {
     passedOnBy: (name, time) => `Passed on by ${name}, ${time}`,
     write: "Write a brief",
     change: "Change",
+    takeDownNote: "The brief goes for everyone, and joiners no longer get it.",
     takeDown: "Take down",
     label: "What everyone needs to know",
     pin: "Pin",
@@ -158,6 +159,14 @@ export default {
       count > 0
         ? `Messages to share: ${count}. The group is told.`
         : "They lack no message of those hours.",
+    unopened: "Some that were shared with you have yet to reach this device, and are left out.",
+    barred: (names) => `Nothing is shared with ${names}: removed as untrusted, or reported lost.`,
+    remainder: (count, names) =>
+      `Messages that have come since, and were not sent to ${names}: ${count}.`,
+    again: "Share those too",
+    forLostDevice:
+      "These were for your lost device. They open once their sharer, or another who got them, is in reach. If those have left, ask a member to share them again.",
+    enclosed: "Only the sharer vouches for its file",
     misdated: (count) => `Left out, since the clocks disagree on their time: ${count}.`,
     told: (count, since, names) =>
       `Shared ${count === 1 ? "1 message" : `${count} messages`} since ${since} with ${names}.`,
@@ -316,7 +325,7 @@ export default {
   waiting: {
     listening: {
       short: "for another member",
-      long: "This device has just started, and has to hear another member before it sends, in case someone has been removed. If the others are gone for good, remove them.",
+      long: "This device has just started, and has to hear another member before it sends, in case someone has been removed.",
     },
     joining: {
       short: "no keys yet",
@@ -347,7 +356,7 @@ export default {
   saved: "Saved. Who has it?",
   savedAndReached: "Saved. Reached everyone",
   savedNote:
-    "Saved means that it can't be lost. It does not mean that everyone has it, or has read it.",
+    "Saved means that this device and two others have stored it. It does not mean that everyone has it, or has read it.",
 
   // Who is in reach.
   reachTitle: "Who is in reach",
@@ -379,6 +388,8 @@ export default {
   latest: "Latest",
   arrivedLate: "Arrived late",
   to: (names) => `To ${names}`,
+  notSentToThem: (names) => `Not sent to ${names}`,
+  answerWaits: (name) => `Your answer is not yet known to have reached ${name}`,
   notSentTo: (n) => `Not sent to ${count(n, "member")}`,
   gap: (name) => `An earlier message from ${name} is missing.`,
   afterRemoval: (name) =>
@@ -502,6 +513,8 @@ export default {
     "This device has lost data, or was put back from a backup. It asks every member what it has missed before it sends.",
   unheardInDoubt: (names) =>
     `This device has lost data, so your messages wait for an answer from ${names}. They may know of a removal that it has forgotten. If you go on without them, someone who was removed could read what you send. Look over the members first.`,
+  phoneStartedAlone:
+    "No member has answered since this device started, so your messages wait. Someone may have been removed meanwhile.",
   startedAlone:
     "No member has answered since this device started, so your messages wait. They go by themselves once one does, so go on only to send them by mail. If it was put back from a backup, it may have forgotten a removal. Look over the members first.",
   readers: (names) => `What you send can be read by ${names}.`,
@@ -584,6 +597,13 @@ export default {
   onlyOnPage: "Only on this page. It is sent once the page is open and connected.",
   onlyOnOpenPage:
     "Only on this page, and lost if you reload or close it. It is sent once the page is connected.",
+  parcelsWait: (n) =>
+    `Unsent messages and drafts that wait here: ${number(n)}. Open the new link, and they go on from there.`,
+  parcelsLost: (n) =>
+    `Unsent messages and drafts that are lost, since this device has a new token: ${number(n)}.`,
+  pageEnded: "The page was closed before it was stored. Write or attach it again.",
+  nthFile: (n, all) => `File ${n} of ${all}`,
+  wasNoMember: "You were out of the group just then. You can send it again now.",
   waitsForTap: "Not sent: open to go on",
   unsentCount: (n) => (n === 1 ? "Not sent" : `${number(n)} not sent`),
   tryAgain: "Tidewater is back, and may have missed that. Try again.",
@@ -899,6 +919,7 @@ export default {
     },
     periodHint: "Leave both empty for the last 12 hours.",
     more: "Rest of the heading",
+    halfATime: "Give both a date and a time, or neither.",
     noGroup: "Choose at least one group.",
     choose: "Mark entries for the ICS 214",
     nothing: "Nothing is logged for this period.",

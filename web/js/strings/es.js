@@ -144,6 +144,7 @@ export default {
     passedOnBy: (name, time) => `Lo transmitió: ${name}, ${time}`,
     write: "Escribir un resumen",
     change: "Cambiar",
+    takeDownNote: "Se quita para todos, y quienes se unan ya no lo recibirán.",
     takeDown: "Retirar",
     label: "Lo que todos deben saber",
     pin: "Fijar",
@@ -159,6 +160,15 @@ export default {
       count > 0
         ? `Mensajes por compartir: ${count}. Se avisa al grupo.`
         : "No les falta ningún mensaje de esas horas.",
+    unopened: "Algunos que compartieron contigo aún no han llegado a este dispositivo y se omiten.",
+    barred: (names) =>
+      `No se comparte nada con ${names}: se le quitó por desconfianza o su equipo se perdió.`,
+    remainder: (count, names) =>
+      `Mensajes que llegaron después y no se enviaron a ${names}: ${count}.`,
+    again: "Compartirlos también",
+    forLostDevice:
+      "Eran para tu equipo perdido. Se abrirán cuando esté al alcance quien los compartió u otra persona que los recibió. Si ya se fueron, pide a un miembro que los comparta de nuevo.",
+    enclosed: "Solo quien lo comparte responde por su archivo",
     misdated: (count) => `Se omiten, porque los relojes no coinciden en su hora: ${count}.`,
     told: (count, since, names) =>
       `Compartió ${count === 1 ? "1 mensaje" : `${count} mensajes`} (desde ${since}) con ${names}.`,
@@ -318,7 +328,7 @@ export default {
   waiting: {
     listening: {
       short: "falta oír a otro miembro",
-      long: "Este equipo acaba de arrancar y tiene que oír a otro miembro antes de enviar, por si han quitado a alguien. Si los demás no van a volver, quítalos.",
+      long: "Este equipo acaba de arrancar y tiene que oír a otro miembro antes de enviar, por si han quitado a alguien.",
     },
     joining: {
       short: "aún sin claves",
@@ -350,7 +360,7 @@ export default {
   saved: "Guardado. ¿Quién lo tiene?",
   savedAndReached: "Guardado. Ha llegado a todos",
   savedNote:
-    "Guardado quiere decir que no se puede perder. No quiere decir que todos lo tengan o lo hayan leído.",
+    "Guardado quiere decir que lo han almacenado este equipo y otros dos. No quiere decir que todos lo tengan o lo hayan leído.",
 
   // Who is in reach.
   reachTitle: "Quién está al alcance",
@@ -382,6 +392,8 @@ export default {
   latest: "Lo último",
   arrivedLate: "Llegó con retraso",
   to: (names) => `Para ${names}`,
+  notSentToThem: (names) => `No enviado a ${names}`,
+  answerWaits: (name) => `Aún no consta que tu respuesta haya llegado a ${name}`,
   notSentTo: (n) => `No enviado a ${count(n, "miembro")}`,
   gap: (name) => `Falta un mensaje anterior de ${name}.`,
   afterRemoval: (name) =>
@@ -506,6 +518,8 @@ export default {
     "Este equipo ha perdido datos, o se ha restaurado de una copia. Antes de enviar, pregunta a cada miembro qué se ha perdido.",
   unheardInDoubt: (names) =>
     `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien y este equipo lo haya olvidado. Si sigues sin esperar, esa persona podría leer lo que envíes. Revisa antes los miembros.`,
+  phoneStartedAlone:
+    "Ningún miembro ha respondido desde que se abrió la app en este teléfono, así que tus mensajes esperan. Quizá hayan quitado a alguien entretanto.",
   startedAlone:
     "Ningún miembro ha respondido desde que arrancó este equipo, así que tus mensajes esperan. Saldrán solos en cuanto alguno responda, así que sigue solo para enviarlos por correo. Si se restauró de una copia, quizá haya olvidado que se quitó a alguien. Revisa antes los miembros.",
   readers: (names) => `Lo que envíes lo puede leer: ${names}.`,
@@ -593,6 +607,13 @@ export default {
   onlyOnPage: "Solo en esta página. Se enviará cuando esté abierta y conectada.",
   onlyOnOpenPage:
     "Solo en esta página, y se pierde si la recargas o la cierras. Se enviará cuando la página se conecte.",
+  parcelsWait: (n) =>
+    `Mensajes sin enviar y borradores que esperan aquí: ${number(n)}. Abre el enlace nuevo y seguirán desde allí.`,
+  parcelsLost: (n) =>
+    `Mensajes sin enviar y borradores perdidos, porque este equipo tiene una clave de acceso nueva: ${number(n)}.`,
+  pageEnded: "La página se cerró antes de guardarlo. Escríbelo o adjúntalo de nuevo.",
+  nthFile: (n, all) => `Archivo ${n} de ${all}`,
+  wasNoMember: "En ese momento estabas fuera del grupo. Ya puedes enviarlo de nuevo.",
   waitsForTap: "Sin enviar: abre para seguir",
   unsentCount: (n) => (n === 1 ? "Sin enviar" : `${number(n)} sin enviar`),
   tryAgain: "Tidewater ha vuelto, y puede que no lo haya recibido. Inténtalo de nuevo.",
@@ -913,6 +934,7 @@ export default {
     },
     periodHint: "Deja ambos vacíos para las últimas 12 horas.",
     more: "Resto del encabezado",
+    halfATime: "Indica la fecha y la hora, o ninguna de las dos.",
     noGroup: "Elige al menos un grupo.",
     choose: "Marcar entradas para el ICS 214",
     nothing: "No hay nada registrado en este periodo.",

@@ -27,16 +27,31 @@ export function EarlierStrip() {
   </button>`;
 }
 
+async function allEarlier() {
+  /** @type {Entry[]} */
+  const all = [];
+  for (
+    let found = { entries: [], more: true, before: null };
+    found.more;
+    all.push(...found.entries)
+  )
+    found = await api.get("/app/search", { only: "earlier", before: found.before });
+  return all;
+}
+
 function EarlierList() {
   const [entries, setEntries] = useState([]);
   useEffect(() => {
+    let isCurrent = true;
     // If the node is down, the shell says so.
-    api.get("/app/search", { only: "earlier" }).then((found) => setEntries(found.entries), Boolean);
-  }, [countEarlier(), state.erasures]);
-  const dismiss = () =>
-    Promise.all(
-      withEarlier().map(({ group }) => api.delete(`/app/conversations/${group}/earlier`)),
-    );
+    allEarlier().then((all) => isCurrent && setEntries(all), Boolean);
+    return () => (isCurrent = false);
+  }, [countEarlier(), state.erasures, state.link]);
+  // One may have come since the list was drawn.
+  async function dismiss() {
+    for (const entry of entries)
+      await api.delete(`/app/conversations/${entry.group}/pins/${messageOf(entry).id}`);
+  }
   /** @param {Entry} entry */
   function row(entry) {
     function pick() {

@@ -1,5 +1,6 @@
 // The panel that finds messages, in one group or in all: by their words, their sender or their kind.
 
+import { openShared } from "../dialogs/handover.js";
 import { api } from "../node/api.js";
 import { go, groupById, state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -31,14 +32,12 @@ export function SearchPanel({ group, onPick }) {
   const [found, setFound] = useState({});
   /** How many results are wanted. The node reads only so far in one call, so it may take many. */
   const [wanted, setWanted] = useState(PAGE);
-  const search = (before) =>
-    api.get("/app/search", {
-      text,
-      only,
-      before,
-      group: !everywhere && group.id,
-      ...placeIn(text),
-    });
+  async function search(before) {
+    const terms = { text, only, group: !everywhere && group.id, ...placeIn(text) };
+    const next = await api.get("/app/search", { ...terms, before });
+    // What was handed over is older than all the rest.
+    return { ...next, shared: next.more ? [] : await api.get("/app/search/shared", terms) };
+  }
 
   /** Shows what a search gives after `earlier`, unless the search has changed meanwhile. */
   function ask(earlier, pause) {
@@ -58,13 +57,20 @@ export function SearchPanel({ group, onPick }) {
     };
   }
 
-  const query = JSON.stringify([text, only, everywhere, state.erasures, state.link]);
-  const { entries, more, error } = found;
+  const query = JSON.stringify([
+    text,
+    only,
+    everywhere,
+    state.erasures,
+    state.amendments,
+    state.link,
+  ]);
+  const { entries, shared = [], more, error } = found;
+  useEffect(() => setWanted(PAGE), [text, only, everywhere]);
   const isReading = more && !error && entries.length < wanted;
   useEffect(() => {
     if (!text.trim() && !only) return found.query ? setFound({}) : undefined;
     if (found.query === query) return isReading ? ask(found, 0) : undefined;
-    setWanted(PAGE);
     return ask({}, TYPING_PAUSE_MS);
   }, [query, found, wanted]);
 
@@ -82,6 +88,14 @@ export function SearchPanel({ group, onPick }) {
       entry.group === group?.id ? onPick(message) : go({ group: entry.group, message });
     const props = { entry, text, everywhere, pick };
     return groupById(entry.group) && html`<${Result} key=${entry.arrival} ...${props} />`;
+  }
+  function sharedResult({ group, quote: { message, is_outdated } }) {
+    const note = [t.handover.title, is_outdated && t.handover.outdated].filter(Boolean).join(". ");
+    const props = { entry: { group, what: { shown: message } }, text, everywhere, note };
+    return (
+      groupById(group) &&
+      html`<${Result} key=${message.id} pick=${() => openShared(group, message.id)} ...${props} />`
+    );
   }
   return html`
     <${Panel} title=${t.search}>
@@ -101,11 +115,11 @@ export function SearchPanel({ group, onPick }) {
         </div>
         <${Problem} error=${error} />
         <p class="hint" role="status">
-          ${isReading ? t.searching : entries && t.found(entries.length, more)}
+          ${isReading ? t.searching : entries && t.found(entries.length + shared.length, more)}
         </p>
       </div>
       <ul>
-        ${entries?.map(result)}
+        ${entries?.map(result)}${shared.map(sharedResult)}
       </ul>
       ${more && !isReading && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
     <//>
@@ -135,7 +149,7 @@ function excerpt(message, words) {
   ];
 }
 
-export function Result({ entry, text, everywhere, pick }) {
+export function Result({ entry, text, everywhere, pick, note }) {
   const group = groupById(entry.group);
   const { sender, content, sent_at_unix_s, after_removal } = messageOf(entry);
   const when = after_removal ? t.fromFormerMember : sentAt(sent_at_unix_s);
@@ -146,6 +160,7 @@ export function Result({ entry, text, everywhere, pick }) {
           <small
             ><b>${who(group, sender)}</b> · ${when}${everywhere && ` · ${titleOf(group)}`}</small
           >
+          ${note && html`<b class="wraps">${note}</b>`}
           <span class="excerpt" dir="auto"
             >${lead(messageOf(entry), entry.fate)}${excerpt(messageOf(entry), text)}</span
           >

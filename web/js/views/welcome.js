@@ -5,6 +5,7 @@ import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
 import { hasOwnNode, onPhone } from "../node/api.js";
 import { unsavedTexts } from "../node/drafts.js";
+import { parcels } from "../node/held.js";
 import { useCommand } from "../node/hooks.js";
 import { hasTicket } from "../node/pass.js";
 import { state } from "../state.js";
@@ -35,15 +36,19 @@ export function Welcome() {
   `;
 }
 
-/** A new link may be of another origin, and then nothing that waits here goes along. */
+/** A new link may be of another origin. What waits here gets there through the node, unless that has a new token. */
 export function Locked() {
   const waiting = [...state.outbox.map(({ content }) => content.text), ...unsavedTexts()];
-  const texts = hasTicket ? waiting.filter(Boolean) : [];
+  const { count, areRefused } = parcels();
+  const goesAlong = count > 0 && !areRefused;
+  const texts = hasTicket && !goesAlong ? waiting.filter(Boolean) : [];
   return html`
     <main class="splash">
       <${Logo} />
       <h1>${t.needsLink}</h1>
       <p>${t.needsLinkNote}</p>
+      ${goesAlong && html`<b>${t.parcelsWait(count)}</b>`}
+      ${areRefused && texts.length === 0 && html`<p class="problem">${t.parcelsLost(count)}</p>`}
       ${texts.length > 0 && html`<p class="problem">${t.leftBehind}</p>`}
       ${texts.map((text) => html`<p class="wraps" dir="auto">${text}</p>`)}
     </main>

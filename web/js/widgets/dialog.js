@@ -40,16 +40,23 @@ export function Dialog({ title, shows, children }) {
   `;
 }
 
-export const Problem = ({ error }) => error && html`<p class="problem" role="alert">${error}</p>`;
+/** In a long dialog it could be out of sight. */
+const reveal = (element) =>
+  element?.closest("dialog") && element.scrollIntoView({ block: "nearest" });
 
-/** A dialog that ends in one command. It stays open, with the reason, if the command fails. */
-export function CommandDialog({ title, verb, danger, disabled, command, children }) {
+export const Problem = ({ error }) =>
+  error && html`<p class="problem" role="alert" ref=${reveal}>${error}</p>`;
+
+/** A dialog that ends in one command. It stays open, with the reason, if the command fails. It calls `onEnd` once that is done, or cancelled. */
+export function CommandDialog({ title, verb, danger, disabled, command, onEnd, children }) {
   const { run, busy, error } = useCommand();
   async function submit(event) {
     event.preventDefault();
     const self = state.dialog;
     const fields = Object.fromEntries(new FormData(event.target));
-    if ((await run(() => command(fields))) && state.dialog === self) closeDialog();
+    if (!(await run(() => command(fields)))) return;
+    onEnd?.();
+    if (state.dialog === self) closeDialog();
   }
   return html`
     <${Dialog} title=${title}>
@@ -57,7 +64,7 @@ export function CommandDialog({ title, verb, danger, disabled, command, children
         ${children}
         <${Problem} error=${error} />
         <div class="buttons">
-          <button type="button" onClick=${closeDialog}>${t.cancel}</button>
+          <button type="button" onClick=${() => (onEnd?.(), closeDialog())}>${t.cancel}</button>
           <button class=${danger ? "danger" : "primary"} disabled=${busy || disabled}>
             ${verb}
           </button>

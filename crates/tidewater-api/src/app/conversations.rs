@@ -1,20 +1,29 @@
 //! Routes that read conversations from the index.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use tidewater_core::{
-    GroupId, MessageId, Node,
-    api::{Content, DeliveryState, Group, Happening},
+    GroupId, MessageId, Node, Now,
+    api::{Content, DeliveryState, Group, Happening, SeatState},
 };
 use utoipa::{IntoParams, ToSchema};
 
-use super::index::{Conversation, Found, Page, Pin, Place, Scope, Search, Tally};
+use super::index::{Conversation, Entry, Found, Page, Pin, Place, Scope, Search, Tally};
 use crate::{
     Api, Json, Path, Problem, Query, Reply, Routes,
     groups::{self, Done},
+    messages::Draft,
+    shared::{self, SharedMessage},
 };
 
 /// The orders on a page whose acknowledgements are counted. Each count reads a row for each member.
 const MOST_TALLIES: usize = 10;
+/// The same for the messages of which it is asked whom they have left out.
+const MOST_OVERTAKEN: usize = 50;
+/// After a heal, a join from the other side may come this much later than its receipts.
+const HEAL_S: u64 = 10;
+const MOST_SHARED: usize = 50;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -26,7 +35,9 @@ pub(super) fn routes() -> Routes {
         .with(route!(dismiss_earlier))
         .with(route!(dismiss_gap))
         .with(route!(keep_draft))
+        .with(route!(was_sent))
         .with(route!(search))
+        .with(route!(search_shared))
         .with(route!(watch))
 }
 
@@ -43,7 +54,44 @@ async fn cursor(api: Api) -> Reply<String> {
 async fn list_conversations(api: Api) -> Reply<Vec<Conversation>> {
     let groups = api.node.read(groups::all).await?.into_iter();
     let groups = Vec::from_iter(groups.filter(|it| !it.is_request).map(|it| it.id));
-    Ok(Json(api.indexed(move |index| index.conversations(&groups)).await?))
+    let mut all = api.indexed(move |index| index.conversations(&groups)).await?;
+    for Conversation { group, draft, .. } in &mut all {
+        let (group, key) = (*group, draft.as_ref().and_then(|it| it.retry_key.clone()));
+        let asked = key.clone();
+        if key.is_some()
+            && api.node.read(move |node, _| Ok(node.has_sent(group, asked.as_deref()))).await?
+        {
+            *draft = None;
+            // On a full disk it stays, hidden.
+            drop_sent_draft(&api, group, key).await.ok();
+        }
+    }
+    Ok(Json(all))
+}
+
+/// Its page has ended before it could say so, or is about to say so.
+async fn drop_sent_draft(api: &Api, group: GroupId, key: Option<String>) -> Result<(), Problem> {
+    let is_stored = is_stored(api, group, key.clone()).await?;
+    api.indexed(move |index| match index.conversation(group)?.draft {
+        Some(it) if is_stored && it.retry_key == key => {
+            index.keep_draft(group, &Content::default())
+        }
+        _ => Ok(()),
+    })
+    .await
+}
+
+/// It waits for the disk, as the send did.
+async fn is_stored(api: &Api, group: GroupId, key: Option<String>) -> Result<bool, Problem> {
+    Ok(api.node.command(move |node, _| Ok(node.has_sent(group, key.as_deref()))).await?)
+}
+
+/// Whether a message has been taken under this retry key.
+#[utoipa::path(get, path = "/v1/app/conversations/{group}/sent/{key}", tag = "app",
+    params(("group" = GroupId, Path), ("key" = String, Path)),
+    responses((status = OK, body = bool, content_type = "application/json")))]
+async fn was_sent(api: Api, Path((group, key)): Path<(GroupId, String)>) -> Reply<bool> {
+    Ok(Json(is_stored(&api, group, Some(key)).await?))
 }
 
 /// A group that someone is looking at. The node checks on a few members who have been silent.
@@ -109,9 +157,45 @@ async fn entries(
                     + roll.gone.len(),
             });
         }
+        for entry in page.entries.iter_mut().filter(|it| it.answered || it.unable) {
+            entry.answer_waits = entry.what.message().is_some_and(|it| node.owes_answer(group, it));
+        }
+        note_left_out(node, now, &mut page.entries);
         Ok(page)
     });
     Ok(Json(with_holders.await?))
+}
+
+/// Says whom the user's messages have left out, of those whose joins came while they were on their way.
+/// A join has no time, and those may have been members for long.
+fn note_left_out(node: &mut Node, now: Now, entries: &mut [Entry]) {
+    let (mut joins, mut asked) = (BTreeMap::new(), 0);
+    for entry in entries.iter_mut().rev() {
+        match (&entry.what, entry.delivery.as_ref().map(|it| it.state)) {
+            (Happening::Seat(seat), _) if seat.state == SeatState::Standing => {
+                let people = entry.also.iter().chain([&seat.person]);
+                joins.extend(people.map(|&it| (it, (seat.by, entry.at_unix_s.unwrap_or(0)))));
+            }
+            (
+                Happening::Accepted(own),
+                Some(state @ (DeliveryState::Sent | DeliveryState::Saved)),
+            ) => {
+                let saved_at = entry.delivery_at_unix_s.unwrap_or(0);
+                let overtook = |&(by, at): &(_, u64)| {
+                    by != own.sender
+                        && (state == DeliveryState::Sent
+                            || (1..=saved_at.saturating_add(HEAL_S)).contains(&at))
+                };
+                if asked < MOST_OVERTAKEN && joins.values().any(overtook) {
+                    asked += 1;
+                    entry.left_out =
+                        node.roll_call(now, entry.group, own.id).unwrap_or_default().left_out;
+                    entry.left_out.retain(|it| joins.get(it).is_some_and(overtook));
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// What the user has had in view.
@@ -175,16 +259,13 @@ async fn dismiss_gap(api: Api, Path(group): Path<GroupId>) -> Reply<Done> {
     Ok(Json(Done {}))
 }
 
-/// Keeps what the user is writing. An empty one deletes it.
+/// Keeps what the user is writing. An empty one deletes it, as does a send with its retry key.
 #[utoipa::path(put, path = "/v1/app/conversations/{group}/draft", tag = "app",
     params(("group" = GroupId, Path)), responses((status = OK, body = Done)))]
-async fn keep_draft(
-    api: Api,
-    Path(group): Path<GroupId>,
-    Json(content): Json<Content>,
-) -> Reply<Done> {
+async fn keep_draft(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Done> {
     ensure_listed(&api, group).await?;
-    api.indexed(move |index| index.keep_draft(group, &content)).await?;
+    let (content, _, key) = draft.into_parts()?;
+    api.indexed(move |index| index.keep_draft_for(group, &content, key.as_deref())).await?;
     Ok(Json(Done {}))
 }
 
@@ -192,6 +273,25 @@ async fn keep_draft(
 #[utoipa::path(get, path = "/v1/app/search", tag = "app", params(Search),
     responses((status = OK, body = Found)))]
 async fn search(api: Api, Query(search): Query<Search>) -> Reply<Found> {
+    let scope = scope(&api, &search).await?;
+    Ok(Json(api.indexed(move |index| index.search(&scope, &search)).await?))
+}
+
+/// The same among the messages that were handed over to the user: the last 50 of each group.
+#[utoipa::path(get, path = "/v1/app/search/shared", tag = "app", params(Search),
+    responses((status = OK, body = [SharedMessage])))]
+async fn search_shared(api: Api, Query(search): Query<Search>) -> Reply<Vec<SharedMessage>> {
+    let (scope, mut all) = (scope(&api, &search).await?, Vec::new());
+    let is_wanted = search.matcher(&scope);
+    for &group in scope.groups.iter().filter(|&&it| search.group.is_none_or(|only| only == it)) {
+        all.extend(
+            shared::find(&api, group, MOST_SHARED, is_wanted.clone()).await?.into_iter().rev(),
+        );
+    }
+    Ok(Json(all))
+}
+
+async fn scope(api: &Api, search: &Search) -> Result<Scope, Problem> {
     let mut scope = Scope::default();
     for group in api.node.read(groups::all).await?.into_iter().filter(|it| !it.is_request) {
         scope.groups.push(group.id);
@@ -202,5 +302,5 @@ async fn search(api: Api, Query(search): Query<Search>) -> Reply<Found> {
             .people
             .extend(group.members.into_iter().chain(group.former).map(|it| (it.id, it.name)));
     }
-    Ok(Json(api.indexed(move |index| index.search(&scope, &search)).await?))
+    Ok(scope)
 }

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Event, Pick, Sieve},
+    api::{Event, Happening, Pick, Sieve},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,6 +21,7 @@ use crate::{
     },
     names::{breaks_layout, isolated},
     search::Search,
+    shared::{self, SharedMessage},
 };
 
 const ENTRIES_PER_CHUNK: usize = 1000;
@@ -58,7 +59,7 @@ struct Export {
     offered: HashMap<MessageId, Option<u64>>,
 }
 
-/// A whole conversation in causal order, unencrypted.
+/// A whole conversation in causal order, unencrypted. As text or CSV, what was handed over comes first.
 #[utoipa::path(get, path = "/v1/app/conversations/{group}/export", tag = "app",
     params(("group" = GroupId, Path), Options),
     responses((status = OK, body = String, content_type = "text/plain")))]
@@ -70,6 +71,7 @@ async fn export(
     let all = api.node.read(groups::all).await?;
     let people = People::of_each(&api, &[id], &all).await?.remove(&id).unwrap_or_default();
     let export = Arc::new(Export { format, people, offered: offered(&api, id).await? });
+    let earlier = export.write_shared(shared::find(&api, id, usize::MAX, |_| true).await?);
     let chunks = stream::try_unfold(Place::START, move |after| {
         let (api, export) = (api.clone(), export.clone());
         async move {
@@ -82,7 +84,7 @@ async fn export(
             Ok::<_, Problem>(Some((export.write(entries, answers), last)))
         }
     });
-    let chunks = stream::iter([Ok(format.heading())]).chain(chunks);
+    let chunks = stream::iter([Ok(format.heading() + &earlier)]).chain(chunks);
     Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(chunks)))
 }
 
@@ -119,6 +121,31 @@ struct JsonMessage {
 }
 
 impl Export {
+    fn write_shared(&self, all: Vec<SharedMessage>) -> String {
+        let style = Style { people: &self.people, language: Language::En, time: &utc };
+        let (mut text, mut sheet) = (String::new(), Sheet::empty());
+        let senders: HashMap<_, _> =
+            all.iter().map(|it| (it.quote.message.id, it.quote.message.sender)).collect();
+        for SharedMessage { group, quote, .. } in all {
+            let mut answers = Answers::default();
+            answers.replies_to =
+                quote.message.content.reply_to.and_then(|it| senders.get(&it).copied());
+            let event =
+                Event { cursor: 0, group, what: Happening::Shown(quote.message), at_unix_s: None };
+            let Some(mut line) = style.line(&event, &answers) else { continue };
+            line.notes.push("from a handover".into());
+            line.notes.extend(quote.is_outdated.then(|| "corrected or withdrawn since".into()));
+            line.notes.extend((!quote.is_by_member).then(|| "no member now".into()));
+            match self.format {
+                Format::Csv => row(&mut sheet, &line, &style),
+                Format::Text => text += &paragraph(&line, &style),
+                // Each line is an entry, and a program can follow a handover's to its quotes.
+                Format::Json => {}
+            }
+        }
+        text + &sheet.finish()
+    }
+
     fn write(&self, entries: Vec<Entry>, mut answers: HashMap<MessageId, Answers>) -> String {
         let style = Style { people: &self.people, language: Language::En, time: &utc };
         let (mut text, mut sheet) = (String::new(), Sheet::empty());
@@ -189,10 +216,7 @@ fn time(line: &Line) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_core::{
-        PersonId,
-        api::{Happening, Message},
-    };
+    use tidewater_core::{PersonId, api::Message};
 
     use super::*;
     use crate::app::index::tests::{Fixture, GROUP, message};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{
     Error, File, Forwarded, Handover, MAX_REPLACED, Marker, OrderAnswer, Outdated, Pin, PinCopy,
-    Revision, Unmark,
+    Revision, SpareKey, Unmark,
 };
 use crate::codec;
 
@@ -48,6 +48,8 @@ pub enum Extension {
     Marker(Marker),
     /// It takes a marker off the map.
     Unmark(Unmark),
+    /// A node gives a handover's key to a replacement. Show nothing for it.
+    SpareKey(SpareKey),
 }
 
 /// An extension as it is sealed.
@@ -100,6 +102,7 @@ impl Extension {
                 .map(|(marks, caught_up)| Outdated { marks, caught_up })
                 .filter(|it| !it.caught_up.is_empty())
                 .map(Extension::Outdated),
+            20 => SpareKey::from_bytes(&part.bytes).map(Extension::SpareKey),
             _ => None,
         }
     }
@@ -119,6 +122,7 @@ impl Extension {
                 false => Part { kind: 11, bytes: codec::encode(&(marks, caught_up)) },
             },
             Extension::Forwarded(it) => Part { kind: 8, bytes: codec::encode(it) },
+            Extension::SpareKey(it) => Part { kind: 20, bytes: codec::encode(&(it, &it.key)) },
             Extension::Marker(it) => Part { kind: 9, bytes: codec::encode(it) },
             Extension::Unmark(it) => Part { kind: 10, bytes: codec::encode(it) },
         }
@@ -126,7 +130,7 @@ impl Extension {
 
     /// Whether only a node can make one of its kind, and no client.
     pub fn is_of_node(&self) -> bool {
-        matches!(self.part().kind, Extension::FILE | 5..=7 | 11)
+        matches!(self.part().kind, Extension::FILE | 5..=7 | 11 | 20)
     }
 
     /// For how long the messages that it repeats are kept, unless for good. It is kept no longer.

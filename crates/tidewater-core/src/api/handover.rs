@@ -83,7 +83,7 @@ pub struct Handover {
     pub messages: u32,
     /// The shortest time for which one of them is kept, unless all are for good.
     pub keep_s: Option<u32>,
-    /// The key, for each of them in turn. It is sealed with the rest, and left out of JSON.
+    /// The key, for each of them in turn, and then for its sender. It is sealed with the rest, and left out of JSON.
     #[serde(skip)]
     pub keys: Vec<WrappedKey>,
 }
@@ -93,6 +93,20 @@ pub struct Handover {
 pub struct WrappedKey {
     pub(crate) encapsulated: [u8; 32],
     pub(crate) ciphertext: serde_bytes::ByteArray<48>,
+}
+
+/// A handover's key for the replacement of a device that it was for. It is from its sender, or another whom it was for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct SpareKey {
+    /// The message that tells of the handover.
+    pub of: MessageId,
+    /// The replacement.
+    pub to: PersonId,
+    /// It is sealed with the rest, and left out of JSON.
+    #[serde(skip)]
+    pub key: Option<WrappedKey>,
 }
 
 /// A node's word to those who were out or were given a handover, of corrections that they can't read.
@@ -160,7 +174,15 @@ impl Handover {
 
     pub(super) fn from_bytes(bytes: &[u8]) -> Option<Handover> {
         let (handover, keys): (Handover, Vec<_>) = codec::decode(bytes)?;
-        (keys.len() == handover.to.len()).then_some(Handover { keys, ..handover })
+        matches!(keys.len().checked_sub(handover.to.len()), Some(0 | 1))
+            .then_some(Handover { keys, ..handover })
+    }
+}
+
+impl SpareKey {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Option<SpareKey> {
+        let (spare, key): (SpareKey, _) = codec::decode(bytes)?;
+        Some(SpareKey { key, ..spare })
     }
 }
 
@@ -196,8 +218,10 @@ impl Message {
 
     /// Whether a node has sent it by itself, and it has nothing for people to read.
     pub fn is_silent(&self) -> bool {
-        matches!(self.extensions[..], [Extension::PinCopy(_) | Extension::Outdated(_)])
-            && self.content == Default::default()
+        matches!(
+            self.extensions[..],
+            [Extension::PinCopy(_) | Extension::Outdated(_) | Extension::SpareKey(_)]
+        ) && self.content == Default::default()
             || self.is_bare_acknowledgement()
     }
 }

@@ -9,7 +9,7 @@ use super::{Group, common::Common, files::handovers, orders, post};
 use crate::{
     api::{
         Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, PinCopy,
-        Quoted, Version,
+        Quoted, SpareKey, Version,
     },
     context::Context,
     epochs::{committer, header::EpochTag, keyring},
@@ -40,6 +40,7 @@ enum Owed {
     /// Marks, and those who will then have had them all.
     Word(Vec<MessageId>, Vec<PersonId>),
     Pin(PinCopy),
+    Key(SpareKey),
 }
 
 impl Turn {
@@ -123,10 +124,12 @@ impl Turn {
         copies.retain(|(_, to)| to.iter().all(is_meant));
         let copies = copies.into_iter().map(|it| it.0);
         let pins = pins::owed_end(records, common.id, &members).into_iter().chain(copies);
+        let is_fit = |it| members.binary_search(&it).is_ok() && !is_barred(cx, common, it);
         has_word
             .then_some(Owed::Word(marks, returners))
             .into_iter()
             .chain(pins.map(Owed::Pin))
+            .chain(handovers::spare_key_owed(cx, common, is_fit).map(Owed::Key))
             .collect()
     }
 }
@@ -146,6 +149,7 @@ fn pass_on(cx: &mut Context, common: &mut Common, owed: Vec<Owed>) {
     for owed in owed {
         let extension = match owed {
             Owed::Word(marks, returners) => Extension::Outdated(word(cx, common, marks, returners)),
+            Owed::Key(spare) => Extension::SpareKey(spare),
             Owed::Pin(copy) => Extension::PinCopy(copy),
         };
         if post::accept(cx, common, (Content::default(), vec![extension.part()]), None).is_ok()
@@ -165,6 +169,15 @@ fn word(cx: &Context, common: &Common, marks: Vec<MessageId>, to: Vec<PersonId>)
     Outdated { marks, caught_up: caught_up.collect() }
 }
 
+/// Whether someone's device is lost, or they were ever removed as untrusted.
+fn is_barred(cx: &Context, common: &Common, person: PersonId) -> bool {
+    let book = &common.keys.book;
+    let ended =
+        book.seats().get(person).map_or(0, |it| it.generation + u32::from(!common.seats(person)));
+    let mut removals = (0..ended).flat_map(|it| book.all_removals(&cx.records, person, it));
+    cx.organisation.is_revoked(person) || removals.any(|it| it.cause() == Some(Cause::Distrust))
+}
+
 impl Group {
     pub fn brief(&self, cx: &Context) -> Brief {
         pins::brief(self.common.present(cx))
@@ -178,17 +191,16 @@ impl Group {
         self.common.present(cx).is_void(message)
     }
 
+    /// Whether nothing is shared with someone, even as a member.
+    pub fn bars_from_handovers(&self, cx: &Context, person: PersonId) -> bool {
+        is_barred(cx, &self.common, person)
+    }
+
     /// Whether the past may be shared with these people. If so, the next message waits until they can read it.
     pub fn prepare_handover(&mut self, cx: &mut Context, to: &[PersonId]) -> Result<(), Error> {
         self.seats(cx.me).then_some(()).ok_or(Error::NotAMember)?;
-        let book = &self.common.keys.book;
         let is_fit = |&person: &PersonId| {
-            let seats = 0..self.seat_of(person).map_or(0, |it| it.generation);
-            let mut removals = seats.flat_map(|it| book.all_removals(&cx.records, person, it));
-            person != cx.me
-                && self.common.clears(person)
-                && !cx.organisation.is_revoked(person)
-                && removals.all(|it| it.cause() != Some(Cause::Distrust))
+            person != cx.me && self.common.clears(person) && !self.bars_from_handovers(cx, person)
         };
         if !(1..=MAX_HANDOVER_READERS).contains(&to.len()) || !to.iter().all(is_fit) {
             return Err(Error::BadHandover);

@@ -69,6 +69,18 @@ impl Owed {
     }
 }
 
+/// Whether a partner has yet to note the answer to an order.
+pub(crate) fn is_owed(
+    records: &Records,
+    group: GroupId,
+    partner: PersonId,
+    order: MessageId,
+) -> bool {
+    let all: Vec<(PersonId, Debt)> =
+        records.scan(&Key::of(Table::Owed, group).and(partner.0), usize::MAX);
+    all.contains(&(partner, Debt::Answer(order)))
+}
+
 /// One group's.
 pub(crate) struct Debts {
     group: GroupId,

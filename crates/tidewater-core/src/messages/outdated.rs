@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use super::{
     archive::{name_under, place_of},
     present::Present,
+    spare_keys,
     twins::Place,
 };
 use crate::{
-    api::{FateState, Message, Outdated, Version},
+    api::{Extension, FateState, Message, Outdated, Version},
     codec,
     epochs::{Keys, header::EpochTag, keyring, roster::Roster},
     ids::{GroupId, MessageId, PersonId},
@@ -41,6 +42,9 @@ const UNHEEDED: EpochTag = EpochTag { height: 0, hash: [0; 20] };
 
 /// Takes in a message that has been sealed and is not marked. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    if let [Extension::SpareKey(it)] = &message.extensions[..] {
+        spare_keys::note(records, group, it);
+    }
     if message.content.acknowledge.is_some() || message.marker().is_some() {
         records.put(&key(group, "in use"), &());
     }
@@ -78,6 +82,9 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
 
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    if let [Extension::SpareKey(it)] = &message.extensions[..] {
+        spare_keys::forget(records, group, it);
+    }
     if message.handover().is_some() {
         records.erase_all(&name_under(key(group, "shared"), place));
     }

@@ -3,7 +3,7 @@
 //! That key is derived one way from its epoch's, and so opens nothing else. The file is sealed twice. Any
 //! member can carry and check the outer layer, as of any file. Only the joiners open the inner one.
 
-use std::{collections::BTreeMap, slice::SliceIndex, sync::Arc};
+use std::{collections::BTreeMap, ops::Range};
 
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use serde::{Deserialize, Serialize};
@@ -11,12 +11,12 @@ use zeroize::Zeroizing;
 
 use super::sealed::{MessageKey, Sealed};
 use crate::{
-    api::{Error, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message},
+    api::{Error, Extension, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message, Part},
     codec,
     entropy::Entropy,
-    epochs::header::{Epoch, EpochTag, Header},
+    epochs::header::{EpochTag, Header},
     identity::Identity,
-    ids::{GroupId, PersonId},
+    ids::{GroupId, MessageId, PersonId},
     wrapped::WrappedKey,
 };
 
@@ -39,15 +39,20 @@ impl Quote {
     }
 }
 
-/// A message of this node's log that may be shared.
+/// A message that may be shared.
 pub struct Quotable {
     /// What it says.
     pub message: Message,
     /// When it came here, if that was recorded.
     pub came_at_unix_s: Option<u64>,
-    pub(crate) epoch: Arc<Epoch>,
+    pub(crate) epoch: (EpochTag, Header),
     pub(crate) quote: Quote,
+    pub(crate) enclosed: Option<Enclosed>,
 }
+
+/// The file of a correction's original, and when that was written. The original can't be quoted, since its key
+/// opens the words that were taken back. So only the sharer vouches for this.
+pub(crate) type Enclosed = (u64, Part);
 
 /// What a handover holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,13 +61,20 @@ pub struct Quotes {
     pub headers: Vec<Header>,
     /// Oldest first.
     pub quotes: Vec<Quote>,
+    /// By their corrections. If there are any, they are encoded after the rest.
+    #[serde(skip)]
+    enclosed: BTreeMap<MessageId, Enclosed>,
 }
 
 impl FromIterator<Quotable> for Quotes {
     fn from_iter<T: IntoIterator<Item = Quotable>>(all: T) -> Quotes {
-        let (epochs, quotes): (BTreeMap<_, _>, _) =
-            all.into_iter().map(|it| ((it.epoch.tag(), it.epoch), it.quote)).unzip();
-        Quotes { headers: epochs.values().map(|it| (*it.header).clone()).collect(), quotes }
+        let (mut epochs, mut quotes, mut enclosed) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        for each in all {
+            epochs.extend([each.epoch]);
+            quotes.push(each.quote);
+            enclosed.extend(each.enclosed.map(|it| (each.message.id, it)));
+        }
+        Quotes { headers: epochs.into_values().collect(), quotes, enclosed }
     }
 }
 
@@ -75,7 +87,12 @@ impl Quotes {
         secret: &[u8; 32],
         (to, since_unix_s): (Vec<PersonId>, u64),
     ) -> Result<(Handover, Vec<u8>), Error> {
-        let plain = Zeroizing::new(codec::encode(self));
+        let enclosed =
+            BTreeMap::from_iter(self.enclosed.iter().filter(|it| it.1.0 >= since_unix_s));
+        let plain = Zeroizing::new(match enclosed.is_empty() {
+            true => codec::encode(self),
+            false => codec::encode(&(self, enclosed)),
+        });
         let source = (secret, *blake3::hash(&plain).as_bytes(), &to);
         let key = Zeroizing::new(codec::hash("handover key", &source));
         let mut rng = Entropy::new(codec::hash("handover randomness", &source));
@@ -85,7 +102,12 @@ impl Quotes {
         let wrap =
             |&it: &PersonId| WrappedKey::for_person(it, &info(group, sender), &key, &mut rng);
         let handover = Handover {
-            keys: to.iter().map(wrap).collect::<Option<_>>().ok_or(Error::BadHandover)?,
+            keys: to
+                .iter()
+                .chain([&sender])
+                .map(wrap)
+                .collect::<Option<_>>()
+                .ok_or(Error::BadHandover)?,
             messages: self.quotes.len() as u32,
             keep_s: self.headers.iter().filter_map(|it| it.keep_s).min(),
             to,
@@ -105,37 +127,76 @@ impl Quotes {
         let (_, wrapped) = slots.find(|it| *it.0 == identity.id()).ok_or(Error::NotHandedOver)?;
         let open = || {
             let key = wrapped.open_as(identity, &info(group, sender))?;
-            codec::decode(&Zeroizing::new(cipher(&key).decrypt(&Nonce::default(), bytes).ok()?))
+            let plain = Zeroizing::new(cipher(&key).decrypt(&Nonce::default(), bytes).ok()?);
+            let (all, tail): (Quotes, _) = codec::decode_start(&plain)?;
+            Some(if tail.is_empty() {
+                all
+            } else {
+                Quotes { enclosed: codec::decode(tail)?, ..all }
+            })
         };
         let is_as_told = |it: &Quotes| it.quotes.len() == handover.messages as usize;
         open().filter(is_as_told).ok_or(Error::FileUnreadable)
     }
 
-    /// Those that put something on the map.
-    pub fn markers(&self, group: GroupId) -> Quotes {
-        let is_marker = |it: &&Quote| it.unchecked(group).is_some_and(|it| it.marker().is_some());
-        let quotes = self.quotes.iter().filter(is_marker).cloned().collect();
-        Quotes { headers: self.headers.clone(), quotes }
+    /// Those of some that their authors signed in this group, and in the hours that the group was told.
+    pub fn check(&self, group: GroupId, handover: &Handover, some: Range<usize>) -> Vec<Message> {
+        self.pick(group, handover, some, |_| true).map(|it| it.message).collect()
     }
 
-    /// Those of some that their authors signed in this group, and in the hours that the group was told.
-    pub fn check(
+    /// The same, as they can be passed on. Signatures are dear, so only those that are wanted are checked.
+    pub fn pick(
         &self,
         group: GroupId,
         handover: &Handover,
-        some: impl SliceIndex<[Quote], Output = [Quote]>,
-    ) -> Vec<Message> {
-        let ids = self.headers.iter().filter(|it| it.group == group).map(Header::id);
-        let epochs = BTreeMap::from_iter(ids.map(|id| (EpochTag::from(id), id)));
-        let check = |quote @ Quote { author, sealed, .. }: &Quote| {
-            let epoch = *epochs.get(&sealed.envelope.epoch)?;
-            sealed.stub().is_signed_by(*author, epoch).then_some(())?;
-            let message = quote.unchecked(group)?;
-            (message.sent_at_unix_s >= handover.since_unix_s && may_be_quoted(&message))
-                .then_some(Message { epoch: Some(epoch), ..message })
+        some: Range<usize>,
+        is_wanted: impl Fn(&Message) -> bool,
+    ) -> impl DoubleEndedIterator<Item = Quotable> {
+        let ids = self.headers.iter().filter(|it| it.group == group).map(|it| (it.id(), it));
+        let epochs = BTreeMap::from_iter(ids.map(|it| (EpochTag::from(it.0), it)));
+        let check = move |quote @ Quote { author, sealed, .. }: &Quote| {
+            let (id, header) = *epochs.get(&sealed.envelope.epoch)?;
+            let mut message = Message { epoch: Some(id), ..quote.unchecked(group)? };
+            let enclosed = self.enclosed.get(&message.id).filter(|_| lacks_file(&message));
+            let file = enclosed.map(|it| Extension::read_all(std::slice::from_ref(&it.1)));
+            message
+                .extensions
+                .extend(file.into_iter().flatten().filter(|it| matches!(it, Extension::File(_))));
+            let is_right = is_wanted(&message)
+                && message.sent_at_unix_s >= handover.since_unix_s
+                && may_be_quoted(&message)
+                && sealed.stub().is_signed_by(*author, id);
+            is_right.then(|| {
+                let epoch = (id.into(), header.clone());
+                Quotable {
+                    message,
+                    came_at_unix_s: None,
+                    epoch,
+                    quote: quote.clone(),
+                    enclosed: enclosed.cloned(),
+                }
+            })
         };
-        self.quotes.get(some).unwrap_or_default().iter().filter_map(check).collect()
+        self.quotes.get(some).unwrap_or_default().iter().filter_map(check)
     }
+}
+
+/// Whether a message is a correction whose file, if any, is its original's.
+pub(crate) fn lacks_file(message: &Message) -> bool {
+    message.revision().is_some() && message.attachment().is_none()
+}
+
+/// A handover's key for one more reader, if this identity has sent it or been given it.
+pub(crate) fn wrap_for(
+    reader: PersonId,
+    identity: &Identity,
+    (group, sender): (GroupId, PersonId),
+    handover: &Handover,
+) -> Option<WrappedKey> {
+    let mut slots = handover.to.iter().chain([&sender]).zip(&handover.keys);
+    let key = slots.find(|it| *it.0 == identity.id())?.1.open_as(identity, &info(group, sender))?;
+    let rng = Entropy::new(codec::hash("spare key randomness", &(*key, reader)));
+    WrappedKey::for_person(reader, &info(group, sender), &key, rng)
 }
 
 /// Whether a message is of a kind that a handover has. A withdrawal means nothing without its original.

@@ -6,9 +6,10 @@ use crate::{
         Brief, Content, Error, Event, Extension, FateState, Handover, MAX_REPLACED, Message, Quoted,
     },
     files::SealedFile,
+    group::files::handovers,
     ids::{GroupId, MessageId, PersonId},
     messages::{
-        log, markers,
+        log, markers, outdated,
         quotes::{self, Quotable},
     },
     time::Now,
@@ -62,9 +63,44 @@ impl Node {
             .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
             (to.is_empty() || !to.iter().all(|&it| epoch.roster.lists(it))).then_some(())?;
-            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote })
+            let epoch = (epoch.tag(), (*epoch.header).clone());
+            let enclosed = handovers::original_file(&self.cx.records, group, &message);
+            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed })
         };
         events.into_iter().filter_map(quotable).collect()
+    }
+
+    /// Whether a message that was handed over may be handed on. Each handover is kept for its time anew,
+    /// so one whose time is over is not.
+    pub fn may_pass_on(&self, now: Now, group: GroupId, quote: &Quotable) -> bool {
+        let Quotable { message, epoch: (_, header), .. } = quote;
+        let age_s = now.unix_s.saturating_sub(message.sent_at_unix_s);
+        header.keep_s.is_none_or(|it| age_s < it.into())
+            && !self.is_void(group, message)
+            && outdated::told_fate(&self.cx.records, message.version(group)).is_none()
+            && !(message.marker().is_some()
+                && markers::is_taken_off(&self.cx.records, group, message.version(group).original))
+    }
+
+    /// A message's handover with a key for this node, if it is for that, or a spare key has come.
+    pub fn handover_given(&self, group: GroupId, message: &Message) -> Result<Handover, Error> {
+        let given = |it: &Handover| handovers::as_given(&self.cx, group, message.id, it.clone());
+        message.handover().and_then(given).ok_or(Error::NotHandedOver)
+    }
+
+    /// The handovers for this node, oldest first.
+    pub fn handovers_given(&self, group: GroupId) -> Vec<MessageId> {
+        handovers::given(&self.cx, group)
+    }
+
+    /// Those of these people with whom nothing is shared even once they are members.
+    pub fn barred_from_handovers(
+        &self,
+        group: GroupId,
+        people: &[PersonId],
+    ) -> Result<Vec<PersonId>, Error> {
+        let group = self.listed(group)?;
+        Ok(people.iter().copied().filter(|&it| group.bars_from_handovers(&self.cx, it)).collect())
     }
 
     /// Sends what [`Sealer::seal_handover`](crate::files::Sealer::seal_handover) has made.

@@ -32,6 +32,11 @@ impl Node {
         self.send_answer(now, group, OrderAnswer { of: order, can: false }, reason, retry_key)
     }
 
+    /// Whether an order's sender has yet to note the user's latest answer.
+    pub fn owes_answer(&self, group: GroupId, order: &crate::api::Message) -> bool {
+        crate::messages::debts::is_owed(&self.cx.records, group, order.sender, order.id)
+    }
+
     /// The user's latest answer to an order: true for an acknowledgement, and false for "unable".
     pub fn own_answer(&self, group: GroupId, order: MessageId) -> Option<bool> {
         let pending = self.groups.get(group).ok().and_then(|it| it.pending_answer(order));

@@ -34,6 +34,14 @@ impl Node {
         tag.is_some_and(|it| roll_call::is_used(&self.cx.records, group, it))
     }
 
+    /// Has `send` date its message so much earlier. That changes neither its order nor its age.
+    pub fn backdated<T>(&mut self, waited_s: u32, send: impl FnOnce(&mut Node) -> T) -> T {
+        self.cx.waited_s = waited_s;
+        let sent = send(self);
+        self.cx.waited_s = 0;
+        sent
+    }
+
     /// The message that was made from this request, under this key. It may be past making again by now.
     pub fn made_from(
         &self,

@@ -6,6 +6,7 @@ use crate::{
     codec,
     ids::{GroupId, MessageId},
     messages::{log, roll_call, unsent},
+    records::{Key, Table},
     time::Now,
 };
 
@@ -60,6 +61,18 @@ impl Node {
     pub fn successor(&self, group: GroupId, id: MessageId) -> Option<MessageId> {
         let key = roll_call::retry_key(group, unsent::tag(id));
         codec::decode(&self.cx.records.get::<([u8; 16], Vec<u8>)>(&key)?.1)
+    }
+
+    /// Notes what a forward is a copy of, if it waits, and so may come back unsent.
+    pub fn note_source(&mut self, (group, id): (GroupId, MessageId), source: (GroupId, MessageId)) {
+        if self.delivery(group, id).is_ok_and(|it| matches!(it.state, DeliveryState::Waiting(_))) {
+            self.cx.records.put(&Key::of(Table::Forwarded, group).and(id.0), &source);
+        }
+    }
+
+    /// What was noted so.
+    pub fn source(&self, group: GroupId, id: MessageId) -> Option<(GroupId, MessageId)> {
+        self.cx.records.get(&Key::of(Table::Forwarded, group).and(id.0))
     }
 
     fn draft(&self, (cursor, _): unsent::Row) -> Option<Message> {

@@ -34,8 +34,17 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
         None => io::read_to_string(io::stdin())?.trim_end_matches('\n').to_owned(),
     };
     let extensions = Vec::new();
-    let draft =
-        Draft { text, reply_to, position, urgent, mentions, acknowledge, extensions, retry_key };
+    let draft = Draft {
+        waited_s: None,
+        text,
+        reply_to,
+        position,
+        urgent,
+        mentions,
+        acknowledge,
+        extensions,
+        retry_key,
+    };
     match file {
         Some(path) => post(&group, "/files", super::files::upload(&path, draft)?, client, out),
         None => post(&group, "/messages", draft, client, out),

@@ -91,9 +91,14 @@ pub fn brief(
 pub fn hand_over(args: &HandOverArgs, client: &Client, out: Output) -> Result<()> {
     let path = format!("/v1/groups/{}", lookup::group_to_write_in(client, &args.group)?);
     let to = args.people.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
-    let SharingPlan { handover, misdated } =
+    let SharingPlan { mut handover, misdated, unopened, .. } =
         client.post(&format!("{path}/handovers/plan"), Hours { to, hours: args.hours })?;
-    let count = handover.messages.len();
+    let count = handover.messages.take().map_or(0, |it| it.len());
+    if unopened > 0 {
+        out.note(&format!(
+            "Handovers to you that are left out, since they have yet to come: {unopened}."
+        ));
+    }
     if misdated > 0 {
         out.note(&format!(
             "Left out, since their senders' clocks and this one disagree: {misdated}."
@@ -172,6 +177,10 @@ impl Style {
         let Message { id, sender, sent_at_unix_s, .. } = message;
         let marks = [
             (*is_outdated, "(CORRECTED OR WITHDRAWN SINCE) "),
+            (
+                message.revision().and(message.attachment()).is_some(),
+                "(ONLY THE SHARER VOUCHES FOR ITS FILE) ",
+            ),
             (!is_by_member, "(NO MEMBER NOW) "),
         ];
         let marks = String::from_iter(marks.iter().filter(|it| it.0).map(|it| it.1));
@@ -179,7 +188,9 @@ impl Style {
         // A joiner was never asked.
         let mut message = message.clone();
         let order = message.content.acknowledge.take().map_or("", |_| "(ORDER) ");
+        let answer =
+            message.answer().map_or("", |it| if it.can { "(CAN AFTER ALL) " } else { "(UNABLE) " });
         let time = read::time(&self.clock, Some(*sent_at_unix_s));
-        format!("{time} {id} {who}: {marks}{order}{}", read::describe(&message))
+        format!("{time} {id} {who}: {marks}{order}{answer}{}", read::describe(&message))
     }
 }

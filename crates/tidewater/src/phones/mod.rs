@@ -1,7 +1,7 @@
 //! The pocket node: it serves the app to its owner's phones, over TLS and with no internet.
 //!
 //! A phone first trusts the node's `certificate`, and then trades a code that it has scanned for a
-//! token of its own (`pairings`). The `server` listens only while a phone is paired or expected.
+//! token of its own (`pairings`). The `server` listens only in a run in which a phone is paired or expected.
 //! See `journal/phone.md`.
 
 pub(crate) mod certificate;
@@ -201,10 +201,11 @@ impl Phones {
         redeemed.map(|(token, _)| token).ok_or(Refusal::Code)
     }
 
-    /// Voids a phone's token, and ends its connections.
+    /// Voids a phone's token, and ends its connections. The server stays for this run even if that was
+    /// the last phone, since a page clears its screen only when it is refused.
     pub fn unpair(&self, id: &str) -> Result<Phone, Refusal> {
         let (phone, saved) = self.change(|it| it.unpair(id))?.ok_or(Refusal::UnknownPhone)?;
-        self.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
+        self.serve_if(true, &saved)?;
         Ok(phone)
     }
 

@@ -64,6 +64,14 @@ pub(crate) async fn hurry(request: Request, next: Next) -> Result<Response, Prob
     })
 }
 
+/// The same for one that is only for this machine's pages.
+pub(super) async fn only_here(request: Request, next: Next) -> Result<Response, Problem> {
+    match request.extensions().get::<OverTheAir>().is_some() {
+        true => Err(crate::api::no_such_route().await),
+        false => hurry(request, next).await,
+    }
+}
+
 /// Turns away what another web page made the browser send, and hardens every response.
 pub(super) async fn refuse_other_pages(request: Request, next: Next) -> Response {
     let scheme = request.extensions().get().map_or("http://", |OverTheAir { .. }| "https://");

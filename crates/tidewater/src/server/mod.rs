@@ -5,6 +5,7 @@ pub mod gate;
 pub(crate) mod guard;
 mod metrics;
 pub mod page;
+mod parcels;
 mod pass;
 pub mod phones;
 mod tiles;
@@ -46,9 +47,14 @@ pub fn router(
     let local = Arc::new(pass::LocalKeys::new(endpoint, port));
     let tokens = guard::Tokens { local, phones: phones.clone() };
     let pair: MethodRouter<_> = post(phones::redeem).layer(DefaultBodyLimit::max(MAX_CODE_BYTES));
+    let leave: MethodRouter<_> =
+        post(parcels::leave).layer(DefaultBodyLimit::max(parcels::MAX_PARCEL_BYTES));
+    let leave = leave.route_layer(middleware::from_fn(guard::only_here));
     api::router(routes)
+        .route("/parcels/collect", post(parcels::collect).with_state(tokens.clone()))
         .route_layer(middleware::from_fn_with_state(tokens.clone(), guard::require_token))
         .route("/pair", pair.route_layer(middleware::from_fn(guard::hurry)))
+        .route("/parcels", leave.with_state(tokens.clone()))
         .route("/proof", get(pass::prove).with_state(tokens.clone()))
         .route("/token", get(pass::hand_over).with_state(tokens))
         .fallback(any(page::serve))

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use subtle::ConstantTimeEq;
 
-use super::guard::Tokens;
+use super::{guard::Tokens, parcels::Parcels};
 use crate::{
     api::{Json, Query, Reply, no_such_route},
     folder::Endpoint,
@@ -30,6 +30,7 @@ pub(super) struct LocalKeys {
     ticket: Option<Secret>,
     run: String,
     port: u16,
+    pub parcels: Parcels,
 }
 
 struct Secret {
@@ -43,7 +44,11 @@ impl LocalKeys {
         let secret =
             |key: &str| Secret { key: key.to_owned(), pass: sign(key, &format!("pass {run}")) };
         let (token, ticket) = (secret(token), ticket.as_ref().map(|it| secret(&it.key)));
-        LocalKeys { token, ticket, run, port }
+        LocalKeys { token, ticket, run, port, parcels: Parcels::default() }
+    }
+
+    pub fn has_signed(&self, text: &str, proof: &str) -> bool {
+        is(proof, &sign(&self.token.key, text))
     }
 
     pub fn admit(&self, offered: &str) -> bool {
@@ -78,7 +83,7 @@ pub(super) async fn prove(
     State(Tokens { local, .. }): State<Tokens>,
     Query(Challenge { challenge }): Query<Challenge>,
 ) -> Json<Proof> {
-    let LocalKeys { token, ticket, run, port } = &*local;
+    let LocalKeys { token, ticket, run, port, .. } = &*local;
     let prove = |secret: &Secret| sign(&secret.key, &format!("proof {run} {port} {challenge}"));
     let (proof, ticket_proof) = (prove(token), ticket.as_ref().map(prove));
     Json(Proof { run: run.clone(), port: *port, proof, ticket_proof })

@@ -2,7 +2,7 @@
 //! encrypted.
 
 use rusqlite::{Connection, OptionalExtension, Result, params};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId,
     api::{Content, Message},
@@ -21,14 +21,25 @@ pub struct Unfinished {
     pub content: Content,
     /// The message that it answers, if that is here.
     pub quoted: Option<Message>,
+    /// The key that it is to be sent with. Once that is used, it is no draft any more.
+    #[serde(skip)]
+    pub retry_key: Option<String>,
 }
 
-pub(super) fn keep(db: &Index, conv: i64, content: &Content) -> Result<()> {
+#[derive(Serialize, Deserialize)]
+struct Row {
+    #[serde(flatten)]
+    content: Content,
+    retry_key: Option<String>,
+}
+
+pub(super) fn keep(db: &Index, conv: i64, content: &Content, key: Option<&str>) -> Result<()> {
     if *content == Content::default() {
         return db.sql("DELETE FROM draft WHERE conv = ?")?.execute([conv]).map(drop);
     }
     let mut replace = db.sql("REPLACE INTO draft VALUES (?, zeroblob(4096), ?)")?;
-    replace.execute(params![conv, stored(content)]).map(drop)
+    let row = Row { content: content.clone(), retry_key: key.map(String::from) };
+    replace.execute(params![conv, stored(&row)]).map(drop)
 }
 
 /// Those that can still be read in a file which is to be given up.
@@ -39,18 +50,18 @@ pub fn rescue(db: &Connection) -> Vec<(GroupId, Content)> {
         let Ok(mut query) = db.prepare(&sql) else { continue };
         let rows = query.query_map([], |row| Ok((row.get(0)?, row.get(1)?)));
         let sound = rows.into_iter().flatten().flatten();
-        all.extend(sound.map(|(group, Stored(content))| (GroupId(group), content)));
+        all.extend(sound.map(|(group, Stored(Row { content, .. }))| (GroupId(group), content)));
     }
     all
 }
 
 pub(super) fn get(db: &Index, conv: i64) -> Result<Option<Unfinished>> {
-    let kept: Option<Stored<Content>> = db
+    let kept: Option<Stored<Row>> = db
         .sql("SELECT content FROM draft WHERE conv = ?")?
         .query_one([conv], |row| row.get(0))
         .optional()?;
-    let Some(Stored(content)) = kept else { return Ok(None) };
+    let Some(Stored(Row { content, retry_key })) = kept else { return Ok(None) };
     let quoted = content.reply_to.map(|id| entry::of_message(db, conv, id)).transpose()?.flatten();
     let quoted = quoted.and_then(|entry| entry.what.message().cloned());
-    Ok(Some(Unfinished { content, quoted }))
+    Ok(Some(Unfinished { content, quoted, retry_key }))
 }

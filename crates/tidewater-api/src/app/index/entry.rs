@@ -37,6 +37,9 @@ pub struct Entry {
     pub late: bool,
     /// For this node's own messages, how far they have come.
     pub delivery: Option<Delivery>,
+    /// Since when.
+    #[serde(skip)]
+    pub delivery_at_unix_s: Option<u64>,
     /// The message that it answers, if that is here.
     pub quoted: Option<Message>,
     /// The version that it corrects or withdraws, if that is here.
@@ -54,6 +57,10 @@ pub struct Entry {
     pub answered: bool,
     /// Whether they have said instead that they can't.
     pub unable: bool,
+    /// On a page, whether the order's sender has yet to confirm that answer.
+    pub answer_waits: bool,
+    /// On a page, for the user's own message: members who can't read it, and whose joins came only while it was on its way.
+    pub left_out: Vec<PersonId>,
     /// For the user's own latest orders on a page, how many have acknowledged them.
     pub tally: Option<Tally>,
 }
@@ -181,7 +188,7 @@ fn unquoted(db: &Index, selection: &str, params: impl Params + Copy) -> Result<V
             let what = events.next().flatten();
             let delivery = stub.delivery.and_then(|_| events.next().flatten());
             match what {
-                Some(what) => entries.push(stub.with(what, delivery.map(|it| it.what))),
+                Some(what) => entries.push(stub.with(what, delivery)),
                 None => remove(db, stub.arrival)?,
             }
         }
@@ -215,11 +222,13 @@ fn read(row: &Row<'_>) -> Result<Stub> {
 }
 
 impl Stub {
-    fn with(self, Event { mut what, at_unix_s, .. }: Event, delivery: Option<Happening>) -> Entry {
+    fn with(self, Event { mut what, at_unix_s, .. }: Event, delivery: Option<Event>) -> Entry {
         if let Happening::Shown(it) | Happening::Ahead(it) | Happening::Late(it) = &mut what {
             it.after_removal &= !self.is_cleared;
         }
         let Stub { group, place, arrival, unread, late, .. } = self;
+        let delivery_at_unix_s = delivery.as_ref().and_then(|it| it.at_unix_s);
+        let delivery = delivery.map(|it| it.what);
         let delivery = if let Some(Happening::Delivery(it)) = delivery { Some(it) } else { None };
         let (also, pin) = (self.also.map_or(Vec::new(), |it| it.0), self.pin.map(|it| it.0));
         Entry {
@@ -231,6 +240,7 @@ impl Stub {
             unread,
             late,
             delivery,
+            delivery_at_unix_s,
             quoted: None,
             replaces: None,
             fate: None,
@@ -239,6 +249,8 @@ impl Stub {
             pin,
             answered: false,
             unable: false,
+            answer_waits: false,
+            left_out: Vec::new(),
             tally: None,
         }
     }

@@ -246,7 +246,17 @@ impl Index {
 
     /// Keeps what the user is writing in a group, in place of what they were.
     pub fn keep_draft(&self, group: GroupId, content: &Content) -> Result<()> {
-        drafts::keep(self, self.conv(group)?, content)?;
+        self.keep_draft_for(group, content, None)
+    }
+
+    /// The same, with the retry key that it is to be sent with.
+    pub fn keep_draft_for(
+        &self,
+        group: GroupId,
+        content: &Content,
+        key: Option<&str>,
+    ) -> Result<()> {
+        drafts::keep(self, self.conv(group)?, content, key)?;
         self.settle()
     }
 

@@ -60,17 +60,25 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
         Some(_) if is_heeded && asks_me => Some(Pin::Asked),
         _ => (is_heeded && content.urgent).then_some(Pin::Urgent),
     };
+    let (is_void, is_answered) =
+        if pin.is_some() || for_me { outcome(db, conv, message)? } else { (false, false) };
     let pin = match pin {
-        Some(_) if is_over(db, conv, message)? => None,
+        Some(_) if is_void || is_answered => None,
         Some(Pin::Asked | Pin::Urgent) if is_earlier(db, arrival)? => Some(Pin::Earlier),
         pin => pin,
     };
     let asks = content.acknowledge.is_some();
     if asks || content.urgent || !content.mentions.is_empty() {
-        let urgent = content.urgent && !message.after_removal;
+        let urgent = content.urgent && !message.after_removal && !is_void;
         let sql = "UPDATE entry SET urgent = ?, asks = ?, for_me = ?, pin = iif(answered, NULL, ?)
             WHERE arrival = ?";
-        db.sql(sql)?.execute(params![urgent, asks, for_me, pin.as_ref().map(stored), arrival])?;
+        db.sql(sql)?.execute(params![
+            urgent,
+            asks,
+            for_me && !is_void,
+            pin.as_ref().map(stored),
+            arrival
+        ])?;
     }
     Ok(())
 }
@@ -89,7 +97,9 @@ fn settle_earlier(db: &Index, conv: i64, message: &Message) -> Result<()> {
 }
 
 pub(super) fn clear(db: &Index, arrival: i64) -> Result<()> {
-    db.sql("UPDATE entry SET pin = NULL WHERE arrival = ?")?.execute([arrival]).map(drop)
+    db.sql("UPDATE entry SET pin = NULL, urgent = 0, for_me = 0 WHERE arrival = ?")?
+        .execute([arrival])
+        .map(drop)
 }
 
 /// Word has come that some messages no longer hold. To read their entries takes their pins off.
@@ -105,10 +115,11 @@ pub(super) fn review(db: &Index, conv: i64) -> Result<()> {
     Ok(())
 }
 
-/// Whether a message no longer holds, or the user has answered it.
-fn is_over(db: &Index, conv: i64, message: &Message) -> Result<bool> {
+/// Whether a message no longer holds, and whether the user has answered it.
+fn outcome(db: &Index, conv: i64, message: &Message) -> Result<(bool, bool)> {
     let fates = db.fates_of(vec![message.version(group_of(db, conv)?)])?;
-    Ok(fates.iter().any(|(fate, can)| fate.as_ref().is_some_and(Fate::is_void) || can.is_some()))
+    let (fate, can) = fates.into_iter().next().unwrap_or_default();
+    Ok((fate.as_ref().is_some_and(Fate::is_void), can.is_some()))
 }
 
 fn group_of(db: &Index, conv: i64) -> Result<GroupId> {

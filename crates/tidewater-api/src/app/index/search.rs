@@ -3,7 +3,7 @@
 //! It reads those that the [sieve](super::sieve) lets through, the latest first. An index of words would take more room than the messages do,
 //! and would outlive those that are erased.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rusqlite::{Result, params};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,22 @@ pub struct Search {
     pub only: Option<Only>,
     /// The `before` of the last answer, to go on from there.
     pub before: Option<i64>,
+}
+
+impl Search {
+    /// Whether it finds a message that has no entry.
+    pub fn matcher(&self, scope: &Scope) -> impl Fn(&Message) -> bool + Clone + use<> {
+        let (wanted, only) = (Arc::new(Wanted::new(scope, self)), self.only);
+        move |message| {
+            let is_of_kind = match only {
+                Some(Only::Urgent) => message.content.urgent,
+                Some(Only::Orders) => message.content.acknowledge.is_some(),
+                Some(Only::Late | Only::ForMe | Only::Earlier) => false,
+                Some(Only::Positions) | None => true,
+            };
+            is_of_kind && wanted.is(message)
+        }
+    }
 }
 
 /// A kind of message.

@@ -7,13 +7,19 @@ use std::collections::BTreeSet;
 
 use super::ranks;
 use crate::{
-    api::{Extension, Handover, MAX_QUOTES, Message},
+    api::{Extension, Handover, MAX_QUOTES, Message, SpareKey},
     context::Context,
     epochs::{keyring, roster::Roster},
-    files::catalogue::Entry,
+    files::catalogue::{self, Entry},
     group::common::Common,
     ids::{FileId, GroupId, MessageId, PersonId},
-    messages::{Attached, Origin, archive, outdated, quotes::Quotes, sealed::Body, twins::Place},
+    messages::{
+        Attached, Origin, archive, outdated,
+        quotes::{self, Enclosed, Quotes},
+        sealed::Body,
+        spare_keys,
+        twins::Place,
+    },
     records::Records,
     time::Instant,
     tuning,
@@ -34,7 +40,16 @@ pub fn of(cx: &Context, entry: &Entry) -> Vec<Handed> {
     let (all, mut places) = (outdated::handovers(records, group), BTreeSet::new());
     for &(_, origin) in &entry.messages {
         match origin {
-            Origin::Quoted(place) => _ = places.insert(place),
+            Origin::Quoted(place) => {
+                places.insert(place);
+                // It may have been passed on, by someone whom that was for.
+                let Some((_, (_, to))) = all.iter().find(|it| it.0 == place) else { continue };
+                let is_theirs =
+                    |&it: &Place| sender_at(records, group, it).is_some_and(|it| to.contains(&it));
+                places.extend(
+                    all.iter().map(|it| it.0).filter(|it| it.0 >= place.0).filter(is_theirs),
+                );
+            }
             Origin::Shelf(place) if !all.is_empty() => {
                 let Some(own) = body(records, group, place) else { continue };
                 let covering = all.iter().filter(|(_, (since, _))| *since <= own.sent_at_unix_s);
@@ -50,7 +65,10 @@ pub fn of(cx: &Context, entry: &Entry) -> Vec<Handed> {
     let handed = |place: Place| {
         let (epoch, _) = keyring::load(records, group, place.0)?;
         let (roster, life_s) = (epoch.roster.clone(), epoch.header.keep_s.unwrap_or(u32::MAX));
-        Some(Handed { place, to: at(records, group, place)?.to, roster, life_s })
+        let mut to = at(records, group, place)?.to;
+        let spares = spare_keys::all(records, group).into_iter();
+        to.extend(spares.filter(|it| Some(it.of) == id_at(records, group, place)).map(|it| it.to));
+        Some(Handed { place, to, roster, life_s })
     };
     places.into_iter().filter_map(handed).collect()
 }
@@ -98,13 +116,81 @@ impl Given {
 /// Whether a quote's file has yet to be catalogued under the handover in this place. Each handover expires by itself.
 fn is_new(records: &Records, group: GroupId, quote: MessageId, place: Place) -> bool {
     Entry::of_message(records, group, quote).is_none_or(|entry| {
-        entry.messages.iter().all(|it| matches!(it.1, Origin::Quoted(other) if other != place))
+        // One that the user has deleted is hidden, but for that.
+        let is_deleted = records.has(&catalogue::deleted_key(&entry.label));
+        entry
+            .messages
+            .iter()
+            .all(|it| if let Origin::Quoted(other) = it.1 { other != place } else { is_deleted })
     })
 }
 
 /// Whether any handover that has been shown is for this node.
 pub fn is_any_for_me(cx: &Context, group: GroupId) -> bool {
     outdated::handovers(&cx.records, group).iter().any(|(_, (_, to))| to.contains(&cx.me))
+        || spare_keys::all(&cx.records, group).iter().any(|it| it.to == cx.me)
+}
+
+/// The IDs of those.
+pub fn given(cx: &Context, group: GroupId) -> Vec<MessageId> {
+    let all = outdated::handovers(&cx.records, group).into_iter();
+    let own = all
+        .filter(|(_, (_, to))| to.contains(&cx.me))
+        .filter_map(|it| id_at(&cx.records, group, it.0));
+    let inherited = spare_keys::all(&cx.records, group).into_iter().filter(|it| it.to == cx.me);
+    inherited.map(|it| it.of).chain(own).collect()
+}
+
+/// A handover with a key for this node: its own, or a spare one.
+pub fn as_given(
+    cx: &Context,
+    group: GroupId,
+    id: MessageId,
+    handover: Handover,
+) -> Option<Handover> {
+    if handover.to.contains(&cx.me) {
+        return Some(handover);
+    }
+    let spare =
+        spare_keys::all(&cx.records, group).into_iter().find(|it| (it.of, it.to) == (id, cx.me))?;
+    Some(Handover { to: vec![cx.me], keys: vec![spare.key?], ..handover })
+}
+
+/// A key that this node can give to a replacement who `is_fit`, and whose lost device was given a handover.
+pub fn spare_key_owed(
+    cx: &Context,
+    common: &Common,
+    is_fit: impl Fn(PersonId) -> bool,
+) -> Option<SpareKey> {
+    let (records, group) = (&cx.records, common.id);
+    outdated::handovers(records, group).into_iter().find_map(|(place, (_, mut given))| {
+        given.sort();
+        let heirs = common.keys.keyring.heirs.with(&given).skip(given.len());
+        heirs.filter(|&it| it != cx.me && is_fit(it)).find_map(|to| {
+            let (of, sender) = (id_at(records, group, place)?, sender_at(records, group, place)?);
+            (!spare_keys::has(records, group, &SpareKey { of, to, key: None })).then_some(())?;
+            let key =
+                quotes::wrap_for(to, &cx.identity, (group, sender), &at(records, group, place)?)?;
+            Some(SpareKey { of, to, key: Some(key) })
+        })
+    })
+}
+
+/// The file that a correction's original has, if that is by the same sender.
+pub(crate) fn original_file(
+    records: &Records,
+    group: GroupId,
+    message: &Message,
+) -> Option<Enclosed> {
+    let of = message.revision().filter(|_| quotes::lacks_file(message))?.of;
+    let (entry, file) =
+        catalogue::named_by(records, group, of).filter(|it| it.0.label.sender == message.sender)?;
+    let written_at = entry.messages.iter().find_map(|it| match it.1 {
+        Origin::Shelf(place) => Some(body(records, group, place)?.sent_at_unix_s),
+        Origin::Quoted(_) => Some(message.sent_at_unix_s),
+        Origin::Draft(_) => None,
+    })?;
+    Some((written_at, Extension::File(file).part()))
 }
 
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
@@ -124,30 +210,42 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     for piece in 1..entry.label.pieces() {
         bytes.extend(file.key.open(piece, &cx.vault.read(id, piece)?)?);
     }
-    let mut all =
+    let all =
         Quotes::open(&cx.identity, (common.id, entry.label.sender), &handover, &bytes).ok()?;
-    // Signatures are dear, so only those are checked that would add a file.
-    all.quotes.truncate(MAX_QUOTES);
-    all.quotes.retain(|quote| {
-        quote.unchecked(common.id).is_some_and(|it| {
-            it.attachment().is_some() && is_new(&cx.records, common.id, it.id, place)
-        })
-    });
-    for quote in all.check(common.id, &handover, 0..all.quotes.len()) {
-        take(cx, common, place, &quote);
+    let group = common.id;
+    let adds_a_file =
+        |it: &Message| it.attachment().is_some() && is_new(&cx.records, group, it.id, place);
+    for quote in all.pick(group, &handover, 0..all.quotes.len().min(MAX_QUOTES), adds_a_file) {
+        take(cx, common, place, &quote.message);
     }
     Some(())
 }
 
 fn for_me(cx: &Context, entry: &Entry) -> Option<(Place, Handover)> {
-    let &(_, Origin::Shelf(place)) = entry.messages.last()? else { return None };
-    let handover = at(&cx.records, entry.label.group, place)?;
-    handover.to.contains(&cx.me).then_some((place, handover))
+    let &(id, Origin::Shelf(place)) = entry.messages.last()? else { return None };
+    let group = entry.label.group;
+    Some((place, as_given(cx, group, id, at(&cx.records, group, place)?)?))
+}
+
+/// Where the handover with this ID is.
+pub fn place_of(records: &Records, group: GroupId, id: MessageId) -> Option<Place> {
+    outdated::handovers(records, group)
+        .into_iter()
+        .map(|it| it.0)
+        .find(|&it| id_at(records, group, it) == Some(id))
+}
+
+fn id_at(records: &Records, group: GroupId, place: Place) -> Option<MessageId> {
+    Some(body(records, group, place)?.id(group, sender_at(records, group, place)?, place.2))
 }
 
 fn at(records: &Records, group: GroupId, place: Place) -> Option<Handover> {
     let mut all = Extension::read_all(&body(records, group, place)?.extensions).into_iter();
     all.find_map(|it| if let Extension::Handover(it) = it { Some(it) } else { None })
+}
+
+fn sender_at(records: &Records, group: GroupId, place: Place) -> Option<PersonId> {
+    keyring::load(records, group, place.0)?.0.roster.get(usize::from(place.1)).copied()
 }
 
 fn body(records: &Records, group: GroupId, place: Place) -> Option<Body> {

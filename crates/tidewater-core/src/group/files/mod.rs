@@ -19,7 +19,7 @@ pub(crate) mod audits;
 mod canvass;
 mod claims;
 mod fetches;
-pub(super) mod handovers;
+pub(crate) mod handovers;
 pub(super) mod ranks;
 pub(super) mod reach;
 mod rest;

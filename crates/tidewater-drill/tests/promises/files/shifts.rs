@@ -189,12 +189,12 @@ fn a_file_whose_caption_was_corrected_is_fetched_by_the_correction() {
 }
 
 #[test]
-#[should_panic(expected = "it has only the handover")]
-fn known_issue_a_file_whose_caption_was_corrected_is_handed_over() {
-    let (mut mesh, group, _) = corrected_caption();
+fn a_file_whose_caption_was_corrected_is_handed_over() {
+    let (mut mesh, group, sent) = corrected_caption();
     join(&mut mesh, 0, group, &[6]);
     hand_over(&mut mesh, 0, group, &[6]).unwrap();
     mesh.run_for(secs(60));
     assert_ne!(blobs(&mesh, 6), 0);
     assert_eq!(blobs(&mesh, 6), 2, "it has only the handover");
+    sent.open(&mut mesh, 6);
 }

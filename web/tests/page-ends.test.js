@@ -1,8 +1,8 @@
-// Open bugs of phones: pages that end, unpairing and enrolment.
+// Pages that are closed, killed, unpaired or reloaded.
 
 import assert from "node:assert/strict";
 import { Phone, team } from "./harness/camp.js";
-import { knownIssue } from "./harness/known.js";
+import { test } from "node:test";
 import { until } from "./harness/mesh.js";
 import { camp } from "./harness/own.js";
 import { ANY_PORT, offerPairing, phone } from "./harness/pocket.js";
@@ -42,7 +42,7 @@ async function reopen({ openTab }) {
   return { draft, words: await ana.page.locator("body").innerText() };
 }
 
-knownIssue("A5: a large file's message leaves a trace if its page is closed at once", async (t) => {
+test("a large file's message leaves a trace if its page is closed at once", async (t) => {
   const scene = await camp(t);
   const { ana } = scene;
   const file = { name: "plan.pdf", mimeType: "application/pdf", buffer: Buffer.alloc(3_800_000) };
@@ -53,13 +53,12 @@ knownIssue("A5: a large file's message leaves a trace if its page is closed at o
   await hold(ana, "/files");
   await composer(ana).press("Enter");
   await until("it is on its way", () => ana.page.evaluate("globalThis.isHeld"));
-  await draftIsSaved(scene);
   await ana.page.close();
-  const { draft, words } = await reopen(scene);
-  return () => assert.match(draft + words, /Two trapped|plan\.pdf|not sent/i);
+  const { words } = await reopen(scene);
+  assert.match(words, /Two trapped[^]*Not sent. The page was closed/);
 });
 
-knownIssue("A6: what was sent just before its page was killed is no draft too", async (t) => {
+test("what was sent just before its page was killed is no draft too", async (t) => {
   const scene = await camp(t);
   const { ana, boat } = scene;
   await composer(ana).fill(TEXT);
@@ -71,10 +70,10 @@ knownIssue("A6: what was sent just before its page was killed is no draft too", 
   await ana.page.evaluate(() => void (Storage.prototype.setItem = () => {}));
   await ana.page.close();
   const { draft } = await reopen(scene);
-  return () => assert.equal(draft, "");
+  assert.equal(draft, "");
 });
 
-knownIssue("A22: the only paired phone clears its screen when it is unpaired", async (t) => {
+test("the only paired phone clears its screen when it is unpaired", async (t) => {
   const [pocket] = (await beside(t, 1)).nodes;
   const { id } = await pocket.api("POST", "/groups", { name: "River" });
   await pocket.say(id, TEXT);
@@ -94,10 +93,10 @@ knownIssue("A22: the only paired phone clears its screen when it is unpaired", a
   const isShown = () => ana.message(TEXT).count();
   await until("it has tried twice", async () => tries >= 2 || !(await isShown()));
   const words = await ana.page.locator("body").innerText();
-  return () => assert.doesNotMatch(words, /Two trapped/);
+  assert.doesNotMatch(words, /Two trapped/);
 });
 
-knownIssue("A26: a reload at enrolment does not skip the characters to compare", async (t) => {
+test("a reload at enrolment does not skip the characters to compare", async (t) => {
   const [desk] = (await beside(t, 1)).nodes;
   await desk.api("POST", "/groups", { name: "River" });
   const camps = await team(t, desk);
@@ -109,5 +108,28 @@ knownIssue("A26: a reload at enrolment does not skip the characters to compare",
   await ana.page.reload();
   await ana.sees("River");
   const words = await ana.page.locator("body").innerText();
-  return () => assert.match(words, /The desk must show the same|Enrol this phone/);
+  assert.match(words, /The desk must show the same|Enrol this phone/);
+});
+
+test("a text that never got from a killed page to its node stays a draft, and is called unsent", async (t) => {
+  const scene = await camp(t);
+  const { ana } = scene;
+  await composer(ana).fill(TEXT);
+  await draftIsSaved(scene);
+  await hold(ana, "/messages");
+  // It is killed before it has stored any text.
+  await ana.page.evaluate((text) => {
+    const { setItem } = Storage.prototype;
+    Storage.prototype.setItem = function (name, value) {
+      if (!value.includes(text) && !name.includes("draft")) setItem.call(this, name, value);
+    };
+  }, TEXT);
+  await composer(ana).press("Enter");
+  await until("it is on its way", () => ana.page.evaluate("globalThis.isHeld"));
+  await ana.sees("Only on this page");
+  await ana.page.close();
+  const again = await scene.openTab();
+  await again.openGroup("River");
+  await again.sees("The page was closed before it was stored");
+  await until("it is a draft", async () => (await composer(again).inputValue()) === TEXT);
 });

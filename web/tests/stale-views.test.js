@@ -1,7 +1,7 @@
-// Open bugs: what stays on a screen once a message no longer holds.
+// What stays on a screen once a message no longer holds.
 
 import assert from "node:assert/strict";
-import { knownIssue } from "./harness/known.js";
+import { test } from "node:test";
 import { beside } from "./harness/scene.js";
 import { gets, revise } from "./harness/story.js";
 
@@ -25,16 +25,16 @@ async function sent(t, text, more) {
   return { base, app, open, change };
 }
 
-knownIssue("A16: an open sheet says that its message was corrected", async (t) => {
+test("an open sheet says that its message was corrected", async (t) => {
   const { app, change } = await sent(t, "Give 50 mg");
   await app.message("Give 50 mg").locator(".text").click();
   await app.dialog.waitFor();
   await change("correction", "Give 5 mg");
   const words = String(await app.dialog.allInnerTexts());
-  return () => assert.ok(!/50 mg/.test(words) || /Correct/.test(words), words);
+  assert.ok(!/50 mg/.test(words) || /Correct/.test(words), words);
 });
 
-knownIssue("A16: an open search says that a result was corrected", async (t) => {
+test("an open search says that a result was corrected", async (t) => {
   const { app, change } = await sent(t, "Give 50 mg");
   await app.press("Search");
   await app.type("Words or a name", "Give");
@@ -42,10 +42,10 @@ knownIssue("A16: an open search says that a result was corrected", async (t) => 
   await result.waitFor();
   await change("correction", "Give 5 mg");
   const unmarked = await result.filter({ hasNotText: "Correct" }).allInnerTexts();
-  return () => assert.deepEqual(unmarked, []);
+  assert.deepEqual(unmarked, []);
 });
 
-knownIssue("A26: a badge does not count a withdrawn message as urgent", async (t) => {
+test("a badge does not count a withdrawn message as urgent", async (t) => {
   const { nodes, open } = await beside(t, 2);
   const [base, boat] = nodes;
   const group = await base.found("River", [boat]);
@@ -58,11 +58,11 @@ knownIssue("A26: a badge does not count a withdrawn message as urgent", async (t
   // The withdrawal may be urgent itself.
   const holding = shown.filter(({ content }) => content.urgent && content.text !== "Fire").length;
   const badge = await app.page.getByRole("navigation").locator(".badge").textContent();
-  return () => assert.ok(Number(/(\d+) urgent/.exec(badge)?.[1] ?? 0) <= holding, badge);
+  assert.ok(Number(/(\d+) urgent/.exec(badge)?.[1] ?? 0) <= holding, badge);
 });
 
 for (const name of ["Correct", "Forward"]) {
-  knownIssue(`P8: an expired text leaves the dialog "${name}"`, async (t) => {
+  test(`an expired text leaves the dialog "${name}"`, async (t) => {
     const { base, app: control, open } = await sent(t, "The patient is Rosa");
     await base.api("POST", "/groups", { name: "Medical" });
     const app = await open(base, ROUTED);
@@ -88,6 +88,15 @@ for (const name of ["Correct", "Forward"]) {
     const words = await app.page
       .locator("dialog, dialog textarea")
       .evaluateAll((all) => all.map((it) => it.value ?? it.innerText).join());
-    return () => assert.doesNotMatch(words, /Rosa/);
+    assert.doesNotMatch(words, /Rosa/);
   });
 }
+
+test("the open sheet of an order that is cancelled no longer offers to acknowledge it", async (t) => {
+  const { app, change } = await sent(t, "Go to gate 4", { acknowledge: "everyone" });
+  await app.message("Go to gate 4").locator(".text").click();
+  const button = app.dialog.locator("button.wide", { hasText: "Acknowledge" });
+  await button.waitFor();
+  await change("withdrawal", "Stay where you are");
+  await button.waitFor({ state: "detached" });
+});

@@ -1,7 +1,7 @@
-// Open bugs: a stray tap that loses a brief, and what is hard to read.
+// Stray taps, and what could be hard to read.
 
 import assert from "node:assert/strict";
-import { knownIssue } from "./harness/known.js";
+import { test } from "node:test";
 import { until } from "./harness/mesh.js";
 import { beside } from "./harness/scene.js";
 import { pinBrief } from "./harness/story.js";
@@ -15,7 +15,7 @@ async function river(t, options) {
   return { base, boat, group, app };
 }
 
-knownIssue("A23: a half-written brief outlasts a tap outside its sheet", async (t) => {
+test("a half-written brief outlasts a tap outside its sheet", async (t) => {
   const { app } = await river(t);
   await app.press("Members and settings", "Brief", "Write a brief");
   const field = app.page.getByLabel("What everyone needs to know");
@@ -24,10 +24,10 @@ knownIssue("A23: a half-written brief outlasts a tap outside its sheet", async (
   await app.page.evaluate(() => new Promise(requestAnimationFrame));
   if (!(await app.dialog.count())) await app.press("Brief", "Write a brief");
   const text = await field.inputValue();
-  return () => assert.equal(text, "Radio on channel 4");
+  assert.equal(text, "Radio on channel 4");
 });
 
-knownIssue("A23: a brief is not taken down without a question", async (t) => {
+test("a brief is not taken down without a question", async (t) => {
   const { base, group, app } = await river(t);
   await pinBrief(base, group, "Radio on channel 4");
   await app.page.locator(".my-order").getByRole("button").click();
@@ -35,10 +35,10 @@ knownIssue("A23: a brief is not taken down without a question", async (t) => {
   const asks = () => app.button("Cancel").count();
   await until("it asks or is done", async () => (await asks()) || !(await app.dialog.count()));
   const hasAsked = await asks();
-  return () => assert.ok(hasAsked, "one tap took it down");
+  assert.ok(hasAsked, "one tap took it down");
 });
 
-knownIssue("A25: the map's zoom buttons can be read in dark mode", async (t) => {
+test("the map's zoom buttons can be read in dark mode", async (t) => {
   const { app } = await river(t, { colorScheme: "dark" });
   await app.press("Map");
   const colours = await app.button("Zoom in").evaluate((button) => {
@@ -56,10 +56,10 @@ knownIssue("A25: the map's zoom buttons can be read in dark mode", async (t) => 
     [0.2126, 0.7152, 0.0722].reduce((sum, share, n) => sum + share * linear(colour[n] / 255), 0.05);
   const both = colours.slice(1).map(light);
   const contrast = Math.max(...both) / Math.min(...both);
-  return () => assert.ok(contrast >= 3, `the contrast is ${contrast}`);
+  assert.ok(contrast >= 3, `the contrast is ${contrast}`);
 });
 
-knownIssue("A25: a brief, two orders and an urgent bar leave room for messages", async (t) => {
+test("a brief, two orders and an urgent bar leave room for messages", async (t) => {
   const { base, boat, group, app } = await river(t, { viewport: { width: 320, height: 568 } });
   await pinBrief(base, group, "Radio on channel 4");
   for (const text of ["Go to gate 4", "Bring a ladder"])
@@ -68,10 +68,10 @@ knownIssue("A25: a brief, two orders and an urgent bar leave room for messages",
   await app.pinned.waitFor();
   await until("all bars are up", async () => (await app.page.locator(".my-order").count()) === 3);
   const { height } = await app.page.locator(".timeline").boundingBox();
-  return () => assert.ok(height >= 568 / 4, `${height} px are left`);
+  assert.ok(height >= 568 / 4, `${height} px are left`);
 });
 
-knownIssue("A25: a long screenshot stays wide enough to read", async (t) => {
+test("a long screenshot stays wide enough to read", async (t) => {
   const { app } = await river(t);
   const width = await app.page.evaluate(async () => {
     const canvas = new OffscreenCanvas(1080, 9000);
@@ -81,5 +81,5 @@ knownIssue("A25: a long screenshot stays wide enough to read", async (t) => {
     const sent = photo ? new Blob([Uint8Array.fromBase64(photo.bytes)]) : file;
     return (await createImageBitmap(sent)).width;
   });
-  return () => assert.ok(width >= 360, `it is ${width} px wide`);
+  assert.ok(width >= 360, `it is ${width} px wide`);
 });

@@ -1,0 +1,110 @@
+//! The messages that have been handed over to this node. They are in no log and no index, only in
+//! their handovers' files, and so expire with those.
+
+use std::collections::HashSet;
+
+use axum::http::StatusCode;
+use serde::Serialize;
+use tidewater_core::{
+    GroupId, MessageId, PersonId,
+    api::{Handover, Message, Quoted},
+    messages::quotes::Quotes,
+};
+use utoipa::ToSchema;
+
+use crate::{Api, Json, Path, Problem, Reply, Routes, files, logbook};
+
+/// So many are looked up in one turn of the node.
+pub(crate) const PAGE: usize = 200;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().with(route!(shared_message))
+}
+
+/// A message of a handover.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct SharedMessage {
+    /// Its group.
+    pub group: GroupId,
+    /// The message that tells of that handover.
+    pub handover: MessageId,
+    /// Who sent that.
+    pub shared_by: PersonId,
+    /// The message, and what is known of it.
+    pub quote: Quoted,
+}
+
+/// One message, from whichever handover has shared it with this node.
+#[utoipa::path(get, path = "/v1/app/conversations/{group}/shared/{id}", tag = "app",
+    params(("group" = GroupId, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = SharedMessage)))]
+async fn shared_message(
+    api: Api,
+    Path((group, id)): Path<(GroupId, MessageId)>,
+) -> Reply<SharedMessage> {
+    let found = find(&api, group, 1, move |it| it.id == id).await?.pop();
+    let advice = "no handover on this device has that message; ask a member to share it";
+    found.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "unknown_message", advice))
+}
+
+/// The last so many that are wanted, oldest first, of the handovers whose files are here.
+pub(crate) async fn find(
+    api: &Api,
+    group: GroupId,
+    most: usize,
+    is_wanted: impl Fn(&Message) -> bool + Clone + Send + 'static,
+) -> Result<Vec<SharedMessage>, Problem> {
+    let (mut all, mut seen) = (Vec::new(), HashSet::new());
+    for handover in api.node.read(move |node, _| Ok(node.handovers_given(group))).await? {
+        let Some(message) = if_here(logbook::message(api, group, handover).await)? else {
+            continue;
+        };
+        let is_wanted = is_wanted.clone();
+        let picked = open(api, group, &message, move |all, told| {
+            let picked = all.pick(group, told, 0..all.quotes.len(), is_wanted);
+            Vec::from_iter(picked.rev().take(most).map(|it| it.message))
+        });
+        let mut picked = if_here(picked.await)?.unwrap_or_default();
+        picked.retain(|it| seen.insert(it.id));
+        picked.reverse();
+        for page in picked.chunks(PAGE) {
+            let page = page.to_vec();
+            let quotes =
+                api.node.inquire(move |node, now| node.take_quotes(now, (group, handover), page));
+            let shared =
+                |quote| SharedMessage { group, handover, shared_by: message.sender, quote };
+            all.extend(quotes.await?.into_iter().map(shared));
+        }
+    }
+    all.sort_by_key(|it| it.quote.message.clock);
+    Ok(all.split_off(all.len().saturating_sub(most)))
+}
+
+/// What `read` makes of a handover's file, away from the node's thread.
+pub(crate) async fn open<T: Send + 'static>(
+    api: &Api,
+    group: GroupId,
+    message: &Message,
+    read: impl FnOnce(&Quotes, &Handover) -> T + Send + 'static,
+) -> Result<T, Problem> {
+    let (told, identity) = (message.clone(), api.identity.clone());
+    let handover = api.node.read(move |node, _| node.handover_given(group, &told)).await?;
+    let (bytes, sender) = (files::read(api, group, message.id).await?, message.sender);
+    let open = move || {
+        Quotes::open(&identity, (group, sender), &handover, &bytes).map(|it| read(&it, &handover))
+    };
+    Ok(api.aside(open).await??)
+}
+
+/// None for a handover that has expired, has yet to come or makes no sense. A node that fails is an error.
+pub(crate) fn if_here<T>(result: Result<T, Problem>) -> Result<Option<T>, Problem> {
+    match result {
+        Err(it)
+            if ["unknown_message", "unknown_file", "file_not_here", "file_unreadable"]
+                .contains(&&*it.error) =>
+        {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,34 @@
+//! The keys of handovers that members have given to the replacements of lost devices.
+
+use crate::{
+    api::{Extension, Part, SpareKey},
+    ids::GroupId,
+    records::{Key, Records, Table},
+    tuning,
+};
+
+/// Takes in one that has been sealed and is not marked.
+pub fn note(records: &mut Records, group: GroupId, spare: &SpareKey) {
+    if !has(records, group, spare) {
+        records.put(&key(group, spare), &Extension::SpareKey(spare.clone()).part());
+    }
+}
+
+/// Its message has expired.
+pub fn forget(records: &mut Records, group: GroupId, spare: &SpareKey) {
+    records.erase_all(&key(group, spare));
+}
+
+pub fn all(records: &Records, group: GroupId) -> Vec<SpareKey> {
+    let parts: Vec<Part> =
+        records.scan(&Key::of(Table::SpareKey, group), tuning::SPARE_KEYS_FOLLOWED);
+    parts.iter().filter_map(|it| SpareKey::from_bytes(&it.bytes)).collect()
+}
+
+pub fn has(records: &Records, group: GroupId, spare: &SpareKey) -> bool {
+    records.has(&key(group, spare))
+}
+
+fn key(group: GroupId, spare: &SpareKey) -> Key {
+    Key::of(Table::SpareKey, group).and(spare.of.0).and(spare.to.0)
+}
