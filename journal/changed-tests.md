@@ -1214,6 +1214,7 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 | Three set-ups in `out` | A member listed the person whose removal fell (K31). | That member is asked about them. |
 | `ledger::recruit_a_later_joiner`, `camps::both_sides_report_a_schism_…` | There was a schism (K35, K73). | They are one group, or say that they are not. |
 | The judge of `--example splits` | Only invitations from before the heal seat anyone. | [Also their author's later yes](strikes.md#the-judge-of-the-splits). |
+| `turmoil::check_join` | Any other reason for a refused join was untrue. | The new `removed_for_cause` is true only if someone did so, and the starter does not list that guest (K55). |
 ## The known losses
 
 | test | change |

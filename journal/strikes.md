@@ -24,3 +24,5 @@ just what a thief signs against its remover; the tests of `camps` and `reunions`
 
 With no change at all, 87 of the 300 failed, as `other_members` and 58 of them as `written_to_unasked`. Seed 1009 was read: since [an outweighed invitation is put to its author](bugs/bug-an-outweighed-invitation-stayed-applied.md),
 the drill's user says yes, and the judge knew only invitations from before the heal. It now also counts a tap by someone who had invited that person, or any tap if the split has left nobody.
+
+That example also allows only 15% of splits to need a yes, and 59 of 300 is more, so it exits with a failure. The limit was left as it is. To count no witness but the remover as none gave 53, and was not worth the wider exception.

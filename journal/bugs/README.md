@@ -584,7 +584,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K46 | open | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | K47 | open | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | K48 | open | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
-| K50 | open | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
+| K50 | partly fixed | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | K51 | fixed | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
 | K52 | open | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | K53 | open | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |

@@ -12,4 +12,4 @@ A listener believes claims about who is missing, and other listeners' pools.
 
 ## Test
 
-None.
+`overlay::known_issue_a_removed_member_cannot_talk_an_image_out_of_waiting_for_a_large_group`.

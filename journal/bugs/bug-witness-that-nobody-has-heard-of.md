@@ -27,3 +27,8 @@ None.
 A second reader agrees, by reading only.
 
 A third looked, also by reading, for somewhere else to keep the removal. The identity file is backed up with the folder, or is on paper. And to call a removal applied only once an older member holds it would not help, since the backup may be older than them all.
+
+## One question after each known restore
+
+That was built as a trial, for K28 and K30: `Doubt::end` made a question of every member. 88 of the 152 tests of lost disks that were run then failed, as most demand a send with no tap once all have answered.
+It can't be narrowed to pass them, since their nodes meet just what this one does. To replace them would make every restored bot and box wait for a person, so it was taken out.

@@ -140,6 +140,7 @@ impl Walk {
             mesh.events(node, group).into_iter().any(tells)
         };
         let word = mesh.update(by, group, id);
+        let whom = (0..NODES).find(|&it| mesh.person(it) == guest);
         let is_true = match word {
             UpdateState::Applied => {
                 former.iter().all(|it| it.id != guest)
@@ -149,9 +150,13 @@ impl Walk {
             UpdateState::Refused(Refusal::StarterLostSeat) => {
                 was_told(by, mesh.person(by), |it| it != SeatState::Standing)
             }
+            UpdateState::Refused(Refusal::RemovedForCause) => {
+                let removal = format!(" distrusts {}", whom.unwrap());
+                self.story.iter().any(|it| it.ends_with(&removal))
+                    && mesh.group(by, group).unwrap().members.iter().all(|it| it.id != guest)
+            }
             UpdateState::Refused(why) => why == Refusal::AlreadyDone,
         };
-        let whom = (0..NODES).find(|&it| mesh.person(it) == guest);
         is_true.then_some(()).ok_or(format!("n{by} calls its join of {whom:?} {word:?}"))
     }
 

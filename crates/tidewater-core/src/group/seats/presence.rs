@@ -388,7 +388,9 @@ impl Presence {
             Standing::Refused
         } else if keys.head.epoch().is_none() {
             Standing::Joining
-        } else if self.opposed.iter().any(|it| self.rivals.get(it).is_some_and(|rival| rival.1)) {
+        } else if self.parted().any(|it| self.is_parted(it))
+            || self.opposed.iter().any(|it| self.rivals.get(it).is_some_and(|rival| rival.1))
+        {
             Standing::Schism
         } else if self.stranded_at.as_ref().is_some_and(Lasting::has_lasted) {
             Standing::Stranded
