@@ -46,6 +46,12 @@ impl Appointments {
         let [before, list] = [before, list].map(BTreeSet::from_iter);
         let at = graph.entries.len();
         self.choices.push(at);
+        // A list has the last word on each making that it has seen, whichever list held before it.
+        self.latest.retain(|seat, changes| {
+            graph.meter.add(8 + changes.len());
+            changes.retain(|it| !it.makes || !past.has(it.at) || list.contains(seat));
+            !changes.is_empty()
+        });
         // To open the group is to doubt nobody.
         for seat in before.symmetric_difference(&list).filter(|_| !list.is_empty()) {
             let latest = self.latest.entry(**seat).or_default();

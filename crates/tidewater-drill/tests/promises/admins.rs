@@ -388,3 +388,13 @@ fn an_admin_who_was_unmade_removes_nobody_while_no_senior_one_is_there_to_say_it
     let error = crate::refusal(&mut mesh, 1, |node, now| node.remove(now, group, senior));
     assert_eq!(error, Error::NotAnAdmin);
 }
+
+#[test]
+fn an_admin_from_before_the_group_was_opened_is_none_when_it_is_closed_again() {
+    let (mut mesh, group) = settled(3, 3);
+    for chosen in [&[0, 1][..], &[], &[0]] {
+        choose(&mut mesh, 0, group, chosen);
+        mesh.run_for(secs(5));
+        assert_eq!(admins(&mesh, 2, group), chosen.len());
+    }
+}
