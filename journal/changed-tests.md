@@ -1207,8 +1207,8 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 
 | test | it asserted | now |
 |---|---|---|
-| `ledger::someone_removed_without_cause_reads_nothing_through_a_later_joiner` | With all six removed by the thief, nobody could write (K37). | Nobody is out, in two orders and with the remover as a victim too. A member then refuses the thief, and the members write. |
-| `…through_a_joiner_who_hears_it_first` | Two of three wrote, with the victim out. | Nobody is out. After a member's no, all three write. |
+| `ledger::someone_removed_without_cause_reads_nothing_through_a_later_joiner` | With all six removed by the thief, nobody could write (K37). | Nobody is out, in two orders and with the remover as a victim too. Nothing is read before a member refuses the thief, or after. The members write only then, where with one victim they wrote at once. |
+| `…through_a_joiner_who_hears_it_first` | Two of three wrote, with the victim out. | Nobody is out, and nothing is read. After a member's no, all three write. |
 | `…through_a_second_key_and_a_later_joiner`, without cause | The puppet was a doubted member. | Nobody is out, as for cause. |
 | `out::a_leave_that_no_member_takes_…` | It was called refused (K64). | It is applied, and settled only later. |
 | Three set-ups in `out` | A member listed the person whose removal fell (K31). | That member is asked about them. |

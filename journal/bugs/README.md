@@ -838,3 +838,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | W8 | fixed | [A new kit lacked what the charter had revoked under an earlier release](bug-a-kit-lacked-an-earlier-releases-revocations.md) |
 | W9 | fixed | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
 | Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
+| J1 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| J8 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |

@@ -28,3 +28,5 @@ Where another admin is left, that one decides whether the replacement becomes on
 ## Tests
 
 `vacancies::`, and the case `readers/sole_admin_lost_opens_group`.
+
+J9. Fixed. An outside test of this fix found that any member could still set the time to keep. That is refused too.

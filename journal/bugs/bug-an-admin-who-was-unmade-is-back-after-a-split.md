@@ -24,3 +24,12 @@ An opening of the group and a list that were made at once still go by the later.
 ## Tests
 
 `admins::choices_of_admins_on_two_sides_of_a_split_both_hold`, `admins::an_admin_who_was_unmade_removes_nobody_while_no_senior_one_is_there_to_say_it_again`.
+
+## What the fix broke
+
+Both were found by an outside test of it, and are fixed.
+
+J1. Security. Admins from before an opening of the group were made admins again at the next choice, since an empty list noted nothing. Any list now ends the makings that it has seen.
+The test is `admins::an_admin_from_before_the_group_was_opened_is_none_when_it_is_closed_again`.
+
+J8. Hang. An unmade admin who was the only one left was refused like everyone else. The last one now stays one. The test is `admins::an_unmade_admin_who_is_the_only_one_left_can_still_remove`.

@@ -21,3 +21,9 @@ More long splits need a yes, and a heal can have one more update. The misled new
 ## Tests
 
 `ledger::someone_removed_without_cause_…`, three of them. What is left: `ledger::known_issue_someone_removed_without_cause_does_not_put_out_a_remover_who_has_no_witness`.
+
+## What the fix broke
+
+J5. Leak. Fixed. Found by an outside test of it. An honest removal that only a later joiner holds now waits for a yes, and only those who met that joiner were asked. Nobody was if its person had removed its author.
+Whoever is shown it now signs an `Allege`, and that exception is only for recalls. The test is `allegations::a_member_who_never_meets_the_other_side_is_asked_too`.
+Someone who joins before anyone has answered, and meets no holder, is still not asked.

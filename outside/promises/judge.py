@@ -698,8 +698,8 @@ class Judge:
                     if not rivals and not any(x["st"] != "standing" and x["by"] != life.n or x["st"] == "overturned" for _, x in life.seats.get((group, person), ())):
                         self.breaks("untrue_word", group, f"{what} is {word['st']}, and nobody else had asked for it")
                 elif word["st"] == "refused:removed_for_cause" and call["op"] != "remove":
-                    if person in seats or not self.asked[group, "remove", person]:
-                        self.breaks("untrue_word", group, f"{what} is {word['st']}, and its guest has a seat or was never removed")
+                    if person in seats or not any(it.get("for_cause") for it in self._removals(group, person)) and person not in self.revoked:
+                        self.breaks("untrue_word", group, f"{what} is {word['st']}, and its guest has a seat or was never removed for cause")
                 elif word["st"].startswith("refused"):
                     self.breaks("untrue_word", group, f"{what} is {word['st']}, in a group that is not full and has no admins")
                 else:

@@ -63,8 +63,13 @@ impl Appointments {
 }
 
 impl Ledger {
-    /// Whether a member is an admin only by lists that had not seen their unmaking.
+    /// Whether a member is an admin only by lists that had not seen their unmaking. The last to be left stays one.
     pub(super) fn is_unmade(&self, member: PersonId) -> bool {
+        self.has_unmaking(member)
+            && !self.authority().admins.iter().all(|&it| self.has_unmaking(it))
+    }
+
+    fn has_unmaking(&self, member: PersonId) -> bool {
         let seat = self.seats.standing_seat(member).map(|it| (member, it.generation));
         let listed = seat.filter(|it| self.settings.admins().is_some_and(|all| all.contains(it)));
         let mut changes =

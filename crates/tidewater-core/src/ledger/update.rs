@@ -100,6 +100,21 @@ pub enum Action {
     Hold(Vec<(PersonId, u32)>),
     /// Changes nothing. Its author has a witness's word, or its user's, for the removals by former members before it.
     Vouch,
+    /// Changes nothing, and tells the group of removals by former members that its author has been shown.
+    Allege(Vec<Alleged>),
+}
+
+/// One such removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alleged {
+    /// Whom it removes.
+    pub person: PersonId,
+    /// The generation of the seat that they have here.
+    pub generation: u32,
+    /// Its author.
+    pub by: PersonId,
+    /// Its ID, and one of those who are removed for cause if a user refuses it.
+    pub shown_by: (UpdateId, PersonId),
 }
 
 /// Why someone is removed.
@@ -354,6 +369,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
             is_name(name) && founder.profile.person == update.author
         }
         Action::Join(invites) | Action::Tap(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
+        Action::Allege(all) => (1..=MAX_MEMBERS).contains(&all.len()),
         Action::Hold(seats) => (1..=MAX_MEMBERS).contains(&seats.len()),
         Action::Remove { seen, requests, loss, terms, .. } => {
             let is_long = |it: &Date| {

@@ -398,3 +398,21 @@ fn an_admin_from_before_the_group_was_opened_is_none_when_it_is_closed_again() {
         assert_eq!(admins(&mesh, 2, group), chosen.len());
     }
 }
+
+#[test]
+fn an_unmade_admin_who_is_the_only_one_left_can_still_remove() {
+    let (mut mesh, group) = settled(4, 2);
+    (2..4).for_each(|guest| _ = mesh.add(0, group, guest));
+    choose(&mut mesh, 0, group, &[0, 1, 2]);
+    mesh.run_for(secs(10));
+    mesh.partition([[0, 3], [1, 2]]);
+    choose(&mut mesh, 0, group, &[0, 2]);
+    mesh.remove(0, group, 0);
+    mesh.command(1, |node, now| node.rename(now, group, "one update more"));
+    choose(&mut mesh, 1, group, &[0, 1]);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(10));
+    mesh.remove(1, group, 3);
+    mesh.converge(group, 1..3);
+}

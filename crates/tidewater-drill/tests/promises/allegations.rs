@@ -114,3 +114,24 @@ fn known_issue_each_of_seventeen_fallen_removals_by_one_starter_is_asked_about()
     assert!(questions(&mesh, 0, group).iter().count() >= 16);
     assert_eq!(questions(&mesh, 0, group), (1..18).into(), "some are not asked about");
 }
+
+/// Node 4 removes a member, who may be its own remover. Node 5 has joined on both sides, and node 1 is off at the heal.
+#[test]
+fn a_member_who_never_meets_the_other_side_is_asked_too() {
+    for whom in [0, 2] {
+        let (mut mesh, group) = settled(6, 5);
+        mesh.partition([0..4, 4..6]);
+        mesh.remove(0, group, 4);
+        [0, 4].into_iter().for_each(|by| _ = mesh.add(by, group, 5));
+        mesh.remove_for_cause(4, group, whom);
+        mesh.run_for(secs(10));
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.heal();
+        mesh.run_for(secs(20));
+        (4..6).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+        mesh.inflict(1, NodeFault::Start);
+        mesh.send(1, group, "secret");
+        mesh.run_for(secs(30));
+        assert!(!has(&mesh, whom, group, "secret"), "node {whom} has read it");
+    }
+}

@@ -1,7 +1,7 @@
 //! A group stays closed when its only admin's device is lost.
 
 use test_case::test_case;
-use tidewater_core::{GroupId, api::Error};
+use tidewater_core::{GroupId, api::Error, ledger::settings::Setting};
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
 
 use crate::{
@@ -29,6 +29,10 @@ fn check_is_closed(mesh: &mut Script, group: GroupId, why: &Error) {
         let (card, other) = (mesh.card(6), mesh.person(1 + by % 3));
         assert_eq!(refusal(mesh, by, |node, now| node.add(now, group, &[card])), *why);
         assert_eq!(refusal(mesh, by, |node, now| node.remove(now, group, other)), *why);
+        assert_eq!(
+            refusal(mesh, by, |node, now| node.set(now, group, Setting::Keep(Some(60)))),
+            *why
+        );
     }
 }
 

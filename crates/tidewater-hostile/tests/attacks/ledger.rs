@@ -196,7 +196,9 @@ fn a_joiner_who_hears_a_thief_first_neither_offers_nor_builds_on_what_it_was_tol
 #[track_caller]
 fn check_nothing_is_read(siege: &mut Siege, writers: NodeSet, thieves: [u32; 2]) -> usize {
     let id = siege.id;
-    siege.inflict(thieves[0], NodeFault::Start);
+    if siege.node(thieves[0]).is_none() {
+        siege.inflict(thieves[0], NodeFault::Start);
+    }
     let writers =
         Vec::from_iter(writers.iter().filter(|&it| siege.is_seated(it, siege.person(it))));
     let sent = Vec::from_iter(writers.iter().map(|&it| siege.send(it, id, "12 Mill Lane")));
@@ -257,6 +259,7 @@ fn someone_removed_without_cause_reads_nothing_and_puts_nobody_out_through_a_lat
             siege.run_for(3 * SETTLE);
         }
         assert_nobody_is_out(&siege, 0..members);
+        check_nothing_is_read(&mut siege, [0, 1, colleague].into(), [members, puppet]);
         refuse_the_thief(&mut siege);
         assert_nobody_is_out(&siege, 0..members);
         let_all_stay(&mut siege, [0, 1, colleague]);
@@ -321,6 +324,7 @@ fn someone_removed_without_cause_reads_nothing_through_a_joiner_who_hears_it_fir
         siege.heal();
         siege.run_for(6 * SETTLE);
         assert_nobody_is_out(&siege, 0..4);
+        check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]);
         refuse_the_thief(&mut siege);
         let_all_stay(&mut siege, [0, 3, joiner]);
         assert_eq!(check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]), 3);

@@ -14,7 +14,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         other_side::Petition,
-        update::{Action, SignedUpdate},
+        update::{Action, Alleged, SignedUpdate},
     },
     records::{Key, Records, Table},
 };
@@ -66,10 +66,24 @@ impl Book {
         last.retain(|person, _| removes.contains(person) && !petition.standing.contains(person));
         let mut all = self.allegations.clone();
         for (person, removal) in last {
-            let shown_by = Some((removal.id(), authors[0]));
-            self.allege(&mut all, (person, removal.author), shown_by);
+            let (by, shown_by) = (removal.author, (removal.id(), authors[0]));
+            self.allege(&mut all, (person, by), Some(shown_by));
+            let new = all
+                .against
+                .get(&person)
+                .filter(|&it| self.allegations.against.get(&person) != Some(it));
+            self.to_allege.extend(
+                new.map(|it| (person, Alleged { person, generation: it.generation, by, shown_by })),
+            );
         }
         self.set_allegations(records, all);
+    }
+
+    /// What tells the members who have not met the holders, unless another has.
+    pub(super) fn take_allegation_chore(&mut self) -> Option<Action> {
+        let mut untold = std::mem::take(&mut self.to_allege);
+        let open = Vec::from_iter(self.alleged().filter_map(|it| untold.remove(&it)));
+        (!open.is_empty()).then_some(Action::Allege(open))
     }
 
     /// The user lets this member stay.
@@ -81,33 +95,45 @@ impl Book {
         self.set_allegations(records, all);
     }
 
-    /// Ends those that a change of the ledger has answered, and asks about the removals that it is the first to recall.
+    /// Ends those that a change of the ledger has answered, and asks about the removals that it tells of. A fallen
+    /// one of its author's own remover is no news.
     pub(super) fn follow_allegations(&mut self, records: &mut Records, new: &[SignedUpdate]) {
-        let mut all = self.allegations.clone();
+        let (mut all, mut others) = (self.allegations.clone(), Vec::new());
         let seat = |it| self.seats.standing_seat(it).map(|it| it.generation);
         all.against.retain(|&person, it| seat(person) == Some(it.generation));
+        let is_by_member = |it: &SignedUpdate| {
+            it.ends().is_some_and(|(person, _)| person != it.author) && self.seats.clears(it.author)
+        };
+        all.is_muted &= !new.iter().any(is_by_member);
+        for update in new {
+            match update.action {
+                Action::Recall { person, generation, by }
+                    if !self.may_remove(by)
+                        && self.is_first_word_of_fall(records, update, (person, generation))
+                        && !self.is_removed_by(by, person) =>
+                {
+                    self.allege(&mut all, (person, by), None)
+                }
+                Action::Allege(ref told) => {
+                    for it in told.iter().filter(|it| seat(it.person) == Some(it.generation)) {
+                        self.allege(&mut all, (it.person, it.by), Some(it.shown_by));
+                        others.push(it.person);
+                    }
+                }
+                _ => {}
+            }
+        }
         for it in all.against.values_mut() {
             it.is_open &= !self.is_thief(it.by)
                 && it.petition.is_none_or(|(removal, author)| {
                     !self.is_distrusted(author) && !self.has_all(records, &[removal])
                 });
         }
-        let is_by_member = |it: &SignedUpdate| {
-            it.ends().is_some_and(|(person, _)| person != it.author) && self.seats.clears(it.author)
-        };
-        all.is_muted &= !new.iter().any(is_by_member);
-        for update in new {
-            if let Action::Recall { person, generation, by } = update.action
-                && !self.may_remove(by)
-                && self.is_first_word_of_fall(records, update, (person, generation))
-            {
-                self.allege(&mut all, (person, by), None);
-            }
-        }
+        others.iter().for_each(|it| _ = self.to_allege.remove(it));
         self.set_allegations(records, all);
     }
 
-    /// Nobody is asked about a lost device's doings, nor about the removal of its author's own remover.
+    /// Nobody is asked about a lost device's doings.
     fn allege(
         &self,
         all: &mut Allegations,
@@ -122,10 +148,6 @@ impl Book {
         if let Some(seat) = self.seats.standing_seat(person)
             && !(all.is_muted || is_known || self.roots.viewer == Some(person))
             && !self.is_thief(by)
-            && !self
-                .seats
-                .unanswered(by)
-                .any(|it| self.graph.entries[it.at].update.author == person)
         {
             all.against.insert(
                 person,
@@ -137,6 +159,10 @@ impl Book {
     /// Whether this person had their last seat by a sound join.
     pub fn was_trusted(&self, person: PersonId) -> bool {
         self.seats.get(person).is_some_and(|it| self.seats.has_sound_seat(person, it.generation))
+    }
+
+    fn is_removed_by(&self, person: PersonId, remover: PersonId) -> bool {
+        self.seats.unanswered(person).any(|it| self.graph.entries[it.at].update.author == remover)
     }
 
     /// Whether this is a lost key, or may be the puppet of one.

@@ -89,6 +89,8 @@ pub struct Book {
     ledger: Ledger,
     aside: Aside,
     allegations: allegations::Allegations,
+    /// Those of them of which the group has yet to be told.
+    to_allege: BTreeMap<PersonId, super::update::Alleged>,
     unrecalled: Unrecalled,
     /// The fallen removals that a recall of an earlier seat has stood for.
     told: Vec<UpdateId>,
@@ -164,6 +166,7 @@ impl Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
             allegations: allegations::load(group, records),
+            to_allege: BTreeMap::new(),
             unrecalled: Unrecalled::load(group, records),
             told: records.get(&recalls::told_key(group)).unwrap_or_default(),
             unlinked: Unlinked::load(group, records),
@@ -504,7 +507,7 @@ impl Book {
         let claim = self.claim_chore(me, self.lasted_claim(now, tuning::CLAIM_WAITS.1).is_some());
         let recall = |removal: &SignedUpdate| self.recall_at_any_seat(removal);
         let recall = self.unrecalled.all().chain(self.untold()).find_map(recall);
-        let recall = recall.or(claim.map(Action::Set));
+        let recall = recall.or(claim.map(Action::Set)).or_else(|| self.take_allegation_chore());
         if recall.is_some() || self.checked == Some(self.digest()) {
             return recall;
         }
