@@ -119,7 +119,10 @@ pub fn owe_to_absentees(records: &mut Records, keys: &Keys, me: PersonId, member
     let mut first_seated = BTreeMap::new();
     for (list, people) in [("end", &new[..]), ("fresh", members)] {
         let most = if people.is_empty() { 0 } else { tuning::ENDS_FOLLOWED };
-        let rows: Vec<Corrected> = records.scan(&key(group, list), most);
+        let (list, present) = (key(group, list), Present { records, keys, me });
+        let counts = |name: &[u8]| place_of(name).is_some_and(|it| !present.is_own_afterword(it));
+        let rows = records.scan_named::<Corrected>(&list, &list, most);
+        let rows = Vec::from_iter(rows.filter(|it| counts(&it.0)).map(|it| it.1));
         for rows in rows.chunk_by(|a, b| a.epoch == b.epoch) {
             let Some((epoch, _)) = keyring::load(records, group, rows[0].epoch) else { continue };
             let present = Present { records, keys, me };

@@ -8,7 +8,7 @@
 //!
 //! Time is the depth of the ledger, which orders seats and epochs alike, and is the same after a lost disk.
 
-use super::{markers, outdated, pins, roll_call, versions};
+use super::{archive, markers, outdated, pins, roll_call, twins::Place, versions};
 use crate::{
     api::{CaughtUp, Fate, FateState, Message, Version},
     epochs::{
@@ -122,6 +122,20 @@ impl Present<'_> {
     pub fn has_missed(self, (person, first_seated): (PersonId, u32), epoch: &Epoch) -> bool {
         !self.keys.keyring.is_reader(&epoch.roster, person)
             && self.depth(epoch).is_none_or(|it| first_seated <= it)
+    }
+
+    /// Whether a message is this node's own, and the end of its seat had not seen it. It may count for nobody else.
+    pub fn is_own_afterword(self, place @ (tag, sender, number): Place) -> bool {
+        let is_unseen = || {
+            let (epoch, key) = keyring::load(self.records, self.group(), tag)?;
+            (epoch.roster.position(self.me)? == sender).then_some(())?;
+            let sealed = archive::first_to_come(self.records, self.group(), place, Some(&key))?;
+            let generation = Some(sealed.envelope.generation)
+                .filter(|&it| Some((self.me, it)) != self.seat(self.me))?;
+            let seen = self.keys.book.runs_seen(self.records, self.me, generation).concat();
+            Some(seen.iter().all(|it| it.run != number.run || it.count < number.count))
+        };
+        self.is_back(self.me) && is_unseen() == Some(true)
     }
 
     /// The depth of someone's first join, by any key, or less if that is not on the disk.

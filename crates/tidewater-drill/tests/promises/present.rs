@@ -306,3 +306,34 @@ fn several_reliefs_who_were_off_are_shown_the_brief_that_the_only_member_left() 
     pin(&mut mesh, 1, group, "channel 5");
     assert_eq!(brief(&mesh, 2, group), ["channel 5"]);
 }
+
+/// Node 2 withdraws its marker once all others have applied its removal. It is then invited again, and so is node 3.
+fn withdraw_too_late() -> (Script, GroupId) {
+    let (mut mesh, group) = accepted(4, 4);
+    let marker = send(&mut mesh, 2, group, somewhere("wire"), &[HAZARD]);
+    leave(&mut mesh, 3, group);
+    mesh.partition([0..2, 2..4]);
+    mesh.remove(0, group, 2);
+    say(&mut mesh, 2, group, "", &revise(marker, true));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    [2, 3].into_iter().for_each(|it| join(&mut mesh, 0, group, it));
+    (mesh, group)
+}
+
+#[test]
+fn a_returner_sends_no_word_of_what_it_wrote_after_its_removal() {
+    let (mesh, group) = withdraw_too_late();
+    [0, 1, 3].into_iter().for_each(|at| assert_eq!(markers(&mesh, at, group), ["wire"]));
+}
+
+#[test]
+#[should_panic(expected = "it counts for its sender alone")]
+fn known_issue_what_counts_for_no_member_does_not_count_for_its_sender_who_is_back() {
+    let (mesh, group) = withdraw_too_late();
+    assert_eq!(
+        markers(&mesh, 2, group),
+        markers(&mesh, 0, group),
+        "it counts for its sender alone"
+    );
+}
