@@ -1200,8 +1200,9 @@ Another found that the plain tests of K37 no longer check that the attack has la
 
 ## A thief who has started often
 
-`marks::a_thief_who_has_started_as_often_is_marked_all_the_same` removed its thief without cause, and demanded that two members mark what a third had unmarked. That is S6, and [no node can tell the two apart](present.md#what-was-written-just-before-going).
-It now removes for cause, and demands the same. `marks::what_is_written_once_all_have_applied_a_removal_without_cause_is_marked_by_all` keeps the other removal, with as many starts.
+`marks::a_thief_who_has_started_as_often_is_marked_all_the_same` was made to remove for cause, for the fix of S6. A second reader found that it had not been wrong. It is as it was, and the fix is narrower.
+`marks::what_is_written_once_all_have_applied_a_removal_without_cause_is_marked_by_all` is new beside it.
+Seed 55 of `present_swarm::` has that test's story with fewer starts, and demands the opposite. It passed only with the wider fix, and is now expected to fail, under S6.
 
 ## Tests that asserted a bug of removals
 
@@ -1236,3 +1237,8 @@ It now removes for cause, and demands the same. `marks::what_is_written_once_all
 | `page-ends.test.js`, "a large file's message leaves a trace…" | It no longer waits for the node's draft to be emptied before the page is closed, and demands both the caption and "Not sent" | That emptying was the bug |
 | `shared-hours.test.js`, "whoever is added beside someone distrusted…" | It demands the warning, the join and the hours, where a refusal of all would have passed | It took the new warning for the end of the command |
 | `shared-hours.test.js`, "a joiner sees which shared order is cancelled" | It waits for the order's words | They are fetched after the cancellation is drawn |
+
+## The outside check's markers and silent messages
+
+A map must now also lack a marker whose end its node can't read, if a member holds that, and have those of the handovers that it has read. If the end was sealed and no member holds it, either is allowed.
+Word of ends is allowed where one of its readers missed one, and a copy with no text where its pin was replaced.

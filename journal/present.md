@@ -36,10 +36,10 @@ So either both count everywhere, or neither anywhere, or members differ for good
 |---|---|
 | Nowhere: members mark it afterwards | A saved cancellation is undone, after people have acted on it |
 | The remover signs a second later | Narrows K61, and does nothing for a split |
-| A member's word counts only in a run that the removal had seen | Leaves out whoever had restarted, or had not written lately. A thief need not restart |
-| **A member's word counts, unless the removal was for cause** | Chosen. It is the rule that leaves and answers to orders had |
+| A member's word counts, unless the removal was for cause | Built, and narrowed: it gave up a protection that a test holds |
+| **The same, but not in a run that is new to a remover who had seen others** | Chosen. It leaves out an honest member who has restarted, and a thief need not restart |
 
-What comes once every member has applied the removal has nobody's word, and is marked by all. After a removal for cause nothing changes, but for epochs from before the remover's join, of which it can have seen nothing (S3).
+What comes once every member has applied the removal has nobody's word, and is marked by all. After a removal for cause nothing changes. An exception for epochs from before the remover's join [let a thief through](bugs/bug-what-the-rule-for-new-seats-broke.md).
 
 ## The swarm
 

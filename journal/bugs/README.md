@@ -91,7 +91,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
@@ -113,6 +115,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
+| wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
@@ -292,7 +295,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A guest who had deleted an invitation that fell left again, unseen, when invited anew](bug-a-deleted-invitation-hid-the-next.md) |
 | wrong answer | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | wrong answer | [A jump to the end skipped what arrived after the user had asked for it](bug-a-jump-skipped-what-came-later.md) |
-| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [A leave stayed pending for good](bug-a-leave-stayed-pending.md) |
 | wrong answer | [A leaver's messages were marked if a reader happened to fetch them from the leaver](bug-a-leavers-messages-were-marked-by-chance.md) |
 | wrong answer | [A leftover was shown after its successor, if more than 16 runs lay between them](bug-a-leftover-from-over-16-runs-ago.md) |
@@ -345,7 +347,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [After a restore, a new name or time to keep lost to another member's older one](bug-anothers-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a restore, a new name, time to keep or choice of admins lost to the user's older one](bug-an-old-choice-beat-a-new-one.md) |
 | wrong answer | [After a second revocation, a member who had been away removed rightful guests](bug-a-second-revocation-put-out-rightful-guests.md) |
-| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [After a wipe, blocking someone again left every group to which they had once invited the user](bug-a-block-after-a-wipe-left-old-groups.md) |
 | wrong answer | [After two people had deleted a group and come back, nothing that one wrote entered the other's inbox](bug-a-deleted-message-was-waited-for.md) |
 | wrong answer | [An acknowledgement was confirmed and never sent](bug-an-acknowledgement-was-swallowed.md) |
@@ -657,15 +658,20 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | R16 | fixed | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | S1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | S2 | fixed | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
-| S3 | fixed | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| S3 | open | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | S4 | fixed | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
 | S5 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S6 | fixed | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| S6 | open | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | S7 | fixed | [Short runs never counted towards expiry](bug-short-runs-never-counted-towards-expiry.md) |
 | S8 | fixed | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | S11 | open | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| J2 | open | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J4 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J6 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J7 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | C1 | fixed | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
 | C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |

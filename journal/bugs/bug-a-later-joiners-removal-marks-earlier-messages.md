@@ -1,6 +1,6 @@
 # A later joiner's removal marks earlier messages
 
-**Fixed.** S3. Wrong answer. Found by an outside test of the core under stress.
+**Partly fixed.** S3. Wrong answer. Found by an outside test of the core under stress.
 
 ## How it showed
 
@@ -12,11 +12,12 @@ For a member who was off or wiped, what the removed person wrote before the remo
 
 ## Fix
 
-No removal outweighs a member's word on a message that its author could not read.
+A removal without cause no longer outweighs a member's word.
 
-## Cost
+## What failed
 
-A thief who writes to a member who has not heard, under an epoch that lists none of its removers, is unmarked for all.
+The same for a removal for cause whose author could not read the message. A thief who was cut off with one member was then [unmarked for all](bug-what-the-rule-for-new-seats-broke.md), so it was taken back.
+What is left: `marks::known_issue_a_later_joiners_removal_for_cause_marks_nothing_from_before_its_join`.
 
 ## Test
 

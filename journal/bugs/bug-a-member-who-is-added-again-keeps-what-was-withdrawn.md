@@ -16,7 +16,7 @@ A marker ends only by a message that the node can read, and nothing clears the r
 
 ## Cost
 
-One message with no text for each return, in a group that has orders or markers. A returner's map is empty for the seconds until it comes. What was taken off the map before the upgrade is not told.
+One message with no text for each return, in a group that has orders or markers. What was taken off the map before the upgrade is not told.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # After a split members can differ on the brief and on an order
 
-**Fixed.** S6. Wrong answer. Found by an outside test of the core under stress.
+**Partly fixed.** S6. Wrong answer. Found by an outside test of the core under stress.
 
 ## How it showed
 
@@ -21,3 +21,8 @@ What someone who was removed without cause writes to a member who has not heard 
 ## Test
 
 `present::what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it`, and the case `seats/split_leaves_two_briefs`.
+
+## What failed
+
+The same for a run that the remover had not seen. No node can tell that from `marks::a_thief_who_has_started_as_often_is_marked_all_the_same`, so it was taken back.
+What is left: `present::known_issue_what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it`.

@@ -222,7 +222,7 @@ def markers(judge: "Judge") -> Findings:
         for name in {*entry["markers"], *(name for name, call in own.items() if extension(call, "marker"))}:
             judge.checked["markers"] += 1
             [original, *_] = extension(own.get(name, {}), "revise") or [name]
-            named = {*revising[name], *unmarking[original]}
+            named = {it for it in (*revising[name], *unmarking[original]) if it in own or judge.messages[it]["sealed"]}
             # An end that it can't read is told by a member who holds it, or may have been by one who did.
             ends = {it for it in named if it in own or is_with_a_member(judge, it) and judge.messages[it]["sealed"]}
             stands = bool(extension(own.get(name, {}), "marker")) and not ends

@@ -432,7 +432,7 @@ class World:
         if is_message and not x["content"]["text"] and list(extensions_of(x)) in (["pin_copy"], ["outdated"], ["spare_key"]):
             copy, word = extensions_of(x).get("pin_copy"), extensions_of(x).get("outdated", {})
             kind, x = "silent", {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "copy": copy and [copy["of"][:16], digest(copy["text"])],
-                                 "ends": bool(copy and copy["of"] in copy["replaces"]), "marks": len(word.get("marks", ())), "back": [who(it["person"]) for it in word.get("caught_up", ())]}
+                                 "ends": bool(copy and copy["of"] in copy["replaces"] and not copy["text"]), "marks": len(word.get("marks", ())), "back": [who(it["person"]) for it in word.get("caught_up", ())]}
         elif is_message:
             if (name := name_of(event["group"][:8], x)).startswith(("handover/", "forward/")):
                 self.aliases[x["id"]] = name

@@ -297,7 +297,9 @@ async fn quotes(
     let earlier = end.saturating_sub(PAGE);
     let check = move |all: &Quotes, told: &Handover| {
         let some = if before.is_none() { 0..all.quotes.len() } else { 0..0 };
-        let markers = all.pick(group, told, some, |it| it.marker().is_some()).map(|it| it.message);
+        let markers = all
+            .pick(group, told, some, tidewater_core::api::Message::changes_map)
+            .map(|it| it.message);
         (markers.collect(), all.check(group, told, earlier..end))
     };
     let (markers, page) = shared::open(&api, group, &message, check).await?;

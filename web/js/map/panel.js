@@ -52,7 +52,8 @@ function rowsOf(group, { members, markers }, waited_s) {
   });
   const places = markers.map((marker) => {
     const { id, position, symbol, text, by, sent_at_unix_s } = marker;
-    const name = [...text].slice(0, LABEL_LENGTH).join("") || t.map.symbols[symbol];
+    const label = [...text].slice(0, LABEL_LENGTH).join("") || t.map.symbols[symbol];
+    const name = marker.is_unconfirmed ? `${t.fates.unknown}: ${label}` : label;
     const note = [t.map.symbols[symbol], nameOf(group, by), sentAt(sent_at_unix_s)].join(" · ");
     return { key: id, position, name, note, label: name, kind: symbol, marker };
   });

@@ -83,7 +83,8 @@ impl Spot {
         };
         let marker = |it: &MarkedPlace| Spot {
             id: format!("{}-{:?}", it.original, it.by),
-            name: label(&it.text),
+            name: [if it.is_unconfirmed { "(MAY NO LONGER HOLD) " } else { "" }, &label(&it.text)]
+                .concat(),
             symbol: Some(it.symbol),
             position: it.position,
             accuracy_m: None,

@@ -85,6 +85,13 @@ pub struct MarkedPlace {
     pub text: String,
     /// Where it is.
     pub position: Position,
+    /// Whether it may have been moved or taken off while this node was out of the group.
+    #[serde(
+        default,
+        with = "super::extension::unstored",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_unconfirmed: bool,
 }
 
 /// All that is on a group's map.
@@ -104,7 +111,16 @@ impl MarkedPlace {
             (message, message.marker()?);
         let (original, text) =
             (message.revision().map_or(id, |it| it.of), message.content.text.clone());
-        Some(MarkedPlace { id, original, by, sent_at_unix_s, symbol, text, position })
+        Some(MarkedPlace {
+            id,
+            original,
+            by,
+            sent_at_unix_s,
+            symbol,
+            text,
+            position,
+            is_unconfirmed: false,
+        })
     }
 
     pub(crate) fn version(&self, group: GroupId) -> Version {
@@ -117,6 +133,11 @@ impl Message {
     pub fn marker(&self) -> Option<(Symbol, Position)> {
         let symbol = |it: &_| if let &Extension::Marker(it) = it { Some(it.symbol) } else { None };
         self.extensions.iter().find_map(symbol).zip(self.content.position)
+    }
+
+    /// Whether it puts anything on, or takes anything off.
+    pub fn changes_map(&self) -> bool {
+        self.marker().is_some() || self.unmarks().is_some()
     }
 
     /// What it takes off.

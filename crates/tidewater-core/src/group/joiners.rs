@@ -32,7 +32,7 @@ pub struct Turn {
     due_at: Option<Instant>,
     /// Pins that are ahead of the ledger, each with someone whom the user has invited since it came.
     guests: BTreeSet<(MessageId, PersonId)>,
-    /// Whether the user has invited someone who has yet to be looked into.
+    /// Whether the user has invited someone back who has yet to be looked into.
     has_invited: bool,
 }
 
@@ -51,19 +51,18 @@ impl Turn {
     /// The user has invited someone, and so means them to have the brief.
     pub fn on_invited(&mut self, cx: &Context, common: &Common, guest: PersonId) {
         let pins = pins::ahead_of_the_ledger(common.present(cx));
-        self.has_invited = true;
+        self.has_invited |= common.present(cx).is_back(guest);
         self.guests.retain(|it| pins.contains(&it.0));
         self.guests.extend(pins.into_iter().map(|pin| (pin, guest)));
     }
 
     /// Puts what is owed in the outbox, unless another holder has been quicker.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
-        // A returner's map is empty until it has word, so its inviter does not wait for a turn.
+        // A returner is in doubt until it has word, so its inviter does not wait for a turn.
         if self.has_invited && is_abreast(common, is_listening) {
             self.has_invited = false;
-            let mut word = self.owed(cx, common);
-            word.retain(|it| matches!(it, Owed::Word(..)));
-            pass_on(cx, common, word);
+            let owed = self.owed(cx, common);
+            pass_on(cx, common, owed);
         }
         let (head, book) = (common.keys.head.tag(), &common.keys.book);
         let seen = Some((head, book.digest(), book.origin()));
@@ -111,7 +110,7 @@ impl Turn {
         outdated::owe_to_absentees(&mut cx.records, &common.keys, cx.me, &members);
 
         let (present, records) = (common.present(cx), &cx.records);
-        let marks = outdated::owed(records, common.id, |it| members.binary_search(&it).is_ok());
+        let marks = outdated::owed(present, |it| members.binary_search(&it).is_ok());
         let is_last = marks.len() < tuning::MARKS_AT_ONCE
             && outdated::has_orders_or_markers(records, common.id);
         let returners = members.iter().copied().filter(|&it| is_last && present.may_vouch_for(it));
@@ -227,7 +226,7 @@ impl Group {
         {
             handovers::take(cx, &mut self.common, place, &message);
             let is_believed = |it| orders::is_believed(cx, &self.common, it);
-            if message.marker().is_some()
+            if message.changes_map()
                 && [message.sender, entry.label.sender].into_iter().all(is_believed)
             {
                 markers::note_quoted(&mut cx.records, group, &message, place);

@@ -27,9 +27,15 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
     }
 }
 
+/// Takes in a marked one. A member who had it first may send word of it, which is then worth no more.
+pub fn note_marked(records: &mut Records, group: GroupId, message: &Message) {
+    message.unmarks().inspect(|&it| records.put(&cleared_key(group, it).and("perhaps"), &()));
+}
+
 /// Takes in a checked message of the handover that lies at this place.
 pub fn note_quoted(records: &mut Records, group: GroupId, message: &Message, handover: Place) {
     let this = message.version(group);
+    message.unmarks().inspect(|&original| records.put(&cleared_key(group, original), &()));
     if let Some(marker) = MarkedPlace::of(message).filter(|_| stands(records, this)) {
         let row = key(quoted(group), this);
         if records.get::<Quoted>(&row).is_none_or(|it| it.0 < handover) {
@@ -68,7 +74,9 @@ pub fn place(records: &Records, version: Version) -> Option<Place> {
 
 /// Whether someone has taken a marker off, with all its versions.
 pub fn is_taken_off(records: &Records, group: GroupId, original: MessageId) -> bool {
-    records.has(&cleared_key(group, original)) || outdated::is_told_off(records, group, original)
+    let cleared = cleared_key(group, original);
+    records.has(&cleared)
+        || outdated::is_told_off(records, group, original) && !records.has(&cleared.and("perhaps"))
 }
 
 /// For how long a marker is kept, if it is on the map. The highest number means for good.
@@ -84,21 +92,27 @@ pub fn is_full(present: Present) -> bool {
         && list(present).len() >= MAX_MARKERS
 }
 
-/// Those that are known to stand, oldest first. Each side of a split may have filled the map.
+/// Those that are not known to have ended, oldest first. Each side of a split may have filled the map.
 pub fn list(present: Present) -> Vec<MarkedPlace> {
     let (records, group) = (present.records, present.group());
     let read =
         |place| Some((place, MarkedPlace::of(&archive::message_at(records, group, place)?.1)?));
     let own = records.scan(&all(group), 2 * MAX_MARKERS).into_iter().filter_map(read);
-    let is_live = |(place, it): &Quoted| {
+    let mut live = BTreeMap::new();
+    for (place, it) in own.chain(records.scan::<Quoted>(&quoted(group), 2 * MAX_MARKERS)) {
         let fate = present.fate(it.version(group));
-        present.knows_all_since(place.0)
-            && fate.is_none_or(|it| !it.is_void() && it.state != FateState::Unknown)
+        if fate.as_ref().is_none_or(|it| !it.is_void())
             && !is_taken_off(records, group, it.original)
-    };
-    let live = own.chain(records.scan(&quoted(group), 2 * MAX_MARKERS)).filter(is_live);
-    let ranked = live.map(|(_, it)| ((it.sent_at_unix_s, it.original, it.by, it.id), it));
-    BTreeMap::from_iter(ranked).into_values().collect()
+        {
+            let is_unconfirmed = !present.knows_all_since(place.0)
+                || fate.is_some_and(|it| it.state == FateState::Unknown);
+            live.insert(
+                (it.sent_at_unix_s, it.original, it.by, it.id),
+                MarkedPlace { is_unconfirmed, ..it },
+            );
+        }
+    }
+    live.into_values().collect()
 }
 
 fn stands(records: &Records, this: Version) -> bool {

@@ -69,6 +69,8 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
         settle(records, group, mark, Vec::new());
         if message.outdated().is_some() {
             records.put(&key(group, "teller").and(mark.0), &(mark, vec![message.sender]));
+        } else if !records.has(&key(group, "source").and(mark.0)) {
+            records.put(&key(group, "source").and(mark.0), &place);
         }
     }
     if message.outdated().is_none() {
@@ -97,7 +99,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     for mark in marks {
         records.erase_all(&told_key(group, mark).and(place.0.key()));
         if told_under(records, group, mark).iter().all(|&it| it == place.0) {
-            for kind in ["told", "teller", "owed"] {
+            for kind in ["told", "teller", "source", "owed"] {
                 records.erase_all(&key(group, kind).and(mark.0));
             }
         }
@@ -166,14 +168,14 @@ pub fn handovers(records: &Records, group: GroupId) -> Vec<(Place, Shared)> {
 }
 
 /// As many of the marks that some reader is owed as one message takes. One who waits outside stays owed.
-pub fn owed(
-    records: &Records,
-    group: GroupId,
-    is_reader: impl Fn(PersonId) -> bool,
-) -> Vec<MessageId> {
+pub fn owed(present: Present, is_reader: impl Fn(PersonId) -> bool) -> Vec<MessageId> {
+    let (records, group) = (present.records, present.group());
     let rows: Vec<Owed> = records.scan(&key(group, "owed"), usize::MAX);
     let marks = rows.iter().filter(|it| it.1.iter().any(|&it| is_reader(it))).map(|it| it.0);
-    marks.take(tuning::MARKS_AT_ONCE).collect()
+    let is_sound = |mark: &MessageId| {
+        records.get(&key(group, "source").and(mark.0)).is_none_or(|it| !present.may_be_a_thiefs(it))
+    };
+    marks.filter(is_sound).take(tuning::MARKS_AT_ONCE).collect()
 }
 
 /// This node is sending these marks to all whom its head lists.

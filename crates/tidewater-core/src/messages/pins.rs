@@ -186,7 +186,10 @@ pub fn owed(present: Present, members: &[PersonId]) -> Vec<(PinCopy, Vec<PersonI
     let owed = |current: &Current| {
         let (epochs, mut to) = (current.epochs(present.records, present.group()), members.to_vec());
         to.retain(|&person| !epochs.iter().any(|it| present.is_of_seat(person, it)));
-        (!to.is_empty() && current.is_confirmed(present)).then_some(())?;
+        (!to.is_empty()
+            && current.is_confirmed(present)
+            && !present.may_be_a_thiefs(current.place))
+        .then_some(())?;
         Some((current.read(present)?.1, to))
     };
     load(present.records, present.group()).iter().filter_map(owed).collect()

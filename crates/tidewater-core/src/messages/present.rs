@@ -63,7 +63,9 @@ impl Present<'_> {
         };
         let may_have_missed_it =
             || epoch.map_or(self.is_back(self.me), |it| self.was_out_since(it));
-        let state = match told {
+        // A member who had a marked correction first may send word of it, which is then worth no more.
+        let is_doubted = read.as_ref().is_some_and(|it| it.state == FateState::Doubted);
+        let state = match told.filter(|_| !is_doubted) {
             Some(state) if may_have_missed_it() => state,
             None if epoch.is_none_or(|it| self.knows_all_since(it)) => return read,
             _ => FateState::Unknown,
@@ -138,6 +140,28 @@ impl Present<'_> {
         self.is_back(self.me) && is_unseen() == Some(true)
     }
 
+    /// Whether a message that came in time here is marked for those who had its sender's removal first, by one of its readers.
+    /// Anyone else has seen nothing of it, whenever it was written.
+    pub fn may_be_a_thiefs(self, place @ (tag, sender, number): Place) -> bool {
+        let is_marked = || {
+            let (book, (epoch, key)) =
+                (&self.keys.book, keyring::load(self.records, self.group(), tag)?);
+            let sender = epoch
+                .roster
+                .get(usize::from(sender))
+                .copied()
+                .filter(|&it| book.is_distrusted(it))?;
+            let sealed = archive::first_to_come(self.records, self.group(), place, Some(&key))?;
+            let message = (sender, sealed.envelope.generation, number);
+            let mut removals = book.all_removals(self.records, sender, message.1);
+            Some(
+                removals.any(|it| epoch.roster.lists(it.author))
+                    && book.is_after_removal(self.records, message, (true, &epoch.roster)),
+            )
+        };
+        is_marked() == Some(true)
+    }
+
     /// The depth of someone's first join, by any key, or less if that is not on the disk.
     pub fn first_seated(self, person: PersonId) -> u32 {
         let first = self.keys.keyring.heirs.forebears(person).last().unwrap_or(&person);
@@ -180,7 +204,8 @@ impl Present<'_> {
             || keyring::load(self.records, self.group(), epoch).is_some_and(|it| holds(&it.0))
     }
 
-    fn is_back(self, person: PersonId) -> bool {
+    /// Whether someone has had an earlier seat, or an earlier key.
+    pub fn is_back(self, person: PersonId) -> bool {
         self.earlier_seat(person).is_some()
     }
 

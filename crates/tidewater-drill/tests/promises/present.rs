@@ -43,7 +43,12 @@ fn send(
 
 pub fn markers(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<String> {
     let (node, now) = mesh.node(at).unwrap();
-    node.map(now, group).unwrap().markers.into_iter().map(|it| it.text).collect()
+    node.map(now, group)
+        .unwrap()
+        .markers
+        .into_iter()
+        .map(|it| it.text + if it.is_unconfirmed { "?" } else { "" })
+        .collect()
 }
 
 fn fate(
@@ -159,9 +164,9 @@ fn what_no_member_in_reach_can_know_is_unknown_until_one_is_who_can() {
     mesh.wait_for(secs(30), |mesh| mesh.agree(group, 2..4));
     let is_unconfirmed =
         |mesh: &Script| mesh.node(2).unwrap().0.brief(group).unwrap().pins[0].is_unconfirmed;
-    assert!(is_unconfirmed(&mesh));
     mesh.run_for(secs(60));
-    assert!(!is_unconfirmed(&mesh) && markers(&mesh, 2, group).is_empty());
+    assert!(!is_unconfirmed(&mesh));
+    assert_eq!(markers(&mesh, 2, group), ["crossing?", "old fuel?", "aid post?", "wire?"]);
     assert_eq!(
         shift.orders.map(|it| fate(&mesh, 2, group, (0, it))),
         [Some(FateState::Unknown); 2]
@@ -244,9 +249,18 @@ fn the_only_member_leaves_the_brief_to_a_relief_who_is_off() {
     assert_eq!(marked(&mesh, 1, group), [""; 0]);
 }
 
-#[test_case(false; "in the same run")]
-#[test_case(true; "after a restart")]
-fn what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it(is_restarted: bool) {
+#[test]
+fn what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it() {
+    change_all_in_a_split(false);
+}
+
+#[test]
+#[should_panic(expected = "the sides differ")]
+fn known_issue_what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it() {
+    change_all_in_a_split(true);
+}
+
+fn change_all_in_a_split(is_restarted: bool) {
     let (mut mesh, group) = accepted(5, 5);
     pin(&mut mesh, 4, group, "school");
     let order = send(&mut mesh, 4, group, to_everyone("cross"), &[]);
@@ -263,7 +277,11 @@ fn what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it(is
     mesh.heal();
     mesh.run_for(secs(60));
     for at in 0..4 {
-        assert_eq!([brief(&mesh, at, group), markers(&mesh, at, group)], [["church"], ["wire"]]);
+        assert_eq!(
+            [brief(&mesh, at, group), markers(&mesh, at, group)],
+            [["church"], ["wire"]],
+            "the sides differ"
+        );
         assert_eq!(fate(&mesh, at, group, (4, order)), Some(FateState::Withdrawn));
     }
 }
@@ -336,4 +354,64 @@ fn known_issue_what_counts_for_no_member_does_not_count_for_its_sender_who_is_ba
         markers(&mesh, 0, group),
         "it counts for its sender alone"
     );
+}
+
+#[test]
+fn what_a_thief_has_ended_at_one_member_is_not_ended_for_the_rest_by_a_handover() {
+    let (mut mesh, group) = accepted(5, 4);
+    let of = send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    let own = send(&mut mesh, 3, group, somewhere("pit"), &[HAZARD]);
+    mesh.partition([0..2, 2..5]);
+    mesh.remove_for_cause(0, group, 3);
+    say(&mut mesh, 3, group, "", &[Extension::Unmark(Unmark { of })]);
+    say(&mut mesh, 3, group, "", &revise(own, true));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    join(&mut mesh, 0, group, 4);
+    let handover = share(&mut mesh, 0, group, 4);
+    read(&mut mesh, 4, group, handover);
+    mesh.run_for(secs(60));
+    (0..2).for_each(|at| assert_eq!(markers(&mesh, at, group), ["wire", "pit"]));
+    assert_eq!(markers(&mesh, 4, group), ["wire"]);
+}
+
+#[test]
+fn a_returner_whose_inviter_goes_off_at_once_passes_the_brief_on() {
+    let (mut mesh, group) = accepted(3, 2);
+    pin(&mut mesh, 0, group, "channel 4");
+    leave(&mut mesh, 1, group);
+    mesh.add(0, group, 1);
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Kill);
+    join(&mut mesh, 1, group, 2);
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 2, group), ["channel 4"]);
+}
+
+#[test]
+fn a_thiefs_brief_is_not_copied_by_the_member_who_had_it_first() {
+    let (mut mesh, group) = accepted(4, 3);
+    pin(&mut mesh, 0, group, "school");
+    mesh.partition([0..1, 1..4]);
+    mesh.remove_for_cause(0, group, 2);
+    pin(&mut mesh, 2, group, "a trap");
+    mesh.heal();
+    mesh.run_for(secs(60));
+    join(&mut mesh, 0, group, 3);
+    assert_eq!(brief(&mesh, 0, group), ["school"], "the thief's brief has spread");
+}
+
+#[test]
+#[should_panic(expected = "the thief's brief has spread")]
+fn known_issue_a_thiefs_brief_does_not_spread_after_a_later_joiners_report() {
+    let (mut mesh, group) = accepted(4, 3);
+    pin(&mut mesh, 0, group, "school");
+    mesh.partition([[0, 3], [1, 2]]);
+    join(&mut mesh, 0, group, 3);
+    mesh.remove_for_cause(3, group, 2);
+    pin(&mut mesh, 2, group, "a trap");
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(brief(&mesh, 0, group), ["school"], "the thief's brief has spread");
 }

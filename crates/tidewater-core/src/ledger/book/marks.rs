@@ -14,7 +14,8 @@ impl Book {
     /// A removal vouches for what it had seen. It can name numbers that have yet to be used, so that counts only
     /// while its author has a seat to answer with. Any other member vouches by saying that the message `is_in_time`,
     /// so what has counted for one member counts for all. But a thief may write to one who has not heard, so a removal
-    /// for cause outweighs that, unless its author is none of the message's `readers`, and can't have seen it.
+    /// for cause outweighs that, unless the sender has been invited back, and its author is none of the message's `readers`.
+    /// So does any reader's removal, if the device has been started anew since that last heard from it.
     pub fn is_after_removal(
         &self,
         records: &Records,
@@ -27,6 +28,12 @@ impl Book {
             }
             _ => false,
         };
+        let is_of_unseen_run = |removal: &SignedUpdate| {
+            readers.binary_search(&removal.author).is_ok()
+                && matches!(&removal.action, Action::Remove { seen, .. }
+                    if !seen.is_empty() && seen.iter().all(|it| it.run != number.run))
+        };
+        let is_back = self.seats().get(sender).is_some_and(|it| generation < it.generation);
         let is_vouched_for = |generation| {
             let (by_members, by_others): (Vec<_>, Vec<_>) = self
                 .all_removals(records, sender, generation)
@@ -34,8 +41,8 @@ impl Book {
                 .partition(|it| self.seats().clears(it.author));
             let is_gainsaid = by_members.iter().chain(&by_others).any(|it| {
                 it.author != sender
-                    && it.cause().is_some_and(Cause::is_grave)
-                    && readers.binary_search(&it.author).is_ok()
+                    && (it.cause().is_some_and(Cause::is_grave) || is_of_unseen_run(it))
+                    && (!is_back || readers.binary_search(&it.author).is_ok())
             });
             let has_witness = is_in_time || self.has_handed_on_alone(sender, readers);
             by_members.iter().any(has_seen)
