@@ -160,7 +160,7 @@ impl Day {
     }
 
     fn write(&mut self, by: NodeIndex) {
-        let (before, group) = (self.on_disk(by), self.group);
+        let (before, group) = (self.on_any_disk(), self.group);
         let size = [None, Some(20_000), Some(300_000)][self.rng.usize(..3)];
         let bytes = noise(self.rng.u64(..), size.unwrap_or(0));
         let id = match size {
@@ -186,7 +186,6 @@ impl Day {
         // Where messages expire, it may wait for a commit.
         self.watch(if self.is_rough { 4 } else { 0 });
         let mut new = &self.on_disk(by) - before;
-        new.retain(|it| !self.is_rough || !self.saved.contains_key(it));
         self.watch(20);
         if self.mesh.delivery(by, self.group, id).state != DeliveryState::Saved {
             new.clear();
@@ -207,7 +206,7 @@ impl Day {
         for &node in new.iter().filter(|_| self.rng.u8(..6) > 0) {
             self.mesh.call(node, |node, now| node.accept(now, group));
         }
-        let before = self.on_disk(by);
+        let before = self.on_any_disk();
         let quoted = self.files.iter().filter(|it| self.has_message(by, it.1.id));
         let quoted = Vec::from_iter(quoted.map(|it| it.0));
         if self.rng.u8(..5) > 0
@@ -281,6 +280,10 @@ impl Day {
             .events(node, self.group)
             .iter()
             .any(|it| it.message().is_some_and(|it| it.id == id))
+    }
+
+    fn on_any_disk(&self) -> BTreeSet<Thing> {
+        (0..NODES).flat_map(|it| self.on_disk(it)).collect()
     }
 
     fn on_disk(&self, node: NodeIndex) -> BTreeSet<Thing> {
