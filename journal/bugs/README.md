@@ -548,7 +548,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | K2 | partly fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | K3 | partly fixed | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | K4 | open | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
-| K5 | partly fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| K5 | open | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | K6 | open | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | K7 | open | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | K8 | partly fixed | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
@@ -829,6 +829,8 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | Q9 | fixed | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | Q10 | fixed | [A wiped sender said that a leaver had never acknowledged](bug-a-wiped-sender-forgot-a-leavers-answer.md) |
 | Q11 | fixed | [A withdrawal expired before the correction that it ended](bug-a-withdrawal-expired-before-a-correction.md) |
+| L2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| L3 | fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |

@@ -1,6 +1,6 @@
 # A holder can lose its disk between its receipt and the word *saved*
 
-**Partly fixed.** K5. Loss. Found by the review of cd740aa.
+**Open.** K5, L3. Loss. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -34,9 +34,7 @@ A third found nothing wrong with that, by reading only.
 ## Asking again
 
 That argument shows only that a disk can be lost before the word is spoken. It need not be that the three copies never existed at once: if one holder speaks both before and after the other, they did.
-So when the second receipt comes over five round trips and 250 ms after the first, or only after a query, the first holder is asked again. The gap was 20 s.
+So [that was built](../ask-a-holder-again.patch): if the second receipt came over five round trips and 250 ms after the first, the first holder was asked again.
 
-**Cost.** One more query and receipt for such a message, which is saved a round trip later, and not at all while its first holder is out of reach and nobody else has it.
-To ask for every message would close the gap, at a round trip and two frames each.
-
-`outbox::a_holder_whose_receipt_came_long_before_the_second…` failed before. In the story of the expected failure the two come within the 250 ms, so it still fails.
+It was taken back. In the story above the two come within that time, so it still failed. And an outside test found that two holders who are in reach in turn no longer made a message saved (L3), though both had acknowledged it,
+which is what the word promises. A holder that has gone out of reach and one that has lost its disk are equally silent. `outbox::two_holders_who_are_in_reach_in_turn_make_a_message_saved` now demands the first.

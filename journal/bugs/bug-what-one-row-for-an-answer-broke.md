@@ -11,6 +11,11 @@
 
 To undo an "unable" that proves a repeat was not built: the sender's row has no value for "no answer", and by then people may have acted on it.
 
-**Cost.** An "unable" that waits at the gate no longer overtakes its message. A stick may cost a commit that an answer would have spared.
+**Cost.** An "unable" that waits at the gate overtakes its message only to undo an acknowledgement. A stick may cost a commit that an answer would have spared.
 
 **Tests.** `latest_answers::a_retry_of_an_old_unable…`, `latest_answers::an_unsent_unable_leaves_no_acknowledgement_standing…` and `mail::orders::an_acknowledgement_is_on_the_first_stick…`. All failed before.
+
+## What that fix broke
+
+L2, found by an outside test of it: an "unable" that waited for an absent member left "acknowledged" in the roll call of a sender in reach. It now undoes an acknowledgement while it waits,
+once the order's sender has given back what it holds of the lost life. `latest_answers::an_unable_that_waits_for_an_absent_member…` and the case `orders/waiting_unable_leaves_acknowledgement` show it.

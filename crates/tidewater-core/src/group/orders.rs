@@ -86,14 +86,20 @@ pub fn on_written(
 }
 
 /// Acts on what has become of the pending answers' messages.
-pub fn follow_pending(cx: &mut Context, common: &mut Common) {
+pub fn follow_pending(cx: &mut Context, common: &mut Common, is_listening: bool) {
     for it in common.mail.roll_calls.pending.all() {
         let state = common.mail.outbox.delivery(&cx.records, it.message).map(|it| it.state);
         let has_returned = common.mail.roll_calls.epoch_of(&cx.records, it.message).is_some();
         let is_offered = unsent::find(&cx.records, common.id, unsent::tag(it.message)).is_some();
+        // If the order's sender holds a message that this one repeats, that is about to come back.
+        let sender = roll_call::subject(&cx.records, common.id, it.order).and_then(|it| it.sender);
+        let has_given_all =
+            |it| common.sync.returns.has_answered(it) && !common.sync.returns.awaits(it);
         match state {
-            Some(DeliveryState::Waiting(_)) => {}
-            Some(DeliveryState::Unsent) if is_offered => on_unsent(cx, common, it),
+            Some(DeliveryState::Waiting(_))
+                if is_listening && !sender.is_some_and(has_given_all) => {}
+            Some(DeliveryState::Waiting(_)) => undo_acknowledgement(cx, common, it),
+            Some(DeliveryState::Unsent) if is_offered => undo_acknowledgement(cx, common, it),
             Some(DeliveryState::Sent | DeliveryState::Saved) if !has_returned => {
                 count(cx, common, it)
             }
@@ -113,8 +119,8 @@ pub fn on_discarded(cx: &mut Context, common: &mut Common, message: MessageId) {
     }
 }
 
-/// Its user may never come back to it, and the order's sender must not go on counting on them.
-fn on_unsent(cx: &mut Context, common: &mut Common, it: Written) {
+/// Its message may wait for long, or never go, and the order's sender must not go on counting on them.
+fn undo_acknowledgement(cx: &mut Context, common: &mut Common, it: Written) {
     let last = own_word(cx, common, it.order);
     if last.is_some_and(|last| last.can) && !it.word.can && !it.has_counted {
         let word = if it.life == life(cx) { it.word.after(last) } else { it.word };

@@ -1,7 +1,7 @@
 //! The user's answers whose messages have yet to go out.
 //!
 //! An "unable" is a message, and a draft may prove to be a retry of what a lost life has sent, or be discarded.
-//! A word to the order's sender can't be taken back, so until the draft is sealed they are told nothing of that order.
+//! A word to the order's sender can't be taken back, so until the draft is sealed it only undoes an acknowledgement.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ pub(crate) struct Written {
     pub word: Word,
     /// That in which it was written.
     pub life: Life,
-    /// Whether it is unsent, and has been let undo an acknowledgement. That can be given again.
+    /// Whether it has been let undo an acknowledgement. That can be given again.
     pub has_counted: bool,
 }
 

@@ -253,6 +253,26 @@ fn a_wiped_sender_gets_back_the_acknowledgement_of_someone_who_has_left() {
 }
 
 #[test]
+fn an_unable_that_waits_for_an_absent_member_undoes_an_acknowledgement_unless_it_is_a_retry() {
+    for key in [None, Some("new"), Some("old")] {
+        let mut it = Order::new();
+        let order = (it.group, it.id);
+        let decline = |mesh: &mut Script, key| {
+            mesh.command(1, |node, now| node.decline_order(now, order, "no fuel".into(), key));
+            mesh.run_for(secs(3));
+        };
+        it.answer(1, true);
+        it.mesh.inflict(1, NodeFault::Backup);
+        decline(&mut it.mesh, Some("old"));
+        it.answer(1, true);
+        it.mesh.inflict(2, NodeFault::Kill);
+        it.mesh.restart(1, NodeFault::Restore);
+        decline(&mut it.mesh, key);
+        assert_eq!(it.outcome()[0], Some(key == Some("old")), "with the key {key:?}");
+    }
+}
+
+#[test]
 fn a_roll_call_keeps_those_who_have_left() {
     let mut it = Order::new();
     it.answer(1, true);

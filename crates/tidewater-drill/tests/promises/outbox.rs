@@ -107,21 +107,17 @@ fn a_holder_who_is_removed_after_the_sealing_counts_and_hands_the_message_on() {
 }
 
 #[test]
-fn a_holder_whose_receipt_came_long_before_the_second_has_to_give_it_again() {
+fn two_holders_who_are_in_reach_in_turn_make_a_message_saved() {
     let (mut mesh, group) = settled(3, 3);
-    mesh.set_sync_time(2, secs(2).as_micros() as u64);
+    mesh.partition([0..2, 2..3]);
     let id = mesh.send(0, group, "evacuate");
-    mesh.wait_for(secs(5), |mesh| mesh.delivery(0, group, id).holders.len() == 1);
-    mesh.inflict(1, NodeFault::Wipe);
-    mesh.run_for(secs(15));
-    let is_saved = |mesh: &Script| mesh.delivery(0, group, id).state == DeliveryState::Saved;
-    assert!(!is_saved(&mesh), "two disks have it when it is called saved");
-    mesh.inflict(1, NodeFault::Start);
-    mesh.wait_for(secs(60), is_saved);
-    assert!((0..3).all(|node| held(&mesh, node, group) == 1));
+    mesh.run_for(secs(2));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.wait_for(secs(15), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
 }
 
-/// The second receipt follows within a few round trips.
+/// The sender can't tell this from a run in which the holder lives.
 #[test]
 #[should_panic(expected = "disks have it when it is called saved")]
 fn known_issue_a_holder_can_lose_its_disk_just_after_its_receipt() {
