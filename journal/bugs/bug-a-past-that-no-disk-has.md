@@ -1,6 +1,6 @@
 # A member is stranded if every disk with the updates that it missed is lost
 
-**Partly fixed.** K2. Loss. Found by a developer.
+**Partly fixed.** K2, L5. Loss. Found by a developer.
 
 ## How it showed
 
@@ -34,4 +34,4 @@ That person can tell it anything about the group, as an inviter can. Where only 
 
 ## Attempts to break it
 
-None yet.
+An outside test found that the card does not help once the stranded member has removed someone for cause, nor a second stranded member beside one who is back (L5). Both then say `schism`, as without the fix. That was not traced.

@@ -1,6 +1,6 @@
 # A `chmod -R` passes for a restore
 
-**Partly fixed.** B11. Wrong answer. Found by an outside test of the operator's tools, mail and disks.
+**Partly fixed.** B11, L4. Wrong answer. Found by an outside test of the operator's tools, mail and disks.
 
 ## How it showed
 
@@ -16,10 +16,12 @@ Those times are needed only for a backup of the present journal: any older one h
 
 After a kill there is no such note. A journal whose mode was set then looks just like one that was written over with its own earlier state, and to let that pass would be worse.
 
+At first the note was also written if the times had changed while the store was open, which mended the case. An outside test then copied a backup over a running node: it passed for the true store, and a removed member read on (L4). So that was taken back.
+
 ## Cost
 
 One more file in the store, written at each stop.
 
 ## Tests
 
-`copies::the_mark_outlasts_a_change_of_modes_before_or_after_a_stop`, which failed before, and the case `restores/chmod_passes_for_a_restore`. What is left is `restores/chmod_and_a_kill_pass_for_a_restore`.
+`copies::the_mark_outlasts_a_change_of_modes_after_a_stop`, `copies::a_backup_that_is_written_over_an_open_store…`, and the case `restores/restore_over_running_node`. What is left is `restores/chmod_passes_for_a_restore`.

@@ -1,6 +1,6 @@
 # Former members give no history to a replacement that a later member confirms
 
-**Fixed.** N1. Loss. Found by an outside test of the core with admins, organisations and mail.
+**Partly fixed.** N1. Loss. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 

@@ -72,7 +72,7 @@ fn the_mark_outlasts_folds_stops_kills_and_a_new_name_for_the_folder() {
 }
 
 #[test]
-fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
+fn the_mark_outlasts_a_change_of_modes_after_a_stop() {
     let dir = TempDir::new().unwrap();
     let set_modes = || {
         std::thread::sleep(Duration::from_millis(100));
@@ -83,7 +83,6 @@ fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
     let store = open(&dir);
     let mark = store.mark();
     write(&store, 0, 10);
-    set_modes();
     drop(store);
     set_modes();
     for _ in 0..2 {
@@ -91,6 +90,21 @@ fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
         assert_eq!(store.mark() == mark, dir.path().metadata().unwrap().created().is_ok());
         kill(store);
     }
+}
+
+#[test]
+fn a_backup_that_is_written_over_an_open_store_changes_the_mark_though_that_is_then_closed() {
+    let dir = TempDir::new().unwrap();
+    write(&open(&dir), 0, 10);
+    let backup = snapshot(dir.path());
+    write(&open(&dir), 1, 1);
+    let store = open(&dir);
+    let mark = store.mark();
+    write(&store, 2, 1);
+    std::thread::sleep(Duration::from_millis(100));
+    backup.into_iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    drop(store);
+    assert_ne!(open(&dir).mark(), mark);
 }
 
 #[test]
