@@ -1242,3 +1242,6 @@ Seed 55 of `present_swarm::` has that test's story with fewer starts, and demand
 
 A map must now also lack a marker whose end its node can't read, if a member holds that, and have those of the handovers that it has read. If the end was sealed and no member holds it, either is allowed.
 Word of ends is allowed where one of its readers missed one, and a copy with no text where its pin was replaced.
+## A roster's group whose people are not in yet
+
+`seating::…though_most_of_its_people_are_not_in_yet` changed in the commit after its first, in which it had never passed. The harness gives addresses by row, so its reversed and short roster was refused before `group admit` ran. It now keeps the rows' order, so Ana founds and admits. Its demand is the same.

@@ -779,7 +779,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | N1 | partly fixed | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md); [Members who had once left gave a replacement no history](bug-members-who-were-once-out-gave-an-heir-no-history.md) |
 | N2 | fixed | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | N3 | fixed | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
-| N4 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
+| N4 | partly fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md); [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
 | N5 | fixed | [A handed-over order that was cancelled was shown as standing](bug-a-cancelled-quote-was-shown-as-standing.md) |
 | N6 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | N7 | fixed | [Camps never agreed by mail after a choice of admins, or an officer's return](bug-camps-never-agreed-by-mail.md) |
@@ -834,6 +834,7 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | L4 | fixed | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | L5 | open | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| L6 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
 | U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |

@@ -1,6 +1,6 @@
 # A lone member never learns by mail that admins refuse its update
 
-**Fixed.** N4. Hang. Found by an outside test of the core with admins, organisations and mail.
+**Partly fixed.** N4, L6. Hang. Found by an outside test of the core with admins, organisations and mail.
 
 ## How it showed
 
@@ -21,3 +21,10 @@ One more kind of enclosure.
 ## Tests
 
 `sticks::a_lone_member_learns_by_mail_that_admins_refuse_its_join`.
+
+## What the fix broke
+
+L6. Found by an outside test of it. With his one colleague off, a member gave up a settled removal for cause. It ended `refused`, and held everywhere once she was back.
+No removal is given up by mail now, so a member who really is alone with one still needs a link. A join that is given up while a colleague is off can still turn from refused into applied, as over a link.
+
+The tests are `sticks::no_removal_is_given_up_by_mail_while_a_colleague_is_off`, and the known issue after it.

@@ -7,7 +7,7 @@ use crate::{
     context::Context,
     group::common::Common,
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{LedgerDigest, Offer},
+    ledger::{LedgerDigest, Offer, update::Action},
     mail::letter::{Enclosure, Letterhead},
     records::{Key, Table},
     seam::{Reach, View},
@@ -34,6 +34,8 @@ pub fn enclosure(cx: &Context, common: &Common) -> Option<Enclosure> {
 }
 
 /// Gives way if it is this node's ledger that is refused, and nobody in reach could vouch for it. Says whether it has.
+///
+/// It gives up no removal, which a colleague who is only off may yet vouch for.
 pub fn take(
     cx: &mut Context,
     common: &mut Common,
@@ -47,6 +49,10 @@ pub fn take(
         && Word::Inventory.is_new(&cx.records, head)
         && let Some(theirs) = book.theirs(cx.now, cx.me, &offer)
         && !theirs.seats().standing().iter().filter(|&&it| book.seats().stands(it)).any(is_in_reach)
+        && let Some(dropped) = book.refused_by(cx.now, cx.me, (head.writer, &theirs))
+        && !dropped.iter().any(|it| {
+            matches!(it.action, Action::Remove { person, .. } if person != cx.me && theirs.seats().stands(person))
+        })
     {
         book.give_way(&mut cx.records, cx.now, cx.me, head.writer, &offer);
         common.on_updates(cx, &[]);

@@ -276,6 +276,42 @@ fn a_removal_crosses_on_its_authors_sticks_though_the_other_camp_has_chosen_admi
     assert!(!mesh.roster(0, group).contains(5));
 }
 
+/// Member 3 has removed 5 while the other camp chose admins, and exchanges sticks while 4 is off.
+fn alone_with_a_removal() -> (super::Script, super::GroupId) {
+    let (mut mesh, group) = two_camps();
+    mesh.remove_for_cause(3, group, 5);
+    let admin = mesh.person(0);
+    mesh.command(0, |node, now| node.choose_admins(now, group, &[admin]));
+    mesh.run_for(secs(5));
+    mesh.inflict(4, super::NodeFault::Kill);
+    mesh.run_for(secs(60));
+    for _ in 0..5 {
+        cross(&mut mesh, 3, 0);
+        cross(&mut mesh, 0, 3);
+    }
+    (mesh, group)
+}
+
+#[test]
+fn no_removal_is_given_up_by_mail_while_a_colleague_is_off() {
+    let (mut mesh, group) = alone_with_a_removal();
+    assert!(!mesh.roster(3, group).contains(5));
+    mesh.inflict(4, super::NodeFault::Start);
+    for _ in 0..4 {
+        cross(&mut mesh, 3, 0);
+        cross(&mut mesh, 0, 3);
+    }
+    mesh.converge(group, 0..5);
+    assert!(!mesh.roster(0, group).contains(5));
+}
+
+#[test]
+#[should_panic(expected = "they stay apart")]
+fn known_issue_a_lone_member_whose_removal_admins_refuse_comes_to_agree_by_mail() {
+    let (mesh, group) = alone_with_a_removal();
+    assert!(mesh.agree(group, 0..4), "they stay apart");
+}
+
 #[test]
 fn a_lone_member_learns_by_mail_that_admins_refuse_its_join() {
     let (mut mesh, group) = team(start(4), 3);
