@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { until } from "./harness/mesh.js";
 import { cast } from "./harness/scene.js";
-import { gets } from "./harness/story.js";
+import { gets, revise } from "./harness/story.js";
 
 /** Ana has an order from Base, and has started again with nobody in reach. */
 async function alone(t, options) {
@@ -125,4 +125,27 @@ test("after a lost disk, one tap dismisses only the alarms that were listed", as
   await app.press("Understood");
   const dismissed = await until("some are dismissed", async () => ALARMS - (await earlier()));
   assert.ok(dismissed <= listed, `${listed} were listed, and ${dismissed} dismissed`);
+});
+
+test("an answer is said to wait only until its sender has it", async (t) => {
+  const { mesh, nodes, openAt } = await cast(t, "Base", "Ana");
+  const group = await nodes[0].found("River", [nodes[1]]);
+  await nodes[0].say(group, "Leave the valley", { acknowledge: "everyone" });
+  const app = await openAt(nodes[1], "River");
+  await app.pinned.waitFor();
+  await mesh.split(nodes[1]);
+  await app.pinned.getByRole("button", { name: "Acknowledge" }).click();
+  await app.sees("not yet known to have reached Base");
+  await mesh.heal();
+  await app.stopsSeeing("not yet known to have reached Base");
+});
+
+test("the sender's bar and the list of groups say which order is cancelled", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Ana");
+  const group = await nodes[0].found("River", [nodes[1]]);
+  const order = await nodes[0].say(group, "Leave the valley", { acknowledge: "everyone" });
+  await revise(nodes[0], group, order, "withdrawal");
+  const { page } = await openAt(nodes[0], "River");
+  for (const place of [page.locator(".my-order"), page.getByRole("navigation")])
+    await place.getByText(/cancelled.*Leave the valley/i).waitFor();
 });

@@ -52,15 +52,16 @@ async function river(t) {
 }
 
 test("a joiner can read what was sent after the hours were picked", async (t) => {
-  const { base, radio, relief, group, open, readShared, pickHours } = await river(t);
+  const { base, radio, relief, group, first, open, readShared, pickHours } = await river(t);
   const app = await open(base);
   await app.openGroup("River");
   await pickHours(app, [await relief.card()]);
   await radio.say(group, "The dam has broken", { urgent: true });
+  await revise(base, group, first, "correction", "Is the north bridge safe? For trucks");
   await app.pinned.waitFor();
   await app.confirm("Add 1");
   const words = await (await readShared()).page.locator("body").innerText();
-  assert.match(words, /The dam has broken/);
+  assert.match(words, /For trucks[^]*The dam has broken|The dam has broken[^]*For trucks/);
 });
 
 test("a joiner is not told that the next one lacks nothing", async (t) => {

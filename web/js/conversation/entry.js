@@ -76,6 +76,7 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     entry.answer_waits && listOf(group, [message.sender]),
     entry.left_out.length > 0 && listOf(group, entry.left_out),
     // These ask the node for themselves.
+    handoverOf(message) && state.omissions,
     (handoverOf(message) || revisionOf(message) || message.content.reply_to) && [
       state.amendments,
       state.erasures,

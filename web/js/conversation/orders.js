@@ -7,7 +7,7 @@ import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { classes, html } from "../ui.js";
 import { Icon, IconButton } from "../widgets/icon.js";
-import { gistOf, messageOf, tallyOf } from "../words/entries.js";
+import { gistOf, messageOf, tallyOf, withdrawnBy } from "../words/entries.js";
 import { lead } from "../words/versions.js";
 
 export const MyOrders = ({ orders }) =>
@@ -29,7 +29,9 @@ function MyOrder({ entry }) {
           <b
             >${roll ? tallyOf({ acknowledged: done, unable, asked: done + unable + awaited }) : t.whoAcknowledged}</b
           >
-          <span>${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}</span>
+          <span
+            >${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}${withdrawnBy(entry)}</span
+          >
         </span>
       </button>
       <${IconButton}

@@ -127,7 +127,7 @@ export function HandoverNote({ group, entry }) {
 function Remainder({ group, id }) {
   const plan = useAnswer(
     `/groups/${group.id}/messages/${id}/remainder`,
-    useSlowly(state.amendments),
+    useSlowly(state.amendments + state.omissions),
   );
   const { to, since_unix_s, messages = [] } = plan?.handover ?? {};
   if (messages.length === 0 || !mayWrite(group)) return null;

@@ -8,7 +8,7 @@ import { updateSentence } from "./network.js";
 import { doer, isMe, isMine, listOf, officerName, partnerIn, who, whom } from "./people.js";
 import { coordinates } from "./position.js";
 import { RIGHT_TO_LEFT, isolated, span } from "./text.js";
-import { isVoid, lead } from "./versions.js";
+import { isVoid, lead, revisionOf } from "./versions.js";
 
 const GIST_LENGTH = 160;
 
@@ -123,11 +123,19 @@ export function notice(group, { what, also }) {
   return partnerIn(group) ? t.directNote : t.named(isolated(named));
 }
 
+/** The order that an entry withdraws, to go after its own words, which may be none. */
+export const withdrawnBy = (entry) =>
+  revisionOf(messageOf(entry))?.is_withdrawn &&
+  entry.replaces?.content.acknowledge &&
+  !entry.replaces.after_removal
+    ? ` (${t.fates.cancelled}: ${gistOf(entry.replaces)})`
+    : "";
+
 /** An entry as the list of groups shows it. */
 export function preview(group, entry) {
   const message = messageOf(entry);
   if (!message) return notice(group, entry);
   if (message.after_removal) return t.fromFormerMember;
   const unsent = isMe(message.sender) && entry.delivery?.state === "unsent";
-  return `${unsent ? t.notSent : who(group, message.sender)}: ${lead(message, entry.fate)}${gistOf(message)}`;
+  return `${unsent ? t.notSent : who(group, message.sender)}: ${lead(message, entry.fate)}${gistOf(message)}${withdrawnBy(entry)}`;
 }
