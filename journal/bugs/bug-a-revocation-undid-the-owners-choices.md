@@ -16,11 +16,13 @@ A member dates a deed by when it took it. It waited for a witness only if it saw
 
 To undo nothing at all without proof was rejected on paper: if every member was off, a thief's expiry would erase their messages, and a group that it opened would stay open.
 
-**What is left.** A member who ran on behind a split takes itself for a witness. If no other is in reach, it undoes the owner's choices until one is. It then gives back the name and the time, but has no right to unmake an admin who is its senior.
+A member who ran on behind a split takes itself for a witness, and with that fix alone it still brought back the expiry and the admin. So those two also wait until it has heard a colleague: `await_company` in `losses.rs`.
+
+**What is left.** Two who were cut off together bear each other out, as two true witnesses would. They undo the owner's choices until a witness is in reach. They then give back the name and the time, but have no right to unmake an admin who is their senior.
 
 ## Cost
 
-A thief's choices stand 1.5 s longer. If every member was away, its list of admins and its longer time stand. A witness with a wrong clock can keep a thief's name.
+A thief's choices stand 1.5 s longer. If every member was away, its list of admins and its longer time stand, and so they do where members meet only by mail. A witness with a wrong clock can keep a thief's name.
 
 ## Tests
 

@@ -59,42 +59,58 @@ fn a_returner_undoes_nothing_of_the_owners_while_a_witness_is_in_reach(is_off: b
     }
 }
 
-/// Node 0 had ended an expiry and unmade an admin. Those who know that are off at the report.
-fn reported_with_no_witness(is_off: bool) -> (Script, GroupId) {
-    let choices: [Choices; 2] = [("old", Some(60), &[0, 1, 2, 3]), ("new", None, &[0, 1, 2])];
-    let (mut mesh, group) = missed(choices, is_off, 0);
-    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
-    mesh.revoke(4, 0, 40);
-    mesh.run_for(secs(20));
-    if is_off {
+#[test_matrix([false, true])]
+fn a_returner_puts_back_no_expiry_and_no_admin_while_the_witnesses_are_off(is_off: bool) {
+    for commits in 0..6 {
+        let choices: [Choices; 2] = [("old", Some(60), &[0, 1, 2, 3]), ("new", None, &[0, 1, 2])];
+        let (mut mesh, group) = missed(choices, is_off, commits);
+        (2..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.revoke(4, 0, 40);
+        mesh.run_for(secs(20));
         let view = mesh.group(1, group).unwrap();
         assert_eq!((view.keep_s, view.authority.admins.len()), (None, 2));
+        (2..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+        mesh.run_for(secs(30));
+        (1..4).for_each(|it| check(&mesh, it, group, ("new", None, &[1, 2])));
     }
+}
+
+/// Nodes 1 and 3 were cut off together, and bear each other out. Node 2 is off at the report.
+#[test]
+#[should_panic(expected = "the ended expiry is back")]
+fn known_issue_two_who_were_cut_off_put_back_no_expiry_that_the_owner_had_ended() {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("old", Some(60), &[0, 1]));
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3])]);
+    choose(&mut mesh, group, ("new", None, &[0, 1]));
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(20));
+    let meanwhile = mesh.group(1, group).unwrap().keep_s;
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(30));
+    check(&mesh, 2, group, ("new", None, &[1]));
+    assert!(meanwhile.is_none(), "the ended expiry is back");
+}
+
+#[test]
+fn a_thiefs_admins_and_longer_time_are_undone_once_a_lone_witness_has_company() {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("ours", Some(9000), &[0, 1]));
+    mesh.run_for(secs(120));
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    choose(&mut mesh, group, ("mine", None, &[0, 3]));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(30));
     (2..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
     mesh.run_for(secs(30));
-    (mesh, group)
-}
-
-#[test]
-fn a_member_who_was_off_puts_back_no_expiry_and_no_admin_without_a_witness() {
-    let (mesh, group) = reported_with_no_witness(true);
-    (1..4).for_each(|it| check(&mesh, it, group, ("new", None, &[1, 2])));
-}
-
-#[test]
-fn a_member_who_was_cut_off_gives_back_the_name_and_ends_the_expiry_at_a_witnesss_word() {
-    let (mesh, group) = reported_with_no_witness(false);
-    let view = mesh.group(2, group).unwrap();
-    assert_eq!((&view.name[..], view.keep_s), ("new", None));
-}
-
-/// It has no right to unmake an admin who is its senior.
-#[test]
-#[should_panic(expected = "the unmade admin is back")]
-fn known_issue_a_member_who_was_cut_off_puts_back_no_admin_whom_the_owner_had_unmade() {
-    let (mesh, group) = reported_with_no_witness(false);
-    let admins = mesh.group(2, group).unwrap().authority.admins;
-    assert!(!admins.contains(&mesh.person(3)), "the unmade admin is back");
+    check(&mesh, 2, group, ("ours", Some(9000), &[1]));
 }
 
 #[test]

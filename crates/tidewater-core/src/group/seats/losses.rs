@@ -62,6 +62,10 @@ pub struct Losses {
     undone: BTreeMap<PersonId, Vec<UpdateId>>,
     /// When it is this node's turn to act on those, and on the puppets.
     due_at: Option<Instant>,
+    /// Since when it has had choices to undo.
+    undoing_since: Option<Instant>,
+    /// Whether there are colleagues here who could dispute that, and it has heard none of them since.
+    is_alone: bool,
 }
 
 impl Losses {
@@ -91,12 +95,49 @@ impl Losses {
     fn undoings(&self, me: PersonId, book: &Book) -> Vec<Undoing> {
         let may =
             |it: &&Undoing| book.draft(me, it.action.clone()).is_some_and(|it| book.permits(&it));
-        self.reckoning.undoings.iter().filter(may).cloned().collect()
+        let can_wait = |it: &Undoing| match &it.action {
+            Action::Set(Setting::Admins(_)) => {
+                book.settings().admins().is_some_and(|it| !it.is_empty())
+            }
+            Action::Set(keep) => keep.shortens(book.settings().keep_s()),
+            _ => false,
+        };
+        let is_due = |it: &&Undoing| it.is_amends || !(self.is_alone && can_wait(it));
+        self.reckoning.undoings.iter().filter(may).filter(is_due).cloned().collect()
+    }
+
+    fn has_admins_to_depose(&self) -> bool {
+        self.reckoning.usurper.is_some() && !(self.is_alone && self.reckoning.puppets.is_empty())
+    }
+
+    /// A member who was cut off takes itself for a witness. So what would erase messages or unseat admins waits
+    /// until a colleague has had the chance to know better.
+    fn await_company(&mut self, cx: &Context, book: &Book) {
+        let Reckoning { undoings, usurper, puppets, .. } = &self.reckoning;
+        let undoes = !undoings.is_empty() || usurper.is_some();
+        self.undoing_since = undoes.then(|| self.undoing_since.unwrap_or(cx.now));
+        let is_colleague = |&it: &PersonId| {
+            it != cx.me
+                && !cx.organisation.is_revoked(it)
+                && !puppets.contains_key(&it)
+                && book.profile(it).is_some_and(|it| it.organisation().is_some())
+        };
+        let colleagues = || book.seats().standing().iter().copied().filter(is_colleague);
+        let is_alone = undoes
+            && colleagues().next().is_some()
+            && colleagues().all(|it| cx.view().heard_at(it) < self.undoing_since);
+        if std::mem::replace(&mut self.is_alone, is_alone)
+            && !is_alone
+            && self.unrecorded.is_empty()
+        {
+            self.due_at = None;
+        }
     }
 
     fn has_more_to_undo(&self, me: PersonId, book: &Book) -> bool {
-        let Reckoning { puppets, usurper, .. } = &self.reckoning;
-        !puppets.is_empty() || usurper.is_some() || !self.undoings(me, book).is_empty()
+        !self.reckoning.puppets.is_empty()
+            || self.has_admins_to_depose()
+            || !self.undoings(me, book).is_empty()
     }
 
     /// Whether a thief, a puppet or a suspect has a seat, so that nothing may be sealed.
@@ -382,6 +423,7 @@ pub fn let_stay(common: &mut Common, person: PersonId) {
 /// Acts on any loss, when it is this node's turn, and says whether that changed the ledger.
 pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     review(cx, common);
+    common.losses.await_company(cx, &common.keys.book);
     let losses @ Losses { reckoning, unrecorded, undone, due_at, .. } = &common.losses;
     let (Reckoning { puppets, suspects, undoings, .. }, book) = (reckoning, &common.keys.book);
     let has_work =
@@ -419,8 +461,10 @@ fn act(cx: &mut Context, common: &mut Common) -> bool {
         record(cx, common);
     }
     put_back(cx, common);
-    let Reckoning { usurper, puppets, .. } = &common.losses.reckoning;
-    if usurper.is_some() && common.keys.book.questions().all(|it| !puppets.contains_key(&it)) {
+    let puppets = &common.losses.reckoning.puppets;
+    if common.losses.has_admins_to_depose()
+        && common.keys.book.questions().all(|it| !puppets.contains_key(&it))
+    {
         _ = depose(cx, common);
         review(cx, common);
     }
