@@ -28,3 +28,7 @@ It takes a tap, and the guest's waiting messages are handed back unsent. A join 
 
 M2. Security. Found by an outside test of that fix. It signed the join again unasked if that had missed only the guest's leave. But to remove someone who has left signs nothing,
 so a leaver whom a member had removed or reported lost was seated again, and read. That part is taken back, and the inviter is always asked. The case is `seats/leaver_is_seated_again`.
+
+## While the inviter listens
+
+Wrong answer. Fixed. Found by `kept::first_swarm::small::swarm-185`, which is its test. `unsign_stale_joins` took such a join for a stale one, which withdrew the question until the listening had ended. It now leaves it.

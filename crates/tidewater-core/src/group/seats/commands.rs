@@ -192,11 +192,14 @@ pub fn sign_waiting_join(
 }
 
 /// Has the invitations wait as if unsigned that have come to nothing, by a removal that had not seen them.
-/// One that has been applied stays so, unless only a lost life of this node's had removed its guest.
-pub fn unsign_stale_joins(cx: &mut Context, book: &Ledger, reports: &mut Reports) {
+/// One that has been applied stays so, unless only a lost life of this node's had removed its guest. One about which
+/// the user is asked already stays so too.
+pub fn unsign_stale_joins(cx: &mut Context, common: &Common, reports: &mut Reports) {
+    let book = &common.keys.book;
     for (at, guest, join) in reports.fresh_joins() {
         if let Some(Seat { generation, .. }) = book.seats().get(guest)
             && !book.seats().stands(guest)
+            && !common.asked.guests.contains(&guest)
             && book.holds(join)
             && book.seats().outcome(guest, join) == Outcome::Ended
             && book.removals(guest, generation).all(|it| !book.follows(it.id(), join))
