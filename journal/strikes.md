@@ -10,6 +10,7 @@ Each design was run by `--example splits -- 1000 300`: 300 splits of four hours,
 | Any member's word counts | 21 | 4.3 | 0 | |
 | 1. A node drops such removals when it is invited, and its word counts only after that | 211 | 216 | 0 | 27 never came to rest |
 | 2. Only the word of a member who was there counts, while there is one. Chosen | 59 | 5.5 | 0 | none |
+| The same, with `Allege` and a stricter verdict | 60 | 5.6 | 0 | one untrue word, [since mended](bugs/bug-an-outweighed-invitation-stayed-applied.md#if-the-inviter-is-out-too) |
 
 **Design 1** passed every scripted test of honest splits. But in a long split nearly everyone is invited on both sides, so honest removals were dropped,
 and pairs of nodes went over to each other's ledgers for ever. [Its code](strikes-dropped-on-entry.patch) is kept, with a trial switch.

@@ -32,3 +32,7 @@ so a leaver whom a member had removed or reported lost was seated again, and rea
 ## While the inviter listens
 
 Wrong answer. Fixed. Found by `kept::first_swarm::small::swarm-185`, which is its test. `unsign_stale_joins` took such a join for a stale one, which withdrew the question until the listening had ended. It now leaves it.
+
+## If the inviter is out too
+
+Wrong answer. Fixed. Found by `--example splits` on seed 1232. Nobody can be asked then, and the join stayed applied. It is now refused: `answers::an_outweighed_invitation_is_refused_if_its_author_has_lost_their_seat_too`.

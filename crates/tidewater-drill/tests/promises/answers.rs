@@ -204,3 +204,13 @@ fn someone_who_was_kept_out_and_deleted_the_group_is_back_at_the_next_invitation
     mesh.run_for(secs(120));
     mesh.converge(group, 0..5);
 }
+
+#[test]
+fn an_outweighed_invitation_is_refused_if_its_author_has_lost_their_seat_too() {
+    let (mut mesh, group) = missed(5);
+    let join = mesh.node(2).unwrap().0.updates(group).unwrap().last().unwrap().id;
+    mesh.remove(0, group, 2);
+    mesh.heal();
+    mesh.converge(group, [0, 1, 3]);
+    assert_eq!(mesh.update(2, group, join), UpdateState::Refused(Refusal::StarterLostSeat));
+}

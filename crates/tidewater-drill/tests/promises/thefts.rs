@@ -175,6 +175,11 @@ fn any_theft_is_undone_across_summaries_and_with_a_thief_who_chooses_admins() {
     run_all(true);
 }
 
+#[test]
+fn nobody_is_asked_about_a_puppets_fallen_removal() {
+    run(35, true);
+}
+
 fn run_all(is_harder: bool) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = number("FIRST_THEFT", 0);

@@ -562,6 +562,13 @@ fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
                 {
                     Fate::Held
                 }
+                Some(Outcome::Ended)
+                    if is_outweighed(person, Cause::Ordinary)
+                        && ledger.holds(id)
+                        && !ledger.is_by_member(id) =>
+                {
+                    Fate::Fallen
+                }
                 Some(Outcome::Ended) if is_outweighed(person, Cause::Distrust) => Fate::Barred,
                 Some(Outcome::Ended) => Fate::Outlived,
                 Some(_) => Fate::NoRoom,

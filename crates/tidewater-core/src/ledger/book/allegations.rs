@@ -167,7 +167,11 @@ impl Book {
 
     /// Whether this is a lost key, or may be the puppet of one.
     fn is_thief(&self, person: PersonId) -> bool {
-        self.is_revoked(person) || !self.was_trusted(person) && self.revoked().next().is_some()
+        let mut removals = self.seats.unanswered(person);
+        removals.any(|it| self.graph.entries[it.at].update.puppet().is_some())
+            || self.intruders.contains(&person)
+            || self.is_revoked(person)
+            || !self.was_trusted(person) && self.revoked().next().is_some()
     }
 
     fn set_allegations(&mut self, records: &mut Records, all: Allegations) {
