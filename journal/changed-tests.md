@@ -1229,6 +1229,12 @@ Seed 55 of `present_swarm::` has that test's story with fewer starts, and demand
 ## A message that its sender went on without
 
 `lost_disks::a_message_follows_those_that_its_sender_has_got_back` demanded that an old message be *shown* after a later one, which is K56. It now demands the whole order of what the reader is given, in which that one is *late*, and still before the newest.
+## Q3's fix is taken back
+
+| test | change | why |
+|---|---|---|
+| `wakes::a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group`, and the case `mail/sleeper_never_gets_to_write` | Both are expected to fail, with the same story and demand | They came with a fix that [leaked](bugs/bug-early-writes-used-up-the-wait-for-the-box.md) |
+
 ## The app's unsent messages and handovers
 
 | test | change | why |

@@ -1,6 +1,6 @@
 # A box whose store was set aside opened its gate, and carried no mail
 
-**Fixed.** U5. Stuck. Found by an outside test of clients and connectors.
+**Partly fixed.** U5. Stuck. Found by an outside test of clients and connectors.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ An `off` from before the damage is forgotten. A box with no gate still needs `ma
 ## Tests
 
 `gate::a_gate_whose_store_is_set_aside_carries_mail_and_one_that_was_told_not_to_does_not`, and the case `mail/damaged_box_stops_carrying`.
+
+## What is left
+
+A box with no gate still stops carrying. No fix has been tried: it needs that setting kept beside the store. The test is `gate::known_issue_a_box_with_no_gate_carries_mail_after_its_store_is_set_aside`.

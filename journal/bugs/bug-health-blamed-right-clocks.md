@@ -1,6 +1,6 @@
 # Health marked right clocks as wrong
 
-**Fixed.** U6. Wrong answer. Found by an outside test of clients and connectors.
+**Partly fixed.** U6. Wrong answer. Found by an outside test of clients and connectors.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ If the clock was set while the node was off, it is still called wrong until one 
 ## Tests
 
 `health::a_looker_who_has_set_their_clock_blames_nobody_after_a_restart`, and the case `clients/health_blames_right_clocks`.
+
+## What is left
+
+A clock that was set while the node was off is blamed until a member answers. Alone, the node can't tell that from time that has passed. No fix has been tried. The test is `health::known_issue_a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers`.

@@ -1,6 +1,6 @@
 # Photos kept other groups' texts out of the box
 
-**Fixed.** U1. Loss. Found by an outside test of clients and connectors.
+**Partly fixed.** U1. Loss. Found by an outside test of clients and connectors.
 
 ## How it showed
 
@@ -23,3 +23,7 @@ To fetch them last was not tried: the inventory before would ask for them, and h
 ## Tests
 
 Four in `mail::photos`, and the cases `mail/old_photos_starve_other_groups_mail` and `mail/sleeps_restart_the_hand_in`.
+
+## What is left
+
+Which texts have been left is still only in memory, so a restart leaves them again. No fix has been tried. The test is `photos::known_issue_texts_that_lie_in_the_box_are_not_left_again_after_a_restart`.

@@ -1,6 +1,6 @@
 # Visits stalled on jitter, or were too short to write
 
-**Fixed.** Q2, Q3. Stuck. Found by an outside test of the core.
+**Partly fixed.** Q2 is fixed, and Q3 is open. Stuck. Found by an outside test of the core.
 
 ## How it showed
 
@@ -13,12 +13,14 @@ A link drops a frame while a long one on the same subject is unacknowledged, and
 ## Fix
 
 Requests are odd and even by turns, and so are their subjects. The whole ID would let a stranger queue any number of answers.
-After a visit that did not finish reading, groups with unsaved messages to leave are each read and written for first. Sealing waits for the reading as before.
 
-## Cost
+## What failed for Q3
 
-Such a group is written for before a revocation that lies only in another group's mail has been read.
+After a visit that did not finish reading, groups with unsaved messages were each read and written for first. That handed in mail before a revocation in another group's had been read, and [used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md). It was taken back.
+
+To go on reading where the last wake stopped would miss what has come since. One request that lists all labels would shorten the reading, and has not been tried.
 
 ## Tests
 
-The last two in `mail::wakes`, and the cases `mail/jitter_stalls_a_visit` and `mail/sleeper_never_gets_to_write`.
+Q2: `wakes::a_request_that_overtakes_the_acknowledgement_of_the_last_answer_stalls_no_visit`, and the case `mail/jitter_stalls_a_visit`.
+Q3: `wakes::known_issue_a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group`, and the case `mail/sleeper_never_gets_to_write`.

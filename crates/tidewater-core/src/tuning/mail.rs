@@ -78,7 +78,7 @@ pub const MOST_INVITATIONS: usize = 64;
 pub const MAIL_LOOK: Duration = s(1);
 /// One that has missed its looks for so long has slept.
 pub const MAIL_SLEEP: Duration = s(10);
-/// It then seals nothing until it has read the mail in reach, or for this long.
+/// It then seals nothing until it has read the mail in reach, or one group's has taken this long.
 pub const WAKING_READ: Duration = s(4);
 /// Meanwhile it calls a carrier who has yet to answer this often, since its own radio may be slow to come up.
 pub const WAKING_CALL: Duration = ms(500);

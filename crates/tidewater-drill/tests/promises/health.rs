@@ -113,6 +113,21 @@ fn a_looker_who_has_set_their_clock_blames_nobody_after_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "a right clock is called wrong")]
+fn known_issue_a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers() {
+    let (mut mesh, group) = settled(3, 3);
+    (0..3).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    mesh.inflict(0, NodeFault::Clock(-3600.0));
+    look(&mut mesh, 0, 60);
+    (0..3).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.inflict(0, NodeFault::Clock(0.0));
+    mesh.restart(0, NodeFault::Kill);
+    let health = look(&mut mesh, 0, 20);
+    let own = of(&mesh, &health, 0).report.unwrap();
+    assert!(own.clock_ahead_s.abs() < 3, "a right clock is called wrong: {own:?}");
+}
+
+#[test]
 fn no_report_goes_to_the_maker_of_a_request_until_it_is_accepted() {
     let (mut mesh, group) = settled(3, 3);
     let frames = tap(&mut mesh, 0);

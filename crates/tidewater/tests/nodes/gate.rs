@@ -101,6 +101,17 @@ fn a_gate_whose_store_is_set_aside_carries_mail_and_one_that_was_told_not_to_doe
 }
 
 #[test]
+#[should_panic(expected = "it has stopped carrying")]
+fn known_issue_a_box_with_no_gate_carries_mail_after_its_store_is_set_aside() {
+    let mut camp = Node::start();
+    camp.cli(&["mail", "carry", "on"]);
+    camp.stop();
+    std::fs::write(camp.data.join("store/rows.db"), [7; 8192]).unwrap();
+    camp.start_again();
+    assert!(camp.cli(&["mail"]).contains("Carrying"), "it has stopped carrying");
+}
+
+#[test]
 fn a_desk_has_no_worker_for_a_phone_of_a_later_disk_format() {
     let (desk, phone, _home) = desk();
     let host = phone.origin.trim_start_matches("https://");

@@ -1,38 +1,20 @@
 """Q2. A courier has 250 short bundles for Kim, and stays beside her for a minute, on a link that loses nothing and
 takes 15 to 40 ms. Kim must get them, and leave her own urgent message. Control: the link always takes 40 ms."""
 
-import contextlib
-import heapq
-import itertools
 import os
 import random
-import select
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, HOST, need, say, unless, until, verdict
+from harness.case import CONTROL, need, say, unless, until, verdict
 from harness.node import Node
 
 
 class JitteryAir(Air):
     least_s = 0
 
-    def carry(self):
-        queue, numbers = [], itertools.count()
-        while True:
-            fronts = {node.front: node for node in list(self.nodes)}
-            wait_s = max(queue[0][0] - time.monotonic(), 0) if queue else 0.05
-            for front in select.select(list(fronts), [], [], wait_s)[0]:
-                with contextlib.suppress(OSError):
-                    data, origin = front.recvfrom(2048)
-                    to, by = fronts[front], next((it for it in self.nodes if (HOST, it.port) == origin), None)
-                    if by and by.side == to.side:
-                        due = time.monotonic() + random.uniform(self.least_s, self.delay_s)
-                        heapq.heappush(queue, (due, next(numbers), by, to, data))
-            while queue and queue[0][0] <= time.monotonic():
-                _, _, by, to, data = heapq.heappop(queue)
-                with contextlib.suppress(OSError):
-                    by.front.sendto(data, (HOST, to.port))
+    def next_delay_s(self):
+        return random.uniform(self.least_s, self.delay_s)
 
 
 def has_visited(node):

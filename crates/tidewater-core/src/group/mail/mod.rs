@@ -118,11 +118,6 @@ impl Group {
         Some(stock::wants(cx, &self.common, &entry))
     }
 
-    /// Whether a message of this node's has yet to be saved.
-    pub fn has_unsaved_mail(&self) -> bool {
-        self.common.mail.outbox.has_unsaved()
-    }
-
     /// Whether mail would lack something that waits for the user's word.
     pub fn holds_back(&self, cx: &Context) -> bool {
         self.seats(cx.me) && (!self.may_write(cx) || self.common.mail.outbox.is_waiting())

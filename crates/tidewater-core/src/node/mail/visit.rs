@@ -1,5 +1,5 @@
 //! One visit to a carrier. It reads all that is new there, and only then writes, one request at a time.
-//! After one that was too short for that, the groups with messages to leave are each read and written for first.
+//! Any group's mail may have a revocation that binds them all.
 //!
 //! **No file is handed in while any group has anything else to leave.**
 
@@ -40,8 +40,6 @@ pub struct Dealings {
     cursors: BTreeMap<Addressee, (Cursor, bool)>,
     /// What lies there, and the number of this node's inventory. That comes last, so it speaks for the rest.
     left: BTreeMap<GroupId, (Left, Option<Order>)>,
-    /// Whether the last visit has not read for all its groups.
-    is_half_read: bool,
     /// The [turn](MailTalk::turn) of the last request.
     turn: u32,
 }
@@ -70,8 +68,6 @@ pub struct Visit {
     /// The groups that have yet to be read for, once those are known; and to be written for.
     unread: Option<Vec<GroupId>>,
     unwritten: Vec<GroupId>,
-    /// Those that are written for as soon as they have been read for.
-    pressed: Vec<GroupId>,
     /// The consignments of which only files are left, and each group's state before any was planned.
     files: Vec<(GroupId, Consignment)>,
     states: Option<Vec<Print>>,
@@ -109,7 +105,7 @@ enum Step {
 
 impl Visit {
     pub fn new(now: Instant, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
-        let (unread, unwritten, pressed, files, states, asked, reply) = Default::default();
+        let (unread, unwritten, files, states, asked, reply) = Default::default();
         let stage = Stage::Arriving;
         Visit {
             carrier,
@@ -119,7 +115,6 @@ impl Visit {
             stage,
             unread,
             unwritten,
-            pressed,
             files,
             states,
             asked,
@@ -134,7 +129,11 @@ impl Visit {
 
     pub fn is_reading(&self) -> bool {
         !matches!(self.stage, Stage::Leaving(_))
-            || self.unread.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// How many groups it has yet to begin reading for, once that is known.
+    pub fn unread(&self) -> Option<usize> {
+        self.unread.as_ref().map(Vec::len)
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
@@ -176,6 +175,7 @@ impl Visit {
             };
             match step {
                 Step::Ask(errand) => {
+                    debug_assert!(!matches!(errand, Errand::Put(_)) || self.unread() == Some(0));
                     dealings.turn ^= 1;
                     let id = desk.cx.rng.random::<u32>() & !1 | dealings.turn;
                     self.asked = Some(Asked { id, errand: errand.clone(), at: (now, now) });
@@ -217,28 +217,14 @@ impl Visit {
             all.retain(|&id| {
                 desk.groups.get(id).ok().is_none_or(|it| it.charge(desk.cx) >= self.least)
             });
-            if std::mem::replace(&mut dealings.is_half_read, true) {
-                let is_pressed =
-                    |it: &Group| it.has_unsaved_mail() && dealings.is_behind(desk.cx, it);
-                self.pressed =
-                    all.extract_if(.., |id| desk.groups.get(*id).is_ok_and(is_pressed)).collect();
-                all.extend(&self.pressed);
-            }
             all
         });
-        if let Some(group) = self.pressed.pop_if(|it| self.unwritten.last() == Some(it))
-            && let Some(consignment) =
-                consign(desk, (self.carrier, dealings), group, self.is_for_all)
-        {
-            return Some(leave((group, consignment)));
-        }
         if let Some(id) = unread.pop() {
             self.unwritten.push(id);
             return fetch(Addressee::Group(id));
         }
         if self.states.is_none() {
-            (self.states, self.files, dealings.is_half_read) =
-                (Some(states(desk)), Vec::new(), false);
+            (self.states, self.files) = (Some(states(desk)), Vec::new());
         }
         while let Some(group) = self.unwritten.pop() {
             if let Some(consignment) =

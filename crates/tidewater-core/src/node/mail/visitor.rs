@@ -41,6 +41,8 @@ pub struct Visitor {
     call_at: Option<Instant>,
     /// What the wait becomes once the carrier answers.
     read_by: Instant,
+    /// Whether it begins anew with each group. Not if a message has waited through a wake, or that might never leave.
+    is_renewed: bool,
     /// Whether a message has been held back by that wait,
     has_held_back: bool,
     /// and how many such waits in a row a sleep has cut short.
@@ -64,6 +66,7 @@ impl Visitor {
             awaited_until: None,
             call_at: None,
             read_by: cx.now,
+            is_renewed: false,
             has_held_back: false,
             cut_short: 0,
             was_silent: false,
@@ -152,8 +155,16 @@ impl Visitor {
             self.call_at = Some(cx.now + tuning::WAKING_CALL);
             visit.call_again(cx);
         }
-        let ended = self.visit.as_mut().and_then(|it| it.go_on(desk, &mut self.dealings));
-        let (Some(state), now) = (ended, desk.cx.now) else { return };
+        let Some(visit) = &mut self.visit else { return };
+        let (unread, now) = (visit.unread(), desk.cx.now);
+        let Some(state) = visit.go_on(desk, &mut self.dealings) else {
+            self.is_renewed &= visit.is_reading();
+            if self.is_renewed && visit.unread() != unread {
+                self.read_by = now + tuning::WAKING_READ;
+                self.awaited_until = self.awaited_until.and(Some(self.read_by));
+            }
+            return;
+        };
         (self.visit, self.last, self.awaited_until) = (None, Some((state, now)), None);
         if self.is_near() {
             self.visited_at =
@@ -205,7 +216,7 @@ impl Visitor {
         let is_awaited = std::mem::take(&mut self.has_slept);
         self.awaited_until = is_awaited.then(|| cx.now + self.patience());
         self.call_at = is_awaited.then(|| cx.now + tuning::WAKING_CALL);
-        self.read_by = cx.now + tuning::WAKING_READ;
+        (self.read_by, self.is_renewed) = (cx.now + tuning::WAKING_READ, self.cut_short == 0);
         cx.emit(Output::Profile(&self.known.profile));
         Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
     }

@@ -40,6 +40,13 @@ fn go_to_box(mesh: &mut Script, member: u32) {
     mesh.partition([NodeSet::from([member, 2]), NodeSet::from([1 - member])]);
 }
 
+fn restart_beside_box(mesh: &mut Script, group: GroupId) {
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(30));
+    mesh.command(0, |node, now| node.pass_over_all(now, group));
+    mesh.run_for(secs(150));
+}
+
 fn in_box(mesh: &Script) -> u64 {
     mail(mesh, 2).bag.unwrap().bytes
 }
@@ -76,13 +83,25 @@ fn photos_that_lie_in_the_box_are_not_left_again_after_a_sleep_or_a_restart() {
     mesh.run_for(secs(20));
     mesh.inflict(0, NodeFault::Resume);
     mesh.run_for(secs(90));
-    mesh.restart(0, NodeFault::Kill);
-    mesh.run_for(secs(30));
-    mesh.command(0, |node, now| node.pass_over_all(now, group));
-    mesh.run_for(secs(150));
+    restart_beside_box(&mut mesh, group);
     assert!(in_box(&mesh) < 45 * PHOTO, "{} bytes", in_box(&mesh));
     cross(&mut mesh, 2, 1);
     assert_eq!(whole(&mesh, group, &photos), 40);
+}
+
+#[test]
+#[should_panic(expected = "they are left again")]
+fn known_issue_texts_that_lie_in_the_box_are_not_left_again_after_a_restart() {
+    let (mut mesh, [group, _]) = apart();
+    for count in 0..100 {
+        mesh.send(0, group, &crate::numbered(count, 1500));
+        mesh.run_for(ms(200));
+    }
+    go_to_box(&mut mesh, 0);
+    mesh.run_for(secs(150));
+    let once = in_box(&mesh);
+    restart_beside_box(&mut mesh, group);
+    assert!(in_box(&mesh) < once * 3 / 2, "they are left again: {once}, {}", in_box(&mesh));
 }
 
 #[test]
