@@ -1242,12 +1242,15 @@ Seed 55 of `present_swarm::` has that test's story with fewer starts, and demand
 | `port.test.js`, "a page that is loaded from it gets no token, and no text" | It waits for "It is sent once…", and not for "lost if you reload or close it" | Those words were the bug. What it demands of the loot is the same |
 | `page-ends.test.js`, "a large file's message leaves a trace…" | It no longer waits for the node's draft to be emptied before the page is closed, and demands both the caption and "Not sent" | That emptying was the bug |
 | `shared-hours.test.js`, "whoever is added beside someone distrusted…" | It demands the warning, the join and the hours, where a refusal of all would have passed | It took the new warning for the end of the command |
+| `shared-hours.test.js`, "whoever has shared hours is told of what comes later…" | It demands two handovers of one message each, and reads both, where the second had to have two | Sharing the hours again, when one message was offered, was the bug Y5 |
 | `shared-hours.test.js`, "a joiner sees which shared order is cancelled" | It waits for the order's words | They are fetched after the cancellation is drawn |
 
 ## The outside check's markers and silent messages
 
 A map must now also lack a marker whose end its node can't read, if a member holds that, and have those of the handovers that it has read. If the end was sealed and no member holds it, either is allowed.
 Word of ends is allowed where one of its readers missed one, and a copy with no text where its pin was replaced.
+`outside/promises/world.py` also treats a message with no text, whose only extension is `spare_key`, as silent. A node sends that by itself, to open a handover for a replacement, so no client's request accounts for it.
+
 ## A roster's group whose people are not in yet
 
 `seating::…though_most_of_its_people_are_not_in_yet` changed in the commit after its first, in which it had never passed. The harness gives addresses by row, so its reversed and short roster was refused before `group admit` ran. It now keeps the rows' order, so Ana founds and admits. Its demand is the same.

@@ -852,6 +852,13 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | W7 | open | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
 | W8 | fixed | [A new kit lacked what the charter had revoked under an earlier release](bug-a-kit-lacked-an-earlier-releases-revocations.md) |
 | W9 | fixed | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
+| Y1 | fixed | [An alarm that had waited in a page did not ring](bug-an-alarm-that-had-waited-in-a-page-did-not-ring.md) |
+| Y2 | fixed | [A handover gave a file from before its hours](bug-a-handover-gave-a-file-from-before-its-hours.md) |
+| Y3 | fixed | [A file whose caption was corrected again was not passed on](bug-a-file-whose-caption-was-corrected-again-was-not-passed-on.md) |
+| Y4 | fixed | [An export had messages twice](bug-an-export-had-messages-twice.md) |
+| Y5 | fixed | [Sharing a remainder shared what was withheld](bug-sharing-a-remainder-shared-what-was-withheld.md) |
+| Y6 | fixed | [A forward put back a marker that was taken off](bug-a-forward-put-back-a-marker-that-was-taken-off.md) |
+| Y7 | open | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
 | J1 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |

@@ -185,7 +185,10 @@ test("whoever has shared hours is told of what comes later from across a split, 
   await app.confirm("Share");
   await app.stopsSeeing("Share those too");
   const reader = await openAt(relief, "River");
-  await reader.reads("Shared 2 messages");
-  await reader.press("Read them");
-  await reader.sees("The dam has broken");
+  for (const [at, text] of [FIRST, "The dam has broken"].entries()) {
+    const handover = reader.message("Shared 1 message").nth(at);
+    await handover.getByRole("button", { name: "Read them" }).click();
+    await reader.dialog.getByText(text).waitFor();
+    await reader.page.keyboard.press("Escape");
+  }
 });

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, Extension, Forwarded, Marker, is_blank},
+    api::{Content, Extension, Forwarded, Marker, Message, is_blank},
 };
 use utoipa::ToSchema;
 
@@ -59,8 +59,7 @@ async fn forward(
             logbook::message(&api, group, of).await.ok().filter(|it| it.sender == message.sender);
         file = original.and_then(|it| Some((of, it.attachment()?.clone())));
     }
-    let copy = message.clone();
-    let is_void = api.node.read(move |node, _| Ok(node.is_void(group, &copy))).await?;
+    let has_ended = has_ended(&api, group, message.clone()).await?;
     let (mut extensions, mut words) = (vec![Extension::Forwarded(Forwarded {})], String::new());
     for act in Act::all(&message) {
         match act {
@@ -74,7 +73,7 @@ async fn forward(
     }
     let Content { text, position, .. } = message.content;
     let refuse = |advice| Err(Problem::new(StatusCode::CONFLICT, "not_forwarded", advice));
-    if is_void && earlier == Earlier::Nothing {
+    if has_ended && earlier == Earlier::Nothing {
         return Err(no_longer_holds());
     } else if message.after_removal {
         return refuse(
@@ -112,14 +111,20 @@ pub(crate) async fn source(
     let source = api.node.read(move |node, _| Ok(node.source(to, copy))).await?;
     if let Some((group, id)) = source
         && let Some(message) = crate::shared::if_here(logbook::message(api, group, id).await)?
-        && api.node.read(move |node, _| Ok(node.is_void(group, &message))).await?
+        && has_ended(api, group, message).await?
     {
         return Err(no_longer_holds());
     }
     Ok(source)
 }
 
+async fn has_ended(api: &Api, group: GroupId, it: Message) -> Result<bool, Problem> {
+    let ended =
+        api.node.read(move |node, _| Ok(node.is_void(group, &it) || node.is_taken_off(group, &it)));
+    Ok(ended.await?)
+}
+
 fn no_longer_holds() -> Problem {
-    let advice = "that message has been corrected or withdrawn; forward its latest version";
+    let advice = "that message has been corrected or withdrawn, or is off the map; forward its latest version, if any";
     Problem::new(StatusCode::CONFLICT, "not_forwarded", advice)
 }

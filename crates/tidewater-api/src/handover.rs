@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{Brief, Error, Handover, MAX_QUOTES, Message, Pick, Quoted, Sieve},
-    messages::quotes::{Quotable, Quotes},
+    messages::quotes::{HandedFiles, Quotable, Quotes},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -201,6 +201,7 @@ async fn gather(
     let sieve = Sieve { groups: Some([group].into()), pick: Pick::Period(since_unix_s..u64::MAX) };
     let (mut search, me) = (Search::new(&api.node, sieve, after), api.identity.id());
     let (mut all, mut seen) = (Gathered::default(), HashSet::new());
+    let mut files = HandedFiles::default();
     let mut given =
         BTreeSet::from_iter(api.node.read(move |node, _| Ok(node.handovers_given(group))).await?);
     while let Some(events) = search.next().await? {
@@ -216,7 +217,8 @@ async fn gather(
                 return Ok(Gathered::default());
             }
             if !have_it && given.remove(&message.id) {
-                let more = shared::if_here(pass_on(api, group, message, since_unix_s).await)?;
+                let more =
+                    shared::if_here(pass_on(api, group, message, since_unix_s, &mut files).await)?;
                 all.unopened += usize::from(more.is_none());
                 handed.extend(more.into_iter().flatten());
             }
@@ -235,16 +237,18 @@ async fn gather(
         all.found.extend(more);
         (all.found.len() <= MAX_QUOTES).then_some(()).ok_or(Error::HandoverTooLong)?;
     }
+    all.found.iter_mut().for_each(|it| files.enclose(it));
     all.found.sort_by_key(|it| it.message.clock);
     Ok(Gathered { misdated: seen.len() - all.found.len(), until: search.until, ..all })
 }
 
-/// Those messages of a handover for this node that still hold.
+/// Those messages of a handover for this node that still hold. The files of all are noted.
 async fn pass_on(
     api: &Api,
     group: GroupId,
     handover: &Message,
     since_unix_s: u64,
+    files: &mut HandedFiles,
 ) -> Result<Vec<Quotable>, Problem> {
     let recent = shared::open(api, group, handover, move |all, told| {
         Vec::from_iter(
@@ -254,6 +258,7 @@ async fn pass_on(
     let (mut rest, mut holding) = (recent.await?.into_iter(), Vec::new());
     while rest.len() > 0 {
         let mut page = Vec::from_iter(rest.by_ref().take(PAGE));
+        page.iter().for_each(|it| files.note(it));
         let page = api.node.read(move |node, now| {
             page.retain(|it| node.may_pass_on(now, group, it));
             Ok(page)

@@ -7,12 +7,12 @@ use axum::http::StatusCode;
 use serde::Serialize;
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Handover, Message, Quoted},
+    api::{Handover, Message, Pick, Quoted, Sieve},
     messages::quotes::Quotes,
 };
 use utoipa::ToSchema;
 
-use crate::{Api, Json, Path, Problem, Reply, Routes, files, logbook};
+use crate::{Api, Json, Path, Problem, Reply, Routes, files, logbook, search::Search};
 
 /// So many are looked up in one turn of the node.
 pub(crate) const PAGE: usize = 200;
@@ -78,6 +78,24 @@ pub(crate) async fn find(
     }
     all.sort_by_key(|it| it.quote.message.clock);
     Ok(all.split_off(all.len().saturating_sub(most)))
+}
+
+/// Those that the node's own log lacks. A handover for several people has all that any of them lacks.
+pub(crate) async fn unlogged(
+    api: &Api,
+    group: GroupId,
+    mut all: Vec<SharedMessage>,
+) -> Result<Vec<SharedMessage>, Problem> {
+    let pick = Pick::Entries(all.iter().map(|it| it.quote.message.id).collect());
+    let mut search = Search::new(&api.node, Sieve { groups: Some([group].into()), pick }, 0);
+    while !all.is_empty()
+        && let Some(events) = search.next().await?
+    {
+        let own: HashSet<_> =
+            events.iter().filter_map(|it| Some(it.what.latest_message()?.id)).collect();
+        all.retain(|it| !own.contains(&it.quote.message.id));
+    }
+    Ok(all)
 }
 
 /// What `read` makes of a handover's file, away from the node's thread.

@@ -69,13 +69,13 @@ export function useSharing(group, to, nameAll = (people) => listOf(group, people
 }
 
 /**
- * Shares all that these people lack since a time. The node lists that only now, once they can read what follows.
- * @type {(group: Group, to: string[], since_unix_s: number, retry_key: string) => Promise<void>}
+ * Shares all that these people lack since a time, or these messages of it. The node lists that only now, once they can read what follows.
+ * @type {(group: Group, to: string[], since_unix_s: number, retry_key: string, messages?: string[]) => Promise<void>}
  */
-async function shareSince({ id }, to, since_unix_s, retry_key) {
+async function shareSince({ id }, to, since_unix_s, retry_key, messages) {
   await letJoinersIn(id);
   for (let look = 1; ; look++, await sleep(LOOK_MS)) {
-    const sharing = api.post(`/groups/${id}/handovers`, { to, since_unix_s, retry_key });
+    const sharing = api.post(`/groups/${id}/handovers`, { to, since_unix_s, retry_key, messages });
     const error = await sharing.then(
       () => null,
       (/** @type {{ code: string }} */ it) => it,
@@ -125,16 +125,18 @@ export function HandoverNote({ group, entry }) {
  * @param {{ group: Group, id: string }} props
  */
 function Remainder({ group, id }) {
-  const plan = useAnswer(
-    `/groups/${group.id}/messages/${id}/remainder`,
-    useSlowly(state.amendments + state.omissions),
-  );
+  const path = `/groups/${group.id}/messages/${id}/remainder`;
+  const plan = useAnswer(path, useSlowly(state.amendments + state.omissions));
   const { to, since_unix_s, messages = [] } = plan?.handover ?? {};
   if (messages.length === 0 || !mayWrite(group)) return null;
   const text = t.handover.remainder(messages.length, listOf(group, to));
   function Again() {
     const retry_key = useRetryKey();
-    const command = () => shareSince(group, to, since_unix_s, retry_key);
+    async function command() {
+      // More may have come while the dialog was open, which would not be offered again.
+      const rest = (await api.get(path)).handover.messages;
+      if (rest.length > 0) await shareSince(group, to, since_unix_s, retry_key, rest);
+    }
     return html`<${CommandDialog}
       title=${t.handover.share}
       verb=${t.handover.verb}

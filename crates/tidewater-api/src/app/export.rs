@@ -71,7 +71,8 @@ async fn export(
     let all = api.node.read(groups::all).await?;
     let people = People::of_each(&api, &[id], &all).await?.remove(&id).unwrap_or_default();
     let export = Arc::new(Export { format, people, offered: offered(&api, id).await? });
-    let earlier = export.write_shared(shared::find(&api, id, usize::MAX, |_| true).await?);
+    let handed = shared::find(&api, id, usize::MAX, |_| true).await?;
+    let earlier = export.write_shared(shared::unlogged(&api, id, handed).await?);
     let chunks = stream::try_unfold(Place::START, move |after| {
         let (api, export) = (api.clone(), export.clone());
         async move {

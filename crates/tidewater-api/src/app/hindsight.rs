@@ -14,7 +14,8 @@ pub(super) fn is_earlier(node: &Node, cursor: u64) -> bool {
         return false;
     };
     what.message().is_some_and(|message| {
-        let is_older = |loss| is_from_before(loss, message.sent_at_unix_s, at_unix_s);
+        // Its date may be from before it left, if it waited in a client.
+        let is_older = |loss| is_from_before(loss, message.steady_unix_s, at_unix_s);
         message.epoch.is_some_and(|epoch| node.has_inherited(group, epoch))
             || node.loss_found_at().is_some_and(is_older)
     })

@@ -54,6 +54,30 @@ pub struct Quotable {
 /// opens the words that were taken back. So only the sharer vouches for this.
 pub(crate) type Enclosed = (u64, Part);
 
+/// The files of originals that were handed over, by their senders and IDs.
+#[derive(Default)]
+pub struct HandedFiles(BTreeMap<(PersonId, MessageId), Enclosed>);
+
+impl HandedFiles {
+    /// Takes note of a quote's, whether or not that still holds.
+    pub fn note(&mut self, Quotable { message, enclosed, .. }: &Quotable) {
+        let own = message.attachment().filter(|_| message.revision().is_none());
+        let own = own.map(|it| (message.sent_at_unix_s, Extension::File(it.clone()).part()));
+        self.0.extend(own.or_else(|| enclosed.clone()).map(|it| (Self::key(message), it)));
+    }
+
+    /// Gives a correction its original's.
+    pub fn enclose(&self, quote: &mut Quotable) {
+        if quote.enclosed.is_none() && lacks_file(&quote.message) {
+            quote.enclosed = self.0.get(&Self::key(&quote.message)).cloned();
+        }
+    }
+
+    fn key(message: &Message) -> (PersonId, MessageId) {
+        (message.sender, message.revision().map_or(message.id, |it| it.of))
+    }
+}
+
 /// What a handover holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Quotes {

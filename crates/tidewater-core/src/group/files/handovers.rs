@@ -187,8 +187,8 @@ pub(crate) fn original_file(
         catalogue::named_by(records, group, of).filter(|it| it.0.label.sender == message.sender)?;
     let written_at = entry.messages.iter().find_map(|it| match it.1 {
         Origin::Shelf(place) => Some(body(records, group, place)?.sent_at_unix_s),
-        Origin::Quoted(_) => Some(message.sent_at_unix_s),
-        Origin::Draft(_) => None,
+        // Only the handover itself says when a quoted one was written.
+        Origin::Quoted(_) | Origin::Draft(_) => None,
     })?;
     Some((written_at, Extension::File(file).part()))
 }
