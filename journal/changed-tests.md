@@ -1225,7 +1225,7 @@ Seed 55 of `present_swarm::` has that test's story with fewer starts, and demand
 | `old_disks::a_saved_message_of_which_only_a_removed_senders_draft_is_left…` | It demanded that the draft be unsent. It now does so only if the message has not been read |
 | The case `heirs/former_members_give_no_history` | A former member says yes if it is asked. [With no tap it can't be safe](bugs/bug-former-members-give-an-heir-no-history.md) |
 | The store's `erasure` and `faults` | They search the new file `closed` too, and one sync of the script also syncs the tally |
-| `tap_back`, in `lost_devices` | It demanded that a rightful guest be out, which is K63. It now demands the same offer and tap only if they are |
+| `tap_back`, in `lost_devices` | It demanded that a rightful guest be out, which is K63. Only the returner's story, which is a race, now demands the offer and tap just if they are. Its other three callers demand all that they did |
 ## A message that its sender went on without
 
 `lost_disks::a_message_follows_those_that_its_sender_has_got_back` demanded that an old message be *shown* after a later one, which is K56. It now demands the whole order of what the reader is given, in which that one is *late*, and still before the newest.

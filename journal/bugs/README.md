@@ -864,3 +864,10 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | J8 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| Z1 | partly fixed | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
+| Z2 | partly fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
+| Z3 | fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
+| Z4 | fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
+| Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
+| Z6 | open | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| Z7 | open | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |

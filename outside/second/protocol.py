@@ -72,6 +72,7 @@ OTHER = choice()
 ACTION = choice(
     Found=OTHER, Join=INVITES, Remove=REMOVE, Rename=STRING, Introduce=OTHER, Merge=UNIT, Recall=OTHER,
     Replace=OTHER, Reinstate=OTHER, Set=OTHER, Summary=HASH, Tap=INVITES, Hold=listof(sequence(PERSON, U32)), Vouch=UNIT, Allege=OTHER,
+    Accuse=OTHER, Acquit=PERSON,
 )
 UPDATE = record(author=PERSON, under=optional(UPDATE_ID), after=listof(UPDATE_ID), action=ACTION, is_in_doubt=BOOL)
 

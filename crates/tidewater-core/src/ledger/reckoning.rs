@@ -70,6 +70,8 @@ pub struct Lost {
     pub earliest: u64,
     /// Whether the diary goes back that far, and how well.
     pub certainty: Certainty,
+    /// Whether this node ran until about then, though it may have restarted since.
+    pub was_running: bool,
     /// Whether it is new enough to ask anyone about.
     pub is_open: bool,
 }
@@ -178,8 +180,10 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
         for (at, deed) in story.deeds.iter().enumerate().filter(|it| is_choice(it.1)) {
             let sure = || records.iter().filter(|it| it.certainty == Certainty::Sure);
             let is_vouched = records.iter().any(|it| it.clears(at));
-            let is_seen =
-                case.was_there(key, deed) || sure().any(|it| it.is_before[at] == Some(false));
+            let is_seen = case.was_there(key, deed)
+                || case.lost[&key].was_running
+                || case.is_seizure(deed, &unaided)
+                || sure().any(|it| it.is_before[at] == Some(false));
             unproven.extend((is_vouched || !is_seen).then_some(at));
             // Whoever has deposed the admins may have no right to choose them again.
             let is_witness = matches!(deed.kind, Kind::Chose(ADMINS, _))
@@ -200,13 +204,12 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
         Reckoning { unattested, choices: Some(ledger.choices()), ..Reckoning::default() };
     found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
     found.find_offers(ledger, case, [&alleged, &best]);
-    let late = alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Unknown);
-    found.forestalled = late.map(|it| it.0).collect();
+    let awaited = found.find_forestalled(ledger, (story, case, &timings), &alleged);
     found.find_undated(ledger, (story, case), &best);
     found.find_usurper(ledger, case, [&own, &proven]);
     let due = (0..3).filter_map(|it| choice_due(ledger, (story, &cleared), [&own, &proven], it));
     found.find_undoings(ledger, case, &own, due);
-    let touched = readings.values().flat_map(|it| it.concerned());
+    let touched = readings.values().flat_map(|it| it.concerned()).chain(awaited);
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
     for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
@@ -329,6 +332,25 @@ impl Reckoning {
         }
     }
 
+    /// A remover who has a seat may yet say when that was. Gives those who are so waited for.
+    fn find_forestalled(
+        &mut self,
+        ledger: &Ledger,
+        (story, case, timings): (&Story, &Case, &[Timing]),
+        alleged: &Blame,
+    ) -> Vec<PersonId> {
+        let mut awaited = Vec::new();
+        for &(key, at) in alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Unknown) {
+            let by = story.deeds[at].by;
+            if timings[at] == Timing::Unknown && by != case.me && ledger.seats.stands(by) {
+                awaited.push(by);
+            } else {
+                self.forestalled.insert(key);
+            }
+        }
+        awaited
+    }
+
     /// Any other member may be a witness. With none, only the user can tell a victim from the rightly removed.
     fn find_undated(&mut self, ledger: &Ledger, (story, case): (&Story, &Case), best: &Blame) {
         let is_undated = |&person: &PersonId| {
@@ -446,6 +468,14 @@ impl Case<'_> {
         let removed = if let Kind::Removed(whom, None) = deed.kind { Some(whom) } else { None };
         let mut keys = [deed.by].into_iter().chain(removed);
         keys.find(|it| self.lost.contains_key(it) && !matches!(deed.kind, Kind::Nothing))
+    }
+
+    /// Whether a deed makes a puppet an admin, or leaves only lost keys so.
+    fn is_seizure(&self, deed: &Deed, blame: &Blame) -> bool {
+        let Kind::Chose(_, action) = &deed.kind else { return false };
+        let Action::Set(Setting::Admins(seats)) = &**action else { return false };
+        seats.iter().any(|it| blame.is_intruder(it.0))
+            || !seats.is_empty() && seats.iter().all(|it| self.lost.contains_key(&it.0))
     }
 
     /// Whether this member took a deed as it came, and not in catching up.

@@ -102,6 +102,10 @@ pub enum Action {
     Vouch,
     /// Changes nothing, and tells the group of removals by former members that its author has been shown.
     Allege(Vec<Alleged>),
+    /// The same if any of them is for cause, so that those who join later are asked too.
+    Accuse(Vec<Alleged>),
+    /// Changes nothing. Its author's user lets this accused member stay, so those who join later are not asked.
+    Acquit(PersonId),
 }
 
 /// One such removal.
@@ -369,7 +373,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
             is_name(name) && founder.profile.person == update.author
         }
         Action::Join(invites) | Action::Tap(invites) => (1..=MAX_MEMBERS).contains(&invites.len()),
-        Action::Allege(all) => (1..=MAX_MEMBERS).contains(&all.len()),
+        Action::Allege(all) | Action::Accuse(all) => (1..=MAX_MEMBERS).contains(&all.len()),
         Action::Hold(seats) => (1..=MAX_MEMBERS).contains(&seats.len()),
         Action::Remove { seen, requests, loss, terms, .. } => {
             let is_long = |it: &Date| {
@@ -398,6 +402,7 @@ pub fn is_well_formed(update: &Signed<Update>) -> bool {
         Action::Set(Setting::Admins(seats)) => seats.len() <= MAX_MEMBERS,
         Action::Merge
         | Action::Vouch
+        | Action::Acquit(_)
         | Action::Recall { .. }
         | Action::Set(_)
         | Action::Summary(_) => true,

@@ -65,9 +65,17 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
-    /// Whether a thief may have given that answer, on a device that was `lost_at`.
-    pub fn follows(self, lost_at: Option<u64>) -> bool {
-        self.at_unix_s.zip(lost_at).is_some_and(|(at, loss)| at > loss)
+    /// Whether a thief may have given that answer, after a [`loss`](crate::context::Context::loss_of). That it arrived later
+    /// shows nothing to a node that was off then, unless the word or its order is dated later too.
+    pub fn follows(
+        self,
+        word: Word,
+        earliest: impl FnOnce() -> Option<u64>,
+        loss: Option<(u64, bool)>,
+    ) -> bool {
+        self.at_unix_s.zip(loss).is_some_and(|(at, (loss, ran))| {
+            at > loss && (ran || word.clocks.0 > loss || earliest() > Some(loss))
+        })
     }
 }
 
@@ -137,6 +145,9 @@ pub(crate) fn note(records: &mut Records, group: GroupId, message: &Message) {
         let is_asked = roll_call::subject(records, group, order)
             .is_some_and(|it| it.sender.is_none() && it.asks(&Heirs::default(), message.sender));
         Row { group, order, by: message.sender }.take(records, word, is_asked);
+        if is_asked && word.can {
+            roll_call::date_answer(records, group, order, message);
+        }
     }
 }
 
@@ -171,17 +182,18 @@ pub(crate) fn all(records: &Records, group: GroupId, id: MessageId) -> BTreeMap<
 }
 
 /// Those of them who have acknowledged, in the order in which that arrived. Of another's message this
-/// node knows only its own user, and those who have answered by a message. None counts from after its device was `lost_at`.
+/// node knows only its own user, and those who have answered by a message. None counts from after the `loss_of` its device.
 pub(crate) fn acknowledgers(
     records: &Records,
     group: GroupId,
     id: MessageId,
-    lost_at: impl Fn(PersonId) -> Option<u64>,
+    loss_of: impl Fn(PersonId) -> Option<(u64, bool)>,
 ) -> Vec<Acknowledger> {
     let acknowledger = |(person, answer): (_, Answer)| {
+        let earliest = || roll_call::earliest_answer(records, group, id, person);
         answer
             .heard()
-            .filter(|(word, when)| word.can && !when.follows(lost_at(person)))
+            .filter(|(word, when)| word.can && !when.follows(*word, earliest, loss_of(person)))
             .map(|(_, heard)| (heard, person))
     };
     let mut all = Vec::from_iter(all(records, group, id).into_iter().filter_map(acknowledger));

@@ -1,4 +1,4 @@
-//! To 15: a report of a lost device raises no question about the seats that it has at the upgrade.
+//! To 15: a report of a lost device raises no question about a seat that it was given again before the upgrade.
 
 use crate::{
     ids::PersonId,

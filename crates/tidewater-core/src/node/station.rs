@@ -27,7 +27,7 @@ impl Node {
 
     /// Who has acknowledged one of this node's messages and when, or whether its user has another's.
     pub fn acknowledgers(&self, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
-        answers::acknowledgers(&self.cx.records, group, id, |it| self.cx.organisation.lost_at(it))
+        answers::acknowledgers(&self.cx.records, group, id, |it| self.cx.loss_of(it))
     }
 
     /// Those who have had several names in a group.

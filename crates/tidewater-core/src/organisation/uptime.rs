@@ -54,6 +54,11 @@ impl Uptime {
         }
     }
 
+    /// Whether a run began before `then`, and is known to have lasted until at most `slack_s` before it.
+    pub fn reaches(&self, then: u64, slack_s: u64) -> bool {
+        self.spans.iter().any(|&(from, until)| from < then && then <= until.saturating_add(slack_s))
+    }
+
     /// The earliest that the clock can have shown in the last so many seconds before it showed `then`.
     pub fn before(&self, then: u64, seconds: u64) -> u64 {
         let plain = then.saturating_sub(seconds);

@@ -116,6 +116,7 @@ impl Theft {
         let certainty = if me < self.limits.founders { Certainty::Sure } else { Certainty::None };
         let notice = self.revocation.id();
         let lost = Lost {
+            was_running: false,
             notice,
             heard_at: 0,
             latest: 1,

@@ -39,12 +39,9 @@ fn goes_on(mesh: &mut Script, group: GroupId, members: impl Into<NodeSet>, out: 
     assert!(out.iter().all(|&it| !mesh.inbox(it, group).contains(&text)));
 }
 
-/// If this guest of a lost device is out, a member is asked about them and nobody else, and lets them back in.
+/// A member is asked about this guest of a lost device and nobody else, and lets them back in.
 #[track_caller]
 fn tap_back(mesh: &mut Script, by: NodeIndex, group: GroupId, guest: NodeIndex) {
-    if mesh.roster(by, group).contains(guest) {
-        return;
-    }
     let (view, guest) = (mesh.group(by, group).unwrap(), [mesh.person(guest)]);
     assert_eq!([view.waiting_singly, view.lost_devices_guests], [guest; 2], "the guest is put out");
     assert!(view.waiting_list.is_empty() && view.wronged.is_empty() && view.questions.is_empty());
@@ -800,7 +797,10 @@ fn a_guest_whom_a_returner_takes_for_a_puppet_is_back_at_a_tap_by_a_witness() {
     for commits in 0..8 {
         let (mut mesh, group) =
             back_before_the_report(|mesh, group| _ = mesh.add(0, group, 3), false, commits);
-        tap_back(&mut mesh, 1, group, 3);
+        // Whether the witness or the returner acts first goes by the epoch.
+        if !mesh.roster(1, group).contains(3) {
+            tap_back(&mut mesh, 1, group, 3);
+        }
         goes_on(&mut mesh, group, 1..4, &[]);
     }
 }

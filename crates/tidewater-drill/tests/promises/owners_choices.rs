@@ -172,3 +172,38 @@ fn the_one_member_left_is_offered_the_victims_after_a_wipe_and_nobody_who_went_f
     mesh.command(1, |node, now| node.bring_back(now, group, &[victim]));
     mesh.converge(group, 1..3);
 }
+
+/// The members are off for so many seconds before the loss, or only restart after it. They are on when the thief acts.
+fn stolen_before_a_start(off_s: u64, thiefs: Choices) -> (Script, GroupId) {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("ours", Some(9000), &[0, 2]));
+    mesh.run_for(secs(120));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.run_for(secs(off_s));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(8));
+    choose(&mut mesh, group, thiefs);
+    mesh.run_for(secs(8));
+    mesh.revoke(4, 0, 20);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn a_thiefs_admins_and_end_of_expiry_are_undone_though_every_member_has_restarted() {
+    let (mesh, group) = stolen_before_a_start(0, ("mine", None, &[0, 3]));
+    check(&mesh, 2, group, ("ours", Some(9000), &[2]));
+}
+
+#[test]
+fn a_thief_who_lists_only_itself_unmakes_no_admin_though_every_member_was_off() {
+    let (mesh, group) = stolen_before_a_start(300, ("mine", Some(9000), &[0]));
+    check(&mesh, 2, group, ("ours", Some(9000), &[2]));
+}
+
+#[test]
+#[should_panic(expected = "the thief's choice stands")]
+fn known_issue_a_thiefs_end_of_expiry_is_undone_though_every_member_was_off() {
+    let (mesh, group) = stolen_before_a_start(300, ("mine", None, &[0, 3]));
+    assert_eq!(mesh.group(2, group).unwrap().keep_s, Some(9000), "the thief's choice stands");
+}

@@ -107,7 +107,17 @@ impl Diary {
         };
         let is_open = is_credible && heard_at >= cx.uptime.before(cx.unix_s, MAX_LOSS_AGE_S.into());
         let latest = heard_at.saturating_sub(notice.age_s());
-        Lost { notice: notice.id(), heard_at, latest, since, earliest, certainty, is_open }
+        let was_running = cx.uptime.reaches(since, tuning::CATCHING_UP_S);
+        Lost {
+            was_running,
+            notice: notice.id(),
+            heard_at,
+            latest,
+            since,
+            earliest,
+            certainty,
+            is_open,
+        }
     }
 
     fn entries(&self) -> Key {

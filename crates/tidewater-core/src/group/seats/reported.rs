@@ -51,9 +51,17 @@ pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Rep
     let upgraded = Key::of(Table::Told, common.id).and("seats known");
     if cx.records.has(&upgraded) {
         cx.records.delete(&upgraded);
-        // The user has been writing to the seats that an earlier release had.
-        let known = reported.iter().filter(|_| !common.is_in_doubt());
-        known.for_each(|&it| ask_not(&mut cx.records, common, it));
+        // Under an earlier release, a device that turned up was added again after the user's own removal.
+        let book = &common.keys.book;
+        let is_back = |&person: &PersonId| {
+            let ended =
+                book.seats().standing_seat(person).and_then(|it| it.generation.checked_sub(1));
+            let is_own =
+                |it| book.all_removals(&cx.records, person, it).any(|it| it.author == cx.me);
+            !common.is_in_doubt() && ended.is_some_and(is_own)
+        };
+        let known = Vec::from_iter(reported.iter().copied().filter(is_back));
+        known.into_iter().for_each(|it| ask_not(&mut cx.records, common, it));
     }
     // The note that a seat was left to the admins has gone with a group that the user has deleted.
     let is_for_admins =

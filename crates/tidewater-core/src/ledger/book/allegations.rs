@@ -14,7 +14,7 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         other_side::Petition,
-        update::{Action, Alleged, SignedUpdate},
+        update::{Action, Alleged, Cause, SignedUpdate},
     },
     records::{Key, Records, Table},
 };
@@ -72,18 +72,51 @@ impl Book {
                 .against
                 .get(&person)
                 .filter(|&it| self.allegations.against.get(&person) != Some(it));
-            self.to_allege.extend(
-                new.map(|it| (person, Alleged { person, generation: it.generation, by, shown_by })),
-            );
+            let new = new.map(|it| Alleged { person, generation: it.generation, by, shown_by });
+            let is_for_cause = removal.cause() == Some(Cause::Distrust);
+            self.to_allege.extend(new.map(|it| (person, (it, is_for_cause))));
         }
         self.set_allegations(records, all);
     }
 
-    /// What tells the members who have not met the holders, unless another has.
+    /// What tells the members who have not met the holders, unless another has. Or what tells later ones of an answer.
     pub(super) fn take_allegation_chore(&mut self) -> Option<Action> {
+        while let Some(person) = self.to_acquit.pop() {
+            if self.accusations().any(|it| it.person == person) {
+                return Some(Action::Acquit(person));
+            }
+        }
         let mut untold = std::mem::take(&mut self.to_allege);
         let open = Vec::from_iter(self.alleged().filter_map(|it| untold.remove(&it)));
-        (!open.is_empty()).then_some(Action::Allege(open))
+        let tell = if open.iter().any(|it| it.1) { Action::Accuse } else { Action::Allege };
+        (!open.is_empty()).then(|| tell(open.iter().map(|it| it.0).collect()))
+    }
+
+    /// Those in the ledger that are of a present seat, and which no other member has answered.
+    fn accusations(&self) -> impl Iterator<Item = &Alleged> {
+        self.updates().flat_map(move |update| {
+            let told = if let Action::Accuse(told) = &update.action { &told[..] } else { &[] };
+            told.iter().filter(move |told| {
+                let answers = |it: &SignedUpdate| {
+                    it.action == Action::Acquit(told.person)
+                        && it.author != told.person
+                        && self.follows(it.id(), update.id())
+                };
+                let seat = self.seats.standing_seat(told.person);
+                seat.is_some_and(|it| it.generation == told.generation)
+                    && !self.updates().any(answers)
+            })
+        })
+    }
+
+    /// Asks about those of a first ledger.
+    pub(super) fn follow_first_accusations(&mut self, records: &mut Records, me: PersonId) {
+        let mut all = self.allegations.clone();
+        for it in self.accusations().filter(|it| it.person != me) {
+            self.allege(&mut all, (it.person, it.by), Some(it.shown_by));
+        }
+        self.close_answered(records, &mut all);
+        self.set_allegations(records, all);
     }
 
     /// The user lets this member stay.
@@ -91,6 +124,7 @@ impl Book {
         let mut all = self.allegations.clone();
         if let Some(it) = all.against.get_mut(&person).filter(|it| it.is_open) {
             (it.is_open, all.is_muted) = (false, true);
+            self.to_acquit.push(person);
         }
         self.set_allegations(records, all);
     }
@@ -114,7 +148,7 @@ impl Book {
                 {
                     self.allege(&mut all, (person, by), None)
                 }
-                Action::Allege(ref told) => {
+                Action::Allege(ref told) | Action::Accuse(ref told) => {
                     for it in told.iter().filter(|it| seat(it.person) == Some(it.generation)) {
                         self.allege(&mut all, (it.person, it.by), Some(it.shown_by));
                         others.push(it.person);
@@ -123,14 +157,18 @@ impl Book {
                 _ => {}
             }
         }
+        self.close_answered(records, &mut all);
+        others.iter().for_each(|it| _ = self.to_allege.remove(it));
+        self.set_allegations(records, all);
+    }
+
+    fn close_answered(&self, records: &Records, all: &mut Allegations) {
         for it in all.against.values_mut() {
             it.is_open &= !self.is_thief(it.by)
                 && it.petition.is_none_or(|(removal, author)| {
                     !self.is_distrusted(author) && !self.has_all(records, &[removal])
                 });
         }
-        others.iter().for_each(|it| _ = self.to_allege.remove(it));
-        self.set_allegations(records, all);
     }
 
     /// Nobody is asked about a lost device's doings.

@@ -109,16 +109,29 @@ impl Book {
         self.report_news(records, me, (grown, &before), &new);
         self.report_seats(records, me, (grown, &before), &new, &people);
         self.ask_about_missed(records, me, (old.as_ref(), before.len), &new);
-        if before.len > 0 {
-            self.ask_about_fallen(records, me, &new);
-            self.follow_allegations(records, &new);
-        }
+        self.ask_about_told(records, me, &before, &new);
         self.ask_about_unseen_guests(records, me, &new);
         self.note_recalls(records, &new);
         self.note_told(people);
         old.filter(|_| is_anew).inspect(|old| self.on_started_over(records, me, old));
         self.end_linked_questions(records);
         new
+    }
+
+    /// Asks about the removals that `new` updates only tell of.
+    fn ask_about_told(
+        &mut self,
+        records: &mut Records,
+        me: PersonId,
+        before: &Before,
+        new: &[SignedUpdate],
+    ) {
+        if before.len > 0 {
+            self.ask_about_fallen(records, me, new);
+            self.follow_allegations(records, new);
+        } else {
+            self.follow_first_accusations(records, me);
+        }
     }
 
     fn before(&self, me: PersonId) -> Before {

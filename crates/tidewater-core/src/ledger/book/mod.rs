@@ -89,8 +89,10 @@ pub struct Book {
     ledger: Ledger,
     aside: Aside,
     allegations: allegations::Allegations,
-    /// Those of them of which the group has yet to be told.
-    to_allege: BTreeMap<PersonId, super::update::Alleged>,
+    /// Those of them of which the group has yet to be told, and whether each is for cause.
+    to_allege: BTreeMap<PersonId, (super::update::Alleged, bool)>,
+    /// The members whom the user has just let stay.
+    to_acquit: Vec<PersonId>,
     unrecalled: Unrecalled,
     /// The fallen removals that a recall of an earlier seat has stood for.
     told: Vec<UpdateId>,
@@ -167,6 +169,7 @@ impl Book {
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
             allegations: allegations::load(group, records),
             to_allege: BTreeMap::new(),
+            to_acquit: Vec::new(),
             unrecalled: Unrecalled::load(group, records),
             told: records.get(&recalls::told_key(group)).unwrap_or_default(),
             unlinked: Unlinked::load(group, records),

@@ -1,0 +1,23 @@
+# A newcomer wrote to a member whose removal for cause was alleged
+
+**Fixed.** Z4. Leak. Found by an outside test of the fixes for lost devices and admins.
+
+## How it showed
+
+The members had an open question about that person. A joiner and a wiped member had none, and were read.
+
+## Cause
+
+A first ledger's allegations were not followed.
+
+## Fix
+
+One for cause is an `Accuse`, and a first ledger's are followed. A member whose user lets the person stay signs an `Acquit`, or every later joiner would be held.
+
+## Cost
+
+Two new actions. A kill before the `Acquit` is signed costs later joiners a tap. They are not asked about an ordinary removal, or one from before their first ledger's summary.
+
+## Tests
+
+The cases `seats/allegation_misses_joiners_and_wiped` and `seats/old_allegation_holds_newcomers`.

@@ -1,0 +1,23 @@
+# A revocation took back the owner's acknowledgement
+
+**Fixed.** Z3. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
+
+## How it showed
+
+The order's sender was off, restored or wiped, and got the answer only after the loss. The roll call went back to awaited.
+
+## Cause
+
+The fix of Q7 compared the time of arrival with the loss.
+
+## Fix
+
+A late arrival voids it only if this node ran at the loss, or the answer or its order is dated after that. New rows keep an order's time, and that of an answer by message, whose word has none. Without the second, a thief's plain tap counted.
+
+## Cost
+
+A thief's answer to an earlier order counts if the sender was off at the loss, and it is backdated, or comes back to a wiped sender as a message before its order. A sender who ran but was cut off still takes back a true one.
+
+## Tests
+
+The cases `losses/owners_acknowledgement_vanishes` and `losses/thief_answers_an_absent_sender`.
