@@ -58,11 +58,9 @@ fn known_issue_the_promises_hold_for_three_hundred_small_seeds_of_the_swarm_and_
     });
     assert_eq!(summary.seeds, 312);
     assert!(summary.failed <= 12 && stuck.len() <= 3, "too many, with {stuck:?}: {summary}");
-    stuck.into_iter().filter(|&it| it != JAMMED_SEED).for_each(assert_drains_in_five_minutes);
+    stuck.into_iter().for_each(assert_drains_in_five_minutes);
     assert!(summary.failed == 0, "some are late or stuck: {summary}");
 }
-
-const JAMMED_SEED: u64 = 148;
 
 fn assert_drains_in_five_minutes(seed: u64) {
     let drawn = swarm::scenario(seed).parse().unwrap();
@@ -72,9 +70,8 @@ fn assert_drains_in_five_minutes(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "it never drains")]
-fn known_issue_a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
-    assert_drains_in_five_minutes(JAMMED_SEED);
+fn a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
+    assert_drains_in_five_minutes(148);
 }
 
 #[test]

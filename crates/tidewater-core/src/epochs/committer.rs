@@ -25,6 +25,8 @@ pub(crate) struct Facts {
     pub awaits_news: bool,
     /// Whether a message is waiting at the gate.
     pub is_blocked: bool,
+    /// Whether a queue stands, in which a commit may take many seconds to spread.
+    pub is_jammed: bool,
 }
 
 /// What to do.
@@ -95,12 +97,15 @@ impl Committer {
         if facts.parent.is_none() {
             ready_at = ready_at.max(wait.began_at + tuning::ROOT_WAIT);
         }
-        let mut due_at = ready_at + delay(trip, wait.rank);
+        // In a jam all would have had their turn before the first one's commit came, and each rival prolongs it.
+        let step = tuning::RANK_STEP.at(tuning::LAST_TURN) * facts.is_jammed.into();
+        let delay = |rank| delay(trip, rank).max(step.mul_f32(steps(rank)));
+        let mut due_at = ready_at + delay(wait.rank);
 
         // A member who makes or claims one useless head after another must not silence the rest.
         self.blocked = facts.is_blocked.then(|| self.blocked.unwrap_or((now, wait.rank)));
         if let Some((since, rank)) = self.blocked {
-            due_at = due_at.min(since + tuning::GIVE_UP.at(trip) + delay(trip, rank));
+            due_at = due_at.min(since + tuning::GIVE_UP.at(trip) + delay(rank));
         }
         if due_at <= now || has_started && facts.is_entered && !facts.awaits_head {
             *self = Committer::default();
@@ -124,12 +129,16 @@ pub(crate) fn rank(
 /// The number whose waits have ended doubles with each step, which is about the time that a commit
 /// takes to spread. So however few are in reach, the first of them stops all but one or two.
 pub(crate) fn delay(trip: Duration, rank: usize) -> Duration {
-    let steps = (1.0 + rank as f32).log2();
+    let steps = steps(rank);
     // Where the last could not wait for so many steps, the first few are the ones to keep whole.
     let most = tuning::LAST_TURN.mul_f32((steps / (MAX_MEMBERS as f32).log2()).sqrt());
     // But no commit spreads in under two round trips, and behind a queue each rival lengthens those.
     let least = trip.mul_f32(2.0 * steps).min(tuning::LAST_TURN);
     tuning::RANK_STEP.at(trip).mul_f32(steps).min(most).max(least)
+}
+
+fn steps(rank: usize) -> f32 {
+    (1.0 + rank as f32).log2()
 }
 
 #[cfg(test)]
@@ -151,6 +160,7 @@ mod tests {
             awaits_head: false,
             awaits_news: false,
             is_blocked: false,
+            is_jammed: false,
         }
     }
 
@@ -171,6 +181,13 @@ mod tests {
             committer.on_start();
             assert_eq!(committer.poll(START, TRIP, facts, || 7) == Turn::Now, is_at_once);
         }
+    }
+
+    #[test]
+    fn in_a_jam_the_senior_commits_as_soon_as_ever_and_its_commit_has_time_to_reach_the_juniors() {
+        let jammed = |_| Facts { is_jammed: true, ..lacking() };
+        assert_eq!(time_taken(0, jammed), time_taken(0, |_| lacking()));
+        assert!(time_taken(31, jammed).unwrap() > 2 * tuning::LAST_TURN);
     }
 
     #[test]

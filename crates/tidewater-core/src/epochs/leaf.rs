@@ -103,6 +103,11 @@ impl Statement for Leaf {
 }
 
 impl Leaf {
+    /// Whether it has replaced no other.
+    pub fn is_first(&self) -> bool {
+        (self.serial, self.revision) == (0, 0)
+    }
+
     /// Its name.
     pub fn hash(&self) -> [u8; 32] {
         codec::hash("leaf id", self)

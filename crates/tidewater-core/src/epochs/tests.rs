@@ -106,6 +106,7 @@ impl Member {
             may_hold: false,
             may_commit: true,
             is_fetching: false,
+            is_jammed: false,
             has_message,
             is_lost: &|_| false,
             rank: &|| None,

@@ -120,14 +120,34 @@ impl<T: Clone> Net<T> {
         self.table.get(person).and_then(|it| it.record.sounded_at).is_some_and(|at| now - at < time)
     }
 
-    /// Sounds a peer, and says whether the allowance had room for that.
+    /// Sounds a peer, and says whether the allowance and the budget had room for that.
     pub fn sound(&mut self, now: Instant, person: PersonId) -> bool {
-        let is_allowed = self.knocks.allowance.take(now, 1);
+        let is_allowed = self.knocks.allowance.holds_at(0) <= now && self.spend_on_search(now);
         if is_allowed {
+            self.knocks.allowance.spend(now, 1);
             self.table.change(person, |peer, _| peer.record.sounded_at = Some(now));
             self.knock_at_each(now, person, false, None);
         }
         is_allowed
+    }
+
+    /// Whether a sounding waits for the budget, which the next answer may restore.
+    pub fn lacks_budget(&mut self, now: Instant) -> bool {
+        !self.table.shared.ways.has_budget(now)
+    }
+
+    /// Pays for a try at someone who may well be gone, and says whether the budget had room.
+    pub(super) fn spend_on_search(&mut self, now: Instant) -> bool {
+        let is_paid = self.table.shared.ways.spend_try(now);
+        self.sound_control(now);
+        is_paid
+    }
+
+    /// Makes sure that an answer would get through, if the budget is running low.
+    pub(super) fn sound_control(&mut self, now: Instant) {
+        if let Some(person) = self.table.shared.ways.budget.take_control() {
+            self.knock_at_each(now, person, false, None);
+        }
     }
 
     /// Pays for a sweep's sounding, where this `share` of a group sweeps too, and says how long to rest.

@@ -35,6 +35,7 @@ impl<T: Clone> Net<T> {
         if bytes.len() <= MAX_DATAGRAM_BYTES
             && self.on_datagram(now, &Way::Direct(arrival.from), bytes).is_some()
         {
+            self.table.shared.ways.budget.on_datagram(now, arrival.from);
             self.stats.datagrams_received += 1;
             self.stats.bytes_received += bytes.len() as u64;
         } else {
@@ -147,6 +148,7 @@ impl<T: Clone> Net<T> {
                 if length == noise::KNOCK_BYTES {
                     self.table.change(person, |peer, _| peer.watch.on_knock(now));
                 }
+                way.address().inspect(|_| self.table.shared.ways.budget.on_neighbour(person));
                 (!is_up).then(|| self.search.hurry(now, person));
             }
             None => {
@@ -219,6 +221,7 @@ impl<T: Clone> Net<T> {
             self.search.on_relayed(now, person);
         }
         self.search.on_found(now, person);
+        way.address().inspect(|_| self.table.shared.ways.budget.on_neighbour(person));
     }
 
     /// Learns what lies between this node and a peer who has been heard.

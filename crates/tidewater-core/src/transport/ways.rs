@@ -36,6 +36,12 @@ impl Transport {
                 && net.sound(now, peer)
     }
 
+    /// Whether a crowd shares a queue on the way to someone. What seems to be lacking is then mostly on its
+    /// way, and to ask after it would hold it up.
+    pub fn is_short_of_air(&self, peer: PersonId) -> bool {
+        self.net.ways().is_short_of_air(self.now, self.net.lane(peer))
+    }
+
     /// Whether no queue stands on the way to someone. For this node: to anyone said to be at home.
     pub fn is_calm(&self, peer: PersonId) -> bool {
         !self.net.ways().is_congested(self.now, self.net.lane(peer))

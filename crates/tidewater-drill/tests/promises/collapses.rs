@@ -1,10 +1,10 @@
 //! A jam drains, and nobody is left out for good.
 
 use test_case::test_matrix;
-use tidewater_drill::scenario::Scenario;
+use tidewater_drill::{scenario::Scenario, swarm::Outlook};
 use tidewater_verdict::report::Diagnostics;
 
-use crate::jams::{TEN_SECONDS, play};
+use crate::jams::{LONGEST_DRAIN_S, TEN_SECONDS, judge, play};
 
 fn scenario(name: &str, seed: u64) -> Scenario {
     let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -20,8 +20,7 @@ fn assert_clears(scenario: Scenario) {
 }
 
 #[test]
-#[should_panic(expected = "it has not cleared")]
-fn known_issue_a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full() {
+fn a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full() {
     assert_clears(scenario("jams/soundings-fill-the-air", 0));
 }
 
@@ -36,8 +35,14 @@ fn a_wiped_node_hears_a_site_behind_a_cut_and_sends_although_a_quarter_is_lost(s
 }
 
 #[test]
-#[should_panic(expected = "some are left out")]
-fn known_issue_guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals() {
+fn guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals() {
     let broken = play(&scenario("cities/cut-off-guests", 1)).broken;
     assert!(broken.is_empty(), "some are left out: {broken:?}");
+}
+
+#[test_matrix(1..=8)]
+fn a_crowd_that_has_taken_a_full_queue_for_the_route_takes_that_back(seed: u64) {
+    let scenario = scenario("jams/short-queue-is-taken-for-distance", seed);
+    let (outlook, _) = judge(&Scenario { drain_s: LONGEST_DRAIN_S, ..scenario });
+    assert!(matches!(outlook, Outlook::Late { .. }), "it stays {outlook}");
 }

@@ -71,6 +71,8 @@ fn reply(
     let is_member = common.seats(peer);
     let keys = &common.keys;
     Some(match request {
+        // A newcomer may have outrun its own join, so it is to ask again.
+        Request::Ledger(_) | Request::Past(_) if !common.knows(peer) => Answer::Busy,
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
         Request::Past(bookmark) => return past::serve(cx, common, peer, bookmark),
@@ -82,6 +84,10 @@ fn reply(
         }
         Request::Leaves(summary) if is_member => {
             Answer::Leaves(keys.leaves.beyond(&keys.book, summary))
+        }
+        Request::Refreshes(summary) if is_member => {
+            let all = keys.leaves.beyond(&keys.book, summary);
+            Answer::Leaves(all.into_iter().filter(|it| !it.is_first()).collect())
         }
         Request::Places(epoch) if is_member => return mesh::serve_places(cx, common, *epoch, &[]),
         Request::Claims(epoch, prints) if is_member => {
@@ -126,6 +132,7 @@ fn reply(
         // The ledger that names the asker may be on its way.
         Request::Names(_) if common.mesh.is_fetching(cx.view(), &[Topic::Ledger]) => Answer::Busy,
         Request::Leaves(_)
+        | Request::Refreshes(_)
         | Request::Places(_)
         | Request::Claims(..)
         | Request::Names(_)

@@ -24,6 +24,11 @@ pub trait Topical: Sized {
         false
     }
 
+    /// Whether the answer to the `other` often meets it too, so that behind a queue it waits for that.
+    fn overlaps(&self, _other: &Self) -> bool {
+        false
+    }
+
     /// Whether one peer's later word of the `other` takes its place.
     fn is_like(&self, other: &Self) -> bool {
         self.topic() == other.topic()
@@ -70,6 +75,8 @@ pub trait Peers {
     fn is_mute(&self, peer: PersonId, since: Instant) -> bool;
     /// Whether air is short somewhere, so that an answer may be held up.
     fn may_queue(&self) -> bool;
+    /// Whether a peer answers, but through a queue. What it has been asked for is then on its way.
+    fn is_queued(&self, peer: PersonId) -> bool;
     /// The lower, the sooner the peer is asked.
     fn distance(&self, peer: PersonId) -> Duration;
     fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant;
@@ -272,9 +279,10 @@ impl<W: Topical> Asker<W> {
         let (mut free_at, mut patience) = (Instant::default(), lead.want.patience());
         for other in self.leads.iter().filter(|it| it.is_member == lead.is_member) {
             if let State::AskedAt(at) = other.state
-                && other.want.topic() == lead.want.topic()
+                && let is_alike = other.want.topic() == lead.want.topic()
+                && (is_alike || lead.want.overlaps(&other.want) && peers.is_queued(other.peer))
             {
-                (other.peer != lead.peer).then_some(())?;
+                (other.peer != lead.peer || !is_alike).then_some(())?;
                 let is_sound = || !peers.is_mute(lead.peer, at);
                 let is_nearer = || peers.is_abroad(other.peer) && !peers.is_abroad(lead.peer);
                 if lead.want.is_pressing()
@@ -283,7 +291,8 @@ impl<W: Topical> Asker<W> {
                 {
                     continue;
                 }
-                (free_at, patience) = (free_at.max(at + patience), patience * 2);
+                let wait = patience * (1 + u32::from(peers.is_queued(other.peer)));
+                (free_at, patience) = (free_at.max(at + wait), wait * 2);
             }
         }
         Some(free_at)
@@ -322,10 +331,13 @@ mod tests {
         fn is_pressing(&self) -> bool {
             self.is_uppercase()
         }
+        fn overlaps(&self, other: &char) -> bool {
+            self.is_numeric() && other.is_numeric()
+        }
     }
 
     /// A network at some millisecond, in which a peer is as far away as its number. The nearest miss
-    /// their acks.
+    /// their acks, and the furthest are behind a queue.
     struct At(u64);
 
     impl Peers for At {
@@ -344,11 +356,14 @@ mod tests {
         fn may_queue(&self) -> bool {
             true
         }
+        fn is_queued(&self, peer: PersonId) -> bool {
+            peer.0[0] >= 200
+        }
         fn distance(&self, peer: PersonId) -> Duration {
             Duration::from_millis(peer.0[0].into())
         }
-        fn answer_due(&self, _: PersonId, asked_at: Instant) -> Instant {
-            asked_at + Duration::from_millis(100)
+        fn answer_due(&self, peer: PersonId, asked_at: Instant) -> Instant {
+            asked_at + Duration::from_millis(if self.is_queued(peer) { 60_000 } else { 100 })
         }
     }
 
@@ -391,6 +406,15 @@ mod tests {
         asker.note(peer(1), true, 'a', Instant(0));
         let asks: usize = (0..1000).map(|ms| ask_all(&mut asker, &At(ms)).len()).sum();
         assert_eq!(asks, 1);
+    }
+
+    #[test]
+    fn behind_a_queue_an_answer_has_twice_as_long_and_its_like_is_not_asked_for_meanwhile() {
+        let mut asker = Asker::new(0);
+        asker.note(peer(200), true, '1', Instant(0));
+        asker.note(peer(201), true, '2', Instant(0));
+        let asked = [0, 7999, 8000].map(|ms| ask_all(&mut asker, &At(ms)));
+        assert_eq!(asked, [vec![(200, 1)], vec![], vec![(201, 2)]]);
     }
 
     #[test]

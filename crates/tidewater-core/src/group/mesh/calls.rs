@@ -50,7 +50,8 @@ impl Calls {
             let last = last.unwrap_or(self.check_at.map_or(cx.now, |_| Instant::default()));
             let is_hushed = last + tuning::LONGEST_HUSH <= cx.now;
             self.check_at = Some(if is_hushed { cx.now } else { last } + tuning::LONGEST_HUSH);
-            return is_hushed;
+            // Behind a queue knocks are thinned out, so their lack says nothing.
+            return is_hushed && !link::is_short_of_air(cx, cx.me);
         }
         false
     }

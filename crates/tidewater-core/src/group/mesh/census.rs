@@ -116,7 +116,9 @@ impl Census {
             self.lot_at =
                 cx.now + if is_troubled { tuning::BUSY_ROUND } else { tuning::RESTLESS_ROUND };
             // Where much is lost by chance, a check would part one place into many.
-            if cx.rng.random_ratio(1, odds) && !link::is_noisy(cx) {
+            // So would one behind a queue that all share, which it would add to.
+            let is_blurred = link::is_noisy(cx) || link::is_short_of_air(cx, cx.me) && !is_troubled;
+            if cx.rng.random_ratio(1, odds) && !is_blurred {
                 self.note(Occasion::Check);
             }
         }
@@ -152,6 +154,8 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) {
     census.occasion = None;
     let claim = match stage {
         Stage::Chart { is_quiet } => {
+            // A queue that talk has made since it began would cut every place into bands.
+            let is_quiet = is_quiet && !(mesh.is_in_use && cx.view().is_congested());
             // One who hears nobody may be in a jam, and must not try again at once.
             census.rested_at = cx.now + tuning::BUSY_ROUND;
             census.turn_at = Some(cx.now + tuning::IDLE_ROUND);

@@ -48,10 +48,7 @@ impl Leaves {
             return count;
         }
         let held = standing.iter().filter(|&&it| leaves.get(it).is_some());
-        let first = held
-            .clone()
-            .filter_map(|&it| leaves.get(it))
-            .filter(|it| (it.serial, it.revision) == (0, 0));
+        let first = held.clone().filter_map(|&it| leaves.get(it)).filter(|it| it.is_first());
         let refreshes = leaves.refreshes(book).wrapping_sub(first.count() as u32);
         let count = Count { refreshes, missing: standing.len() - held.count() };
         self.count.set(Some((state, count)));

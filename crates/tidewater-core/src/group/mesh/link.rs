@@ -82,10 +82,20 @@ pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)
 }
 
+/// Whether a crowd shares a queue on the way to a peer, or for this node, at home.
+pub fn is_short_of_air(cx: &Context, peer: PersonId) -> bool {
+    cx.transport.is_short_of_air(peer)
+}
+
 /// Whether a queue stands on the way to some who are said to be at home, and not to the others.
 pub fn has_strays(cx: &Context) -> bool {
     let ways = cx.transport.net.ways();
     !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
+}
+
+/// Whether enough people are known to jam a link by their own talk.
+pub fn is_in_crowd(cx: &Context) -> bool {
+    cx.transport.net.ways().luck.is_crowd()
 }
 
 /// Whether each node seems to have a radio of its own.
@@ -129,6 +139,11 @@ pub fn sound(cx: &mut Context, peer: PersonId, rest: Duration) -> bool {
 /// The same, unless air is too short for it, or the peer's place has had its share.
 pub fn try_sound(cx: &mut Context, peer: PersonId, rest: Duration) {
     cx.transport.sound(peer, rest, true);
+}
+
+/// Whether soundings wait for an answer from anyone.
+pub fn lacks_budget(cx: &mut Context) -> bool {
+    cx.transport.net.lacks_budget(cx.now)
 }
 
 /// Sounds a peer for a sweep in which this `share` of a group takes part. If the allowance had room, it says
@@ -209,6 +224,10 @@ impl Peers for Transport {
         self.net.is_strained(self.now) || self.net.is_congested(self.now)
     }
 
+    fn is_queued(&self, peer: PersonId) -> bool {
+        !self.net.is_silent(peer) && self.is_short_of_air(peer)
+    }
+
     fn distance(&self, peer: PersonId) -> Duration {
         self.net.round_trip_to(peer).unwrap_or(self.net.round_trip())
     }
@@ -221,6 +240,7 @@ impl Peers for Transport {
         let net = &self.net;
         asked_at.max(net.fed_at(peer).unwrap_or_default())
             + net.time_to_send(net.lane(peer), crate::net::Class::Request, 0)
-            + net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into()
+            + (net.timeout(self.now, peer) * (net.ways().luck.tries() + 1).into())
+                .max(crate::tuning::SOLE_ANSWER.1 * self.is_queued(peer).into())
     }
 }

@@ -221,6 +221,16 @@ fn begin(cx: &mut Context, mesh: &mut Mesh) -> Option<Call> {
 }
 
 impl Call {
+    /// How many of its people this pass takes in.
+    fn width(&self) -> usize {
+        match (self.stage, self.passes) {
+            (Stage::Seniors, 0) => 1,
+            (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::COMPANY,
+            (Stage::Company, 1) => tuning::CHECKED_SAMPLE,
+            _ => usize::MAX,
+        }
+    }
+
     fn new(
         cx: &mut Context,
         Mesh { places, ring, gossip, muster, .. }: &Mesh,
@@ -289,12 +299,7 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         common.mesh.muster.is_expecting |= passed >= tuning::FEW;
         return conclude(cx, common, Vec::new());
     }
-    let width = match (call.stage, call.passes) {
-        (Stage::Seniors, 0) => 1,
-        (Stage::Seniors, 1) | (Stage::Company, 0) => tuning::COMPANY,
-        (Stage::Company, 1) => tuning::CHECKED_SAMPLE,
-        _ => usize::MAX,
-    };
+    let width = call.width();
     let left = call.people.iter().copied().enumerate().take(width).skip(call.next);
     let mut left = left.filter(|it| !is_heard(cx, it.1));
     let batch = Vec::from_iter(left.by_ref().take(tuning::FEW));
@@ -302,10 +307,16 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
     if let Some(&(last, person)) = batch.last() {
         let wait = link::echo_wait(cx, person);
         // Behind a queue silence says nothing, so it waits for that to end.
-        let is_sent =
-            batch.iter().all(|it| !link::is_jammed(cx, it.1) && link::sound(cx, it.1, wait));
-        call.next = if is_sent { last + 1 } else { call.next };
-        call.due_at = match (is_sent, is_last) {
+        let refused =
+            batch.iter().find(|it| link::is_jammed(cx, it.1) || !link::sound(cx, it.1, wait));
+        if let Some(&(next, _)) =
+            refused.filter(|it| !link::is_jammed(cx, it.1) && link::lacks_budget(cx))
+        {
+            // A control is on its way.
+            return Some(Call { next, due_at: now + wait / 2, ..call });
+        }
+        call.next = if refused.is_none() { last + 1 } else { call.next };
+        call.due_at = match (refused.is_none(), is_last) {
             (false, _) => now + tuning::RESTLESS_ROUND,
             (true, true) => now + wait,
             (true, false) => {

@@ -178,7 +178,16 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
             .filter(|_| live.len() > 1)
             .and_then(|it| Some((it, places.trunks()?)))
         {
-            Some((home, trunks)) => trunks.towards(home, place, is_fit),
+            Some((home, trunks)) => {
+                // A few who have just joined are busy catching up, and have no sessions yet.
+                let is_slight = |it| {
+                    it != place
+                        && link::has_own_air(cx)
+                        && tuning::FEW * places.members(it).len() < places.members(place).len()
+                        && !places.are_cut(home, place)
+                };
+                trunks.towards(home, place, |it| is_fit(it) && !is_slight(it))
+            }
             None => Some(live[at - at % width]).filter(|&it| is_fit(it)),
         };
         branches

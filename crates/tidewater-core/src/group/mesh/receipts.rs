@@ -104,6 +104,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         return;
     }
     let (mut longest, mut is_cut_off) = (tuning::RECEIPT_WAITS.1, ring.is_lonely);
+    let is_short = link::is_short_of_air(cx, cx.me);
     let named = Vec::from_iter(receipts.guides.values().flatten().flatten().copied());
     mail.outbox.turn_page(&cx.records, &keys.keyring, cx.now);
     let wanted = mail.outbox.wanted_receipts(cx.now, &keys.keyring.heirs).into_iter();
@@ -147,16 +148,19 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
             if cx.transport.view().reach(holder) == Reach::Down {
                 cx.transport.seek(holder, true);
-            } else if places.are_joined(cx.me, holder) && waiting >= tuning::RECEIPTS_ASKED - 1 {
+            } else if (places.are_joined(cx.me, holder) || is_short)
+                && waiting >= tuning::RECEIPTS_ASKED - 1
+            {
                 longest = tuning::RECEIPT_WAITS.0;
             } else {
                 let query = epoch.map_or(Talk::Query(run), |it| Talk::QueryShelf(run, it));
                 cx.transport.talk(holder, Class::Live, *id, query);
                 // Until then its copy may be in a queue.
-                if receipts.wait >= (super::settling_time(cx) / 2).min(tuning::RECEIPT_WAITS.0) {
+                let least = (super::settling_time(cx) / 2).min(tuning::RECEIPT_WAITS.0);
+                if receipts.wait >= if is_short { tuning::RECEIPT_WAITS.1 } else { least } {
                     gossip.tell(holder, cx.now);
                 }
-                longest = tuning::RECEIPT_WAITS.0;
+                longest = if is_short { longest } else { tuning::RECEIPT_WAITS.0 };
             }
         }
     }
@@ -217,5 +221,6 @@ fn latest(
 fn least_wait(cx: &Context) -> Duration {
     (cx.transport.trips(tuning::RECEIPT_TRIPS).max(2 * link::timeout(cx, cx.me))
         + link::backlog(cx))
+    .max(tuning::RECEIPT_WAITS.0 * link::is_short_of_air(cx, cx.me).into())
     .min(tuning::RECEIPT_WAITS.1)
 }

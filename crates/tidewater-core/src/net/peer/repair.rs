@@ -268,9 +268,13 @@ impl<T: Clone> Peer<T> {
         } else {
             (class <= Class::Keys && !self.record.is_silent).into()
         };
-        std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
+        if !ways.has_budget(now) {
+            return false;
+        }
+        let is_paid = std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
             || (is_there || ways.admits_try(now, place, errand, self.record.strikes))
-                && (ways.pay(now, place, price) || doubt.rounds < free_rounds)
+                && (ways.pay(now, place, price) || doubt.rounds < free_rounds);
+        is_paid && ways.spend_try(now)
     }
 
     /// While nobody there answers it may be a queue, so the tries come ever more seldom. The more is

@@ -15,7 +15,7 @@ const SPAN: f32 = 40.0;
 /// What each person who is known adds to the longest guess. A few can't fill a link by their repeats, and
 /// their bad links look much like full ones.
 const FOR_EACH_PERSON: Seconds = 0.008;
-/// So many can bring the toll to 1 by such losses, and so many by those that it can't.
+/// So many can bring the toll to 1 by such losses, and so many by those that it can't, or in a crowd.
 const CROWDS: (f32, f32) = (45.0, 12.0);
 
 /// A mean of the latest samples, and how many those are.
@@ -71,8 +71,13 @@ impl Luck {
     }
 
     /// Whether enough people are known to jam a link by their own talk.
-    pub(super) fn is_crowd(&self) -> bool {
-        self.crowd > 4 * tuning::FEW_PEERS
+    pub fn is_crowd(&self) -> bool {
+        self.crowd > 2 * tuning::FEW_PEERS
+    }
+
+    /// Whether both hold. No radio loses so much, so a steady delay is then a full queue.
+    pub(super) fn is_collapse(&self) -> bool {
+        self.is_crowd() && self.is_past_chance()
     }
 
     /// The longest queue that is made of losses which chance might explain.
@@ -82,7 +87,8 @@ impl Luck {
 
     /// The same for the toll.
     pub(super) fn highest_toll(&self) -> Seconds {
-        (self.crowd as f32 / if self.is_past_chance() { CROWDS.1 } else { CROWDS.0 }).powi(2)
+        let is_likely = self.is_past_chance() || self.is_crowd() && self.failures[0].0 > WORST_LUCK;
+        (self.crowd as f32 / if is_likely { CROWDS.1 } else { CROWDS.0 }).powi(2)
     }
 
     /// How many tries in a row must fail for a peer to be silent.

@@ -11,9 +11,11 @@
 //! | `luck` | What is lost by chance. |
 //! | `hints` | What neighbours have met. |
 //! | `brake`, `pace`, `silence` | How little is sent behind a queue, and into silence. |
+//! | `budget` | How many tries may go unanswered, on all ways together. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
+mod budget;
 mod bulk;
 mod distance;
 mod hints;
@@ -106,6 +108,7 @@ pub struct Ways {
     pub places: Places,
     pub bulk: bulk::Bulk,
     pub luck: Luck,
+    pub budget: budget::Budget,
     paths: BTreeMap<Place, Path>,
     unknown: Path,
     exit: Exit,
@@ -166,6 +169,9 @@ impl Ways {
         }
         let (bytes, misses) = (bytes as f32, Some(u8::MAX));
         let mut slot = Slot { place, bytes, sent_at: now, misses, ..Slot::default() };
+        if takes_room && self.shares_pace_with_home(place) {
+            self.pace(&mut Slot { place: Place::Home, ..slot });
+        }
         takes_room.then(|| self.path_mut(place).launch(&mut slot, true));
         slot
     }
@@ -259,12 +265,17 @@ impl Ways {
         tracing::trace!(
             "{place:?} trip {trip:.3} pause {pause:.3} toll {toll:.3} luck {luck:.2} least {least:.3} kbit/s {rate:.0}"
         );
+        self.earn_tries(now, place, queue);
 
         // Only at home is it sure that the least round trip has met no queue. A slow pace may hide one.
         let is_homeless = now - self.path(Place::Home).acked_at() > 2 * tuning::MEMORY;
         let is_witness = home == Place::Home || is_homeless && queue == 0.0;
-        let is_chance = is_prompt && is_witness && trip - bare < CONGESTED + CALM;
+        let is_chance =
+            !self.luck.is_collapse() && is_prompt && is_witness && trip - bare < CONGESTED + CALM;
         misses.inspect(|&it| self.luck.on_ack(it, is_chance));
+        if self.luck.is_collapse() && self.path_mut(place).trips.take_back() {
+            self.luck.forget_chance();
+        }
         // Whoever is astray may only be saving power.
         if place.is_abroad() && place != Place::Astray {
             self.exit.on_ack(now, place, queue);
@@ -302,6 +313,7 @@ impl Ways {
     /// An answer has come that says nothing of the way, since one end has been slow to take its datagrams.
     pub fn on_untimed(&mut self, place: Place, distance: &mut Distance) {
         distance.lost = 0;
+        self.budget.restore();
         self.path_mut(place).on_untimed();
     }
 
@@ -372,6 +384,11 @@ impl Ways {
         !is_in_cell && self.path(Place::Home).is_long()
     }
 
+    /// Whether a way begins with the link that sets the pace at home: the node's own radio.
+    fn shares_pace_with_home(&self, place: Place) -> bool {
+        place.is_abroad() && self.luck.is_crowd() && self.has_own_air()
+    }
+
     /// The queue that may stand with no sign of it yet. A few can't make a long one.
     pub fn sudden_queue(&self) -> Duration {
         span(SUDDEN_QUEUE.min(self.luck.longest_guess()))
@@ -400,6 +417,13 @@ impl Ways {
     /// Whether a queue may explain a silence there.
     pub fn is_congested(&self, now: Instant, place: Place) -> bool {
         self.braking(now, place, Brake::proven_pause) > CONGESTED
+    }
+
+    /// The same, and enough people are known to keep it standing by their own talk.
+    pub fn is_short_of_air(&self, now: Instant, place: Place) -> bool {
+        self.luck.is_crowd()
+            && self.is_congested(now, place)
+            && (!self.has_own_air() || self.is_jammed(now, place))
     }
 
     /// The same, and neither chance, a cut nor a longer route can explain that.

@@ -49,7 +49,9 @@ impl Path {
 impl Ways {
     /// When a first send of this class may go there. None while the window is full.
     pub fn opens_at(&self, now: Instant, place: Place, class: Class) -> Option<Instant> {
-        Some(self.path(place).opens_at(class)?.max(self.rested_at(now, place, class)))
+        let home = Some(self.path(Place::Home)).filter(|_| self.shares_pace_with_home(place));
+        let paced_at = home.map_or(now, |it| it.rate.opens_at(it.trips.length()));
+        Some(self.path(place).opens_at(class)?.max(self.rested_at(now, place, class)).max(paced_at))
     }
 
     /// When anything of this class may. Messages rest for each place apart, since few send them abroad

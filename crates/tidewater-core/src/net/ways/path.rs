@@ -136,6 +136,10 @@ impl Path {
 
     pub(super) fn delay(&self, Sample { slot, trip, misses, .. }: Sample) -> Delay {
         let (route, jitter) = (self.trips.least, self.trips.spread() / 2.0);
+        // Hardly anything is sent then. A longer route that has passed for a thin link would else stay so for good.
+        if self.toll.is_steep() {
+            return Delay { route, delay: trip - route, jitter, misses, may_be_own: false };
+        }
         let delay = trip - route - self.own_time(slot.ahead, slot.bytes / 2.0);
         let may_be_own = self.own_time(0.0, slot.flying) > trip - route;
         Delay { route, delay, jitter, misses, may_be_own }

@@ -88,7 +88,7 @@ impl Spell {
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
         let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
-        let is_possible = self.misses < 1.4 * WORST_LUCK * self.acks;
+        let is_possible = self.misses < 1.4 * WORST_LUCK * self.acks && !luck.is_collapse();
         (is_clear && is_possible).then(|| std::mem::take(self).floor)
     }
 }

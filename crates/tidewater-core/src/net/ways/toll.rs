@@ -46,6 +46,11 @@ impl Toll {
         (self.sum_at(now) - STEP).max(0.0)
     }
 
+    /// Whether losses have taken it beyond what any queue alone does.
+    pub fn is_steep(&self) -> bool {
+        self.sum > MOST.0 + STEP
+    }
+
     pub fn add(&mut self, now: Instant, Sign { lateness, queue, loss }: Sign, luck: &Luck) {
         let (sum, gap) = (self.sum_at(now), age(now, self.as_of));
         // Jitter is seldom late twice in a row.

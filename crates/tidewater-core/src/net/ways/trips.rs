@@ -20,6 +20,8 @@ pub const DOUBT: Seconds = 20.0;
 #[derive(Clone)]
 pub struct Trips {
     pub least: Seconds,
+    /// The least that it has ever been.
+    best: Seconds,
     usual: Seconds,
     last: Seconds,
     /// How much one differs from the next.
@@ -32,7 +34,7 @@ pub struct Trips {
 
 impl Default for Trips {
     fn default() -> Trips {
-        Trips { least: f32::INFINITY, ..Trips::of(FIRST_GUESS) }
+        Trips { least: f32::INFINITY, best: f32::INFINITY, ..Trips::of(FIRST_GUESS) }
     }
 }
 
@@ -40,7 +42,16 @@ impl Trips {
     /// Those of a route of which nothing else is known.
     pub fn of(trip: Seconds) -> Trips {
         let (samples, spell, former) = Default::default();
-        Trips { least: trip, usual: trip, last: trip, jitter: trip / 3.0, samples, spell, former }
+        Trips {
+            least: trip,
+            best: trip,
+            usual: trip,
+            last: trip,
+            jitter: trip / 3.0,
+            samples,
+            spell,
+            former,
+        }
     }
 
     /// The least, leaving out a rise that may have been a full queue.
@@ -104,15 +115,25 @@ impl Trips {
         may_grow
     }
 
+    /// Takes back all that the route has seemed to grow by, and says whether that was enough to be a queue.
+    pub fn take_back(&mut self) -> bool {
+        let has_grown = self.least > self.best + CALM;
+        if has_grown {
+            (self.least, self.former, self.spell) = (self.best, None, Spell::default());
+        }
+        has_grown
+    }
+
     pub fn add(&mut self, now: Instant, (trip, bare): (Seconds, Seconds), is_alone: bool) {
         if trip + 2.0 * CALM < self.least / 2.0 {
             // All that has been measured has met a queue, or was of another route.
-            *self = Trips::of(trip);
+            *self = Trips { best: self.best, ..Trips::of(trip) };
         } else if is_alone && self.is_prompt(bare) {
             self.least += (bare.max(trip / 2.0) - self.least).max(0.0) * GAINS.1;
         }
         (self.least, self.samples) = (self.least.min(trip), self.samples + 1.0);
         let least = self.least;
+        self.best = self.best.min(least);
         self.former.take_if(|(it, at)| least < *it + CALM || age(now, *at) > DOUBT);
         let (bare, gain) = (bare.max(0.8 * least), GAINS.0.max(1.0 / (self.samples + 2.0)));
         let step = (bare - self.last).abs().min(bare.min(self.last) + CALM);
