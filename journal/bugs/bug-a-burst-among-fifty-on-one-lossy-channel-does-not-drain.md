@@ -1,15 +1,15 @@
 # A burst among fifty on one lossy channel does not drain
 
-**Open.** Swarm seed 148. Loss. Found by the swarm, once stuck seeds had to drain.
+**Fixed.** Swarm seed 148. Loss. Found by the swarm, once stuck seeds had to drain.
 
-## How it shows
+## How it showed
 
-It is still jammed after five minutes.
+It was still jammed after five minutes.
 
-## Likely cause
+## Cause and fix
 
-Not traced. It may be the collapse of K1.
+Those of [the collapse](../network-budget.md#the-second-attempt). It now drains after about 200 s, which is still very late (K94).
 
 ## Test
 
-`simulated::known_issue_a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes`.
+`simulated::a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes`.

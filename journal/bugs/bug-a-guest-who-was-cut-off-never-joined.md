@@ -1,6 +1,6 @@
 # A guest who was cut off just after its invitation never joined
 
-**Open.** K74. Hang. Found by a simulated city, and traced by an outside test.
+**Fixed.** K74. Hang. Found by a simulated city, and traced by an outside test.
 
 ## How it showed
 
@@ -10,15 +10,15 @@ In `scenarios/cities/cut-off-guests.toml`, 53 of 300 guests knew nothing of thei
 
 The guest acknowledged a hello, could not fetch the ledger, and forgot the group. The members had it as told, so each side waited for the other.
 
-## A fix that is not merged
+## Fix
 
-[The patch](../greet-guests-again.patch): only a guest's leaf shows that it knows. Until that comes it is greeted again after 8 s, and then after twice as long each time. A hello that a split swallows is owed, like any other. None of the 300 is left out with it.
+`group/mesh/guests.rs`: only a guest's leaf shows that it knows. Until that comes it is greeted again after 8 s, and then after twice as long each time. A hello that a split swallows is owed, like any other. None of the 300 is left out with it.
 A group with over 36 others is as it was, since there a member lacks the leaves of many who have joined.
 
-**With it `short-air.toml` leaves 24 readings unshown on seed 2,** so a fault test fails. That was not traced. The seed passes narrowly, and failed with each change that moved its timing.
+By itself it left 24 readings of `short-air.toml` unshown on seed 2, and was held back. That seed failed with each change that moved its timing, and passes beside [the budget](../network-budget.md#the-second-attempt).
 
 It costs up to eight hellos after each change of keys, for a guest who does not join. To greet a guest again when it echoes gained nothing.
 
 ## Test
 
-`collapses::known_issue_guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals`.
+`collapses::guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals`.

@@ -16,9 +16,10 @@ Whoever started or moved meanwhile took the queue for the route, and did not bra
 `net/ways`: a first trip of over 3.2 s is no route. A node that has just started believes one neighbour's far shorter trip, and so does one that has moved.
 [The journal](../network-budget.md) has each rule's gain, the cost, and what failed.
 
-**The collapse itself is open.** [One budget for all tries](../eager-budget.patch) ends it, but fault tests fail with that.
+One budget for all tries ended the collapse, but fault tests failed with it at first. It is merged now, with [rules that ask for less behind a queue](../network-budget.md#the-second-attempt).
+**Jams that are made of catching up are open,** such as field 61090217.
 
 ## Tests
 
-In `collapses`: `a_crowd_that_starts_in_a_jam_does_not_take_it_for_the_route`, and for what is left `known_issue_a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full`.
+In `collapses`: `a_crowd_that_starts_in_a_jam_does_not_take_it_for_the_route`, `a_crowd_that_has_taken_a_full_queue_for_the_route_takes_that_back`, and `a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full`.
 The rule for a move has none: field 7731056 shows it.
