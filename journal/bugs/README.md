@@ -7,57 +7,24 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
-| security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
-| other | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
-| security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
-| security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
 | security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
-| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
-| security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
-| security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
-| security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
-| security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
-| loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
-| loss | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
-| loss | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
-| loss | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
-| loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
-| loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
-| loss | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
-| loss | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
-| loss | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
+| security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
-| loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
-| wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
-| wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
-| wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
-| wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
-| wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
-| wrong answer | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
-| wrong answer | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
-| wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
-| wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
-| wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
-| wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
-| wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
-| wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
-| wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
-| wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
-| wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
+| wrong answer | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
+| wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
-| hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -67,7 +34,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | hang | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
-| hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
 | lateness | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
@@ -83,33 +49,48 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The first message after a start can wait 10 to 20 s](bug-the-first-message-after-a-start-can-wait-10-to-20-s.md) |
 | lateness | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
 | lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
-| other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| other | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
 | other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
-| other | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
 
 ## Partly fixed
 
 | kind | bug |
 |---|---|
-| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
-| wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
-| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
-| wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
-| wrong answer | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
+| security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
+| security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
-| loss | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
+| security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
+| security | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
+| security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
+| security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
+| loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
+| loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
+| loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
+| loss | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
 | loss | [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
 | loss | [A flipped bit or a wiped page at the journal's end dropped confirmed messages](bug-flipped-bit-dropped-a-confirmed-message.md) |
 | loss | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | loss | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
-| loss | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | loss | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | loss | [The advice for a refused folder could cost a group its history](bug-the-advice-for-an-upgrade-lost-the-history.md) |
+| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
+| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
+| loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| loss | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
+| wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
+| wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
+| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
@@ -117,6 +98,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
 | wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
+| hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
 | hang | [A thin link with a queue of seconds stayed full for minutes, though every node braked](bug-a-deep-queue-stays-full.md) |
@@ -124,6 +107,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Saved messages took over 90 s to reach a member on the other side of a schism](bug-messages-cross-a-schism-late.md) |
 | hang | [Thousands kept a thin link full for good, since most of them knew of no crowd](bug-thousands-jam-a-link-that-each-hardly-uses.md) |
 | hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
+| hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
+| hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
+| hang | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -133,37 +119,24 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
-| other | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 
 ## Fixed
 
 | kind | bug |
 |---|---|
+| security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
+| security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
-| wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
-| wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
-| wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
-| wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
-| wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
-| wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
-| wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
-| wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
-| wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
-| hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
-| wrong answer | [Small faults of the tools](bug-small-faults-of-the-tools.md) |
-| wrong answer | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | security | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md) |
 | security | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
 | security | [A deleted group still gave its messages as events](bug-a-deleted-group-gave-its-events.md) |
 | security | [A deleted group still gave its messages to the app](bug-a-deleted-group-gave-its-entries.md) |
-| other | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
-| loss | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
 | security | [A new kit lacked what the charter had revoked under an earlier release](bug-a-kit-lacked-an-earlier-releases-revocations.md) |
 | security | [A returner brought back someone who was removed before the loss](bug-a-returner-brought-back-the-rightly-removed.md) |
-| other | [An upgrade revived an old report of a loss, and held messages](bug-an-upgrade-revived-a-report-of-a-loss.md) |
-| other | [A member who was wiped was not offered the thief's victims](bug-a-wiped-member-was-offered-no-victims.md) |
-| loss | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
 | security | [A restored node forgot that a device was reported lost](bug-a-restore-forgot-a-report-of-a-loss.md) |
 | security | [A false summary captured a wiped node, which then wrote to someone whom it had removed](bug-false-summary-captures-a-wiped-node.md) |
 | security | [A longer time since the loss left the thief's guest in, if the notice came late](bug-a-late-notice-left-a-puppet-in.md) |
@@ -189,7 +162,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
-| security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
 | security | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
@@ -230,6 +202,21 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
 | security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
+| security | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |
+| security | [A handover gave a file from before its hours](bug-a-handover-gave-a-file-from-before-its-hours.md) |
+| security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
+| security | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
+| security | [Sharing a remainder shared what was withheld](bug-sharing-a-remainder-shared-what-was-withheld.md) |
+| loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
+| loss | [A closed page loses a large file's message](bug-a-closed-page-loses-large-files.md) |
+| loss | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
+| loss | [A killed page leaves both a message and its draft, or neither](bug-a-page-that-is-killed-at-send.md) |
+| loss | [Nobody is told that an unknown joiner was left out](bug-a-phone-leaves-out-one-that-was-enrolled-later.md) |
+| loss | [One distrusted joiner costs all joiners their hours](bug-one-joiner-costs-all-their-handover.md) |
+| loss | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
+| loss | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
+| loss | [A full disk showed events that a power cut took back](bug-a-full-disk-showed-events-that-vanished.md) |
+| loss | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
 | loss | [A blob was unlinked before the sync that freed it](bug-a-blob-was-unlinked-before-its-sync.md) |
 | loss | [A box confirmed mail before it had synced it](bug-a-box-confirmed-mail-before-its-sync.md) |
 | loss | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |
@@ -241,7 +228,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A hello spoke of what was not on the disk yet, so a saved message and a settled removal were lost](bug-a-hello-spoke-of-what-was-not-synced.md) |
 | loss | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | loss | [A ledger's past died out with joins and wipes, and members who had been away were stranded](bug-the-ledgers-past-died-out.md) |
-| loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A message leaves out a member whom its sender lists](bug-a-message-leaves-out-a-member-whom-its-sender-lists.md) |
 | loss | [A message never came from someone whose join was overturned in the only ledger that named them](bug-an-overturned-guests-messages-never-came.md) |
 | loss | [A message that waited while expiry was turned on expired, though it was written before](bug-a-waiting-message-gets-a-later-expiry.md) |
@@ -254,7 +240,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement got no history from members who had once been wiped](bug-wiped-holders-gave-an-heir-no-history.md) |
 | loss | [A restored node left a group, for a block that its user had lifted](bug-a-lifted-block-left-a-group.md) |
 | loss | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
-| loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A saved message does not reach all its readers if only a draft of it is left](bug-only-a-draft-of-a-saved-message-is-left.md) |
 | loss | [A saved message never crossed a bridge that may not read it](bug-a-message-never-crossed-a-bridge.md) |
 | loss | [A saved message was erased early, because its sender had been pushed an old epoch](bug-pushed-epoch-erases-early.md) |
@@ -282,6 +267,37 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | loss | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
 | loss | [With two tabs, a waiting message went out after newer ones, and a draft was erased](bug-a-second-tab-lost-what-waited.md) |
+| loss | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |
+| loss | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
+| loss | [A file whose caption was corrected again was not passed on](bug-a-file-whose-caption-was-corrected-again-was-not-passed-on.md) |
+| loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
+| loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
+| loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
+| wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
+| wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
+| wrong answer | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
+| wrong answer | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
+| wrong answer | [A shared reply lacks its quote](bug-a-handed-over-reply-lacks-its-quote.md) |
+| wrong answer | [A waiting acknowledgement is not said to wait](bug-an-acknowledgement-waits-unseen.md) |
+| wrong answer | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| wrong answer | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
+| wrong answer | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
+| wrong answer | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
+| wrong answer | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
+| wrong answer | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
+| wrong answer | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| wrong answer | [A forward can say the opposite](bug-a-forward-can-say-the-opposite.md) |
+| wrong answer | [A log can lack a join](bug-a-log-can-lack-a-join.md) |
+| wrong answer | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
+| wrong answer | [A reader that was paused shows an old position as new](bug-a-reader-that-was-paused-shows-an-old-position-as-new.md) |
+| wrong answer | [A second "hide" can be dropped](bug-a-second-hide-can-be-dropped.md) |
+| wrong answer | [Some maps are accepted and not drawn](bug-some-maps-are-accepted-and-not-drawn.md) |
+| wrong answer | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
+| wrong answer | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
+| wrong answer | [`map here` does not take a GPS receiver's lines](bug-map-here-does-not-take-a-gps-receivers-lines.md) |
+| wrong answer | [Small faults of the tools](bug-small-faults-of-the-tools.md) |
+| wrong answer | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A backup turned "unable" into "acknowledged"](bug-a-backup-turned-unable-into-acknowledged.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
@@ -417,7 +433,18 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
 | wrong answer | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
 | wrong answer | [`tidewater read` never took back its word that a message was not sent](bug-read-never-took-back-not-sent.md) |
+| wrong answer | [A deleted draft was sent anew without its file](bug-a-deleted-draft-was-sent-without-its-file.md) |
+| wrong answer | [A forward put back a marker that was taken off](bug-a-forward-put-back-a-marker-that-was-taken-off.md) |
+| wrong answer | [The log left a replacement out of a saved message's holders](bug-a-saved-event-lost-a-replacement.md) |
+| wrong answer | [A wiped sender said that a leaver had never acknowledged](bug-a-wiped-sender-forgot-a-leavers-answer.md) |
+| wrong answer | [A withdrawal expired before the correction that it ended](bug-a-withdrawal-expired-before-a-correction.md) |
+| wrong answer | [An alarm that had waited in a page did not ring](bug-an-alarm-that-had-waited-in-a-page-did-not-ring.md) |
+| wrong answer | [An answer that was given while its order's sender was out never crossed by mail](bug-an-answer-never-crossed-by-mail.md) |
+| wrong answer | [An export had messages twice](bug-an-export-had-messages-twice.md) |
+| wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
+| wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
+| hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
@@ -454,6 +481,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
 | hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
+| hang | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
+| hang | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
+| hang | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
 | lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
@@ -465,25 +495,35 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
 | lateness | [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
-| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
-| other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
-| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
-| wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
-| other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
+| other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
+| other | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
+| other | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| other | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
+| other | [An upgrade revived an old report of a loss, and held messages](bug-an-upgrade-revived-a-report-of-a-loss.md) |
+| other | [A member who was wiped was not offered the thief's victims](bug-a-wiped-member-was-offered-no-victims.md) |
+| other | [A browser test failed now and then, because the fault that it set never happened](bug-a-test-lost-its-hold-on-the-page.md) |
 | other | [A replacement ended a direct conversation](bug-a-replacement-ended-a-direct-conversation.md) |
-| wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
 | other | [An officer who is in no group is none after a lost disk](bug-a-wiped-officer-in-no-group-is-none.md) |
 | other | [An urgent message did not ring if it came before the page had found its place in a new log](bug-an-urgent-message-did-not-ring-after-a-lost-disk.md) |
-| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
-| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
 | other | [On a revoked device, `status` and `doctor` did not say so](bug-a-revoked-device-did-not-say-so.md) |
-| wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
-| wrong answer, of the checker | [The check of the promises dates a retried refresh from the retry, and calls a true word untrue](bug-the-check-dates-a-refresh-from-its-retry.md) |
 | other | [The check of the promises lost a race to fill a disk](bug-the-check-lost-a-race-to-fill-a-disk.md) |
 | other | [The check of the promises took a commit by the clock for unrest](bug-the-check-took-a-timed-commit-for-unrest.md) |
-| wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
 | other | [The replacement of an unconfirmed replacement was not offered](bug-a-second-replacement-was-not-offered.md) |
+| other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
+| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
+| other | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
+| other | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
+| security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
+| security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
+| wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
+| wrong answer, of a test | [A browser test failed now and then, because it raced with a commit](bug-a-browser-test-raced-with-a-commit.md) |
+| wrong answer, of a test | [A browser test now and then found English on a Spanish screen](bug-english-on-a-spanish-screen.md) |
+| wrong answer, of a test | [A test of the drill failed now and then, because its port was taken](bug-a-test-lost-its-port.md) |
+| wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
+| wrong answer, of the checker | [The check of the promises dates a retried refresh from the retry, and calls a true word untrue](bug-the-check-dates-a-refresh-from-its-retry.md) |
+| wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
 | wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
 | wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
 | wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
@@ -495,8 +535,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 | wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
-| other | [`provision` left people out after an open quotation mark](bug-an-open-quotation-mark-hid-people.md) |
-| other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 
 ## Open, and once said to have no fix
 
@@ -508,13 +546,11 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 | security | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
 | security | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
 | security | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
-| security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | security | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
 | security | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
 | security | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
 | security | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
 | loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
-| loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
@@ -522,7 +558,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were found twice, and have two.
+Of these 326 IDs, 215 are fixed, 34 partly fixed and 75 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -542,6 +578,14 @@ Of these 251 IDs, 94 are fixed, 18 partly fixed and 139 open. A few bugs were fo
 | D | an outside test of the fixes to copies and files |
 | L | an outside test of the fixes to mail, copies and answers |
 | U | an outside test of clients and connectors |
+| E | an outside test of the fixes to answers |
+| H | an outside test of the fixes to positions, copies, rosters and short wakes |
+| M | an outside test of fixes |
+| J | an outside test of fixes |
+| Q | a second outside check of a record of requests |
+| W | an outside test of the operator's tools |
+| Y | an outside test of fixes |
+| Z | an outside test of fixes |
 
 | ID | state | bug |
 |---|---|---|
