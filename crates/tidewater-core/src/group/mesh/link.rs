@@ -93,11 +93,6 @@ pub fn has_strays(cx: &Context) -> bool {
     !ways.is_calm_astray(cx.now) && !ways.is_congested(cx.now, crate::net::Place::Home)
 }
 
-/// Whether enough people are known to jam a link by their own talk.
-pub fn is_in_crowd(cx: &Context) -> bool {
-    cx.transport.net.ways().luck.is_crowd()
-}
-
 /// Whether each node seems to have a radio of its own.
 pub fn has_own_air(cx: &Context) -> bool {
     cx.transport.net.ways().has_own_air()

@@ -25,8 +25,6 @@ pub struct Pulse {
     pub pulled_at: Instant,
     /// When there last was a split, or may have been a queue.
     pub troubled_at: Option<Instant>,
-    /// When this node may next fetch a ledger, while it has no seat and a queue stands.
-    pub outsiders_turn_at: Instant,
 }
 
 impl Pulse {

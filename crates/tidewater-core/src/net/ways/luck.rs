@@ -71,7 +71,7 @@ impl Luck {
     }
 
     /// Whether enough people are known to jam a link by their own talk.
-    pub fn is_crowd(&self) -> bool {
+    pub(super) fn is_crowd(&self) -> bool {
         self.crowd > 2 * tuning::FEW_PEERS
     }
 
