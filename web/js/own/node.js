@@ -129,14 +129,19 @@ export async function fetchOwn(path, { method, headers, body, signal }) {
   signal.addEventListener("abort", breakOff);
   worker.postMessage({ id, method, path, type: headers["content-type"], body });
   return new Promise((resolve, reject) => {
+    /** @type {Response} */
+    let response;
     /** @type {ReadableStream} */
     const stream = new ReadableStream({
       cancel: drop,
       start: (sink) =>
         void calls.set(id, ({ status, headers, bytes, isWhole }) => {
-          if (status) resolve(new Response(status === 204 ? null : stream, { status, headers }));
-          else if (bytes) sink.enqueue(bytes);
-          else if (isWhole) (forget(), sink.close());
+          if (status) {
+            response = new Response(status === 204 ? null : stream, { status, headers });
+            // Half of it is of no use, and Firefox reports a fault of the page if it breaks off while it is read.
+            if (!response.headers.get("content-type")?.includes("/json")) resolve(response);
+          } else if (bytes) sink.enqueue(bytes);
+          else if (isWhole) (forget(), sink.close(), resolve(response));
           else {
             const error = new Error("the answer broke off");
             (drop(), sink.error(error), reject(error));
