@@ -74,7 +74,7 @@ The eager budget is merged. The tests that it had turned red were jams of their 
 | A few newcomers are no transit for a large place | They are busy catching up |
 | In a collapse a grown route is taken back, and no loss is learned as chance | A short full queue passed for distance |
 | Under a steep toll a node's own bytes explain no delay | A longer route passed for a thin link for good |
-| A word on marked messages, and a ledger for someone with no seat, wait behind a queue | See below |
+| A word on marked messages waits behind a queue | See below |
 
 The gain of each alone was not kept. Together, in builds a few rules short of the merged one, on tuned seeds, one simulated run each:
 
@@ -90,15 +90,19 @@ The gain of each alone was not kept. Together, in builds a few rules short of th
 
 **The last choices were made by which fault tests passed.** The last row of rules, the exact bound for taking a route back, and the higher toll only where losses are high gained 3 to 6% in the mean of other seeds, which may be chance.
 The kept seeds therefore still say little (K103). On other seeds `harsh` misses the ten seconds in a third to a half of its runs. The swarm's 51200263, 51200645 and 51201429 are still stuck, and 123, 148 and 257 take over a minute.
-Outside a crowd, someone with no seat still waits to fetch a ledger, since a returner of `advances` is late without that. Why was not traced to the end.
-Nor was why `replacements::a_holder_of_a_thiefs_branch_is_asked_about_a_replacement_if_nobody_else_gives_it_the_key` failed just before these rules were merged, and passes with them.
+It was not traced why `replacements::a_holder_of_a_thiefs_branch_is_asked_about_a_replacement_if_nobody_else_gives_it_the_key` failed just before these rules were merged, and passes with them.
 The new test of the short queue had a bound of 240 s in its draft. Seed 3 takes 253 with the merged rules, so it has the 300 s of the other jams.
 
 | tried | result |
 |---|---|
 | A queue that has been far longer is not full | The health test's p99, `swarm-254` and 8510036 were worse |
-| The wait of someone with no seat, in a crowd too | `harsh` was late on seeds 8, 13 and 31, and `short-air` 2 took 36 s to drain, against 27 |
+| Someone with no seat fetches one ledger a round behind a queue | It hid [another bug](bugs/bug-a-returners-assents-queued-behind-its-ledger.md). A member stayed unaware of a schism, `harsh` was late on seeds 8, 13 and 31, and `short-air` 2 took 36 s to drain, against 27 |
 | The higher toll for every crowd | The swarm's seed 199 was stuck |
 | First sends, or a survey's knocks, in the budget | No gain |
 | A floor for rests by the toll; an echo that says nothing of loss; no folding behind a queue; a late warm-up; remembering a hush; twins abroad | No gain |
 | A crowd from 9 people; fewer searches in a collapse; fewer hellos from those who are out | No gain |
+
+With that wait, `formers-owe-each-other` also met a `seat` event whose `by` is all zeros. The API allows that, and the drill can't read it.
+
+An outside test found no loss or leak in these rules, and one lead: with much jitter, a split and a wipe, 14 of 34 simulated seeds missed the ten seconds, against 7 before, and 25 broke `saved`, against 19.
+With or without them, 200 ms of jitter and 15% loss give 36 real processes a p99 of 29 to 44 s on idle links (K104).

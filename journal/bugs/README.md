@@ -110,6 +110,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
 | hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | hang | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
+| hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -444,7 +445,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
-| hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
@@ -515,6 +515,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | other | [`provision` still left people out after a quotation mark](bug-a-quotation-mark-still-hid-people.md) |
 | other | [A message was reported as sent after a removal, and the removed member read it](bug-a-message-was-reported-as-sent-after-a-removal-and-the-removed-member-read-it.md) |
 | other | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
+| other | [A returner's assents queued behind four copies of its ledger](bug-a-returners-assents-queued-behind-its-ledger.md) |
+| other | [Firefox reported a fault when another tab took the node over](bug-firefox-reported-an-answer-that-broke-off.md) |
 | security and hang | [Any stranger could stop the app, and take the node to 1.2 GB](bug-stranger-stopped-the-app.md) |
 | security and hang | [Callers without a token filled the memory, and kept a phone out](bug-callers-without-a-token-kept-a-phone-out.md) |
 | wrong answer and loss | [A failed read was answered as the truth, and took messages out of the app for good](bug-failed-read-was-answered-as-the-truth.md) |
@@ -558,7 +560,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 326 IDs, 215 are fixed, 34 partly fixed and 75 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 326 IDs, 214 are fixed, 35 partly fixed and 75 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -654,7 +656,7 @@ Of these 326 IDs, 215 are fixed, 34 partly fixed and 75 open, and 2 were no bugs
 | K71 | partly fixed | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | K72 | partly fixed | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md); [The cure for a schism put out the side that followed it](bug-the-cure-for-a-schism-put-out-a-side.md) |
 | K73 | open | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
-| K74 | fixed | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
+| K74 | partly fixed | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | K75 | open | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |

@@ -1,6 +1,6 @@
 # A guest who was cut off just after its invitation never joined
 
-**Fixed.** K74. Hang. Found by a simulated city, and traced by an outside test.
+**Partly fixed.** K74. Hang. Found by a simulated city, and traced by an outside test.
 
 ## How it showed
 
@@ -18,6 +18,11 @@ A group with over 36 others is as it was, since there a member lacks the leaves 
 By itself it left 24 readings of `short-air.toml` unshown on seed 2, and was held back. That seed failed with each change that moved its timing, and passes beside [the budget](../network-budget.md#the-second-attempt).
 
 It costs up to eight hellos after each change of keys, for a guest who does not join. To greet a guest again when it echoes gained nothing.
+
+## What is left
+
+An outside test of the fix showed the bug in a group of 38, in three of three runs on real processes. That is the case `seats/guest_of_a_large_group_is_cut_off`.
+Simulated, the guest also stayed out on five of six seeds when its greeter went off during the split.
 
 ## Test
 

@@ -89,6 +89,13 @@ pub fn on_neighbours(cx: &mut Context, common: &mut Common, guide: PersonId, peo
     }
 }
 
+/// Whether something for a peer stands in a queue.
+fn is_waiting(cx: &Context, peer: PersonId) -> bool {
+    !link::is_calm(cx, peer)
+        && !link::is_silent(cx, peer)
+        && link::has_frame_for(cx, peer, |_| true)
+}
+
 /// Asks for the receipts that have not come. Those who are asked are told this node's state too,
 /// and so fetch the messages if they lack them.
 pub fn poll(cx: &mut Context, common: &mut Common) {
@@ -139,12 +146,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
         let first = Vec::from_iter(first);
         holders.splice(..0, first);
         // Behind a queue, more questions would only stand behind those that are on their way.
-        let is_waiting = |&&it: &&PersonId| {
-            !link::is_calm(cx, it)
-                && !link::is_silent(cx, it)
-                && link::has_frame_for(cx, it, |_| true)
-        };
-        let waiting = holders.iter().filter(is_waiting).count() * 2;
+        let waiting = holders.iter().filter(|&&it| is_waiting(cx, it)).count() * 2;
         for &holder in holders.iter().take(tuning::RECEIPTS_ASKED) {
             if cx.transport.view().reach(holder) == Reach::Down {
                 cx.transport.seek(holder, true);
