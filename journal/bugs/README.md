@@ -18,6 +18,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
@@ -57,7 +58,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
@@ -560,7 +560,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 326 IDs, 214 are fixed, 35 partly fixed and 75 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -623,7 +623,7 @@ Of these 326 IDs, 214 are fixed, 35 partly fixed and 75 open, and 2 were no bugs
 | K36 | open | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
 | K37 | partly fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | K38 | open | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
-| K39 | partly fixed | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
+| K39 | open | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | K40 | open | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
 | K41 | open | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | K42 | partly fixed | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |

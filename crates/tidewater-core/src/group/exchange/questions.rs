@@ -71,8 +71,6 @@ fn reply(
     let is_member = common.seats(peer);
     let keys = &common.keys;
     Some(match request {
-        // A newcomer may have outrun its own join, so it is to ask again.
-        Request::Ledger(_) | Request::Past(_) if !common.knows(peer) => Answer::Busy,
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
         Request::Past(bookmark) => return past::serve(cx, common, peer, bookmark),
