@@ -1254,3 +1254,7 @@ Word of ends is allowed where one of its readers missed one, and a copy with no 
 ## A roster's group whose people are not in yet
 
 `seating::…though_most_of_its_people_are_not_in_yet` changed in the commit after its first, in which it had never passed. The harness gives addresses by row, so its reversed and short roster was refused before `group admit` ran. It now keeps the rows' order, so Ana founds and admits. Its demand is the same.
+
+## Jams that drain
+
+These were expected to fail and are plain, with the same demands: `collapses::a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full`, `collapses::guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals`, `simulated::a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes`, and `harsh` on seed 13. The swarm's test no longer excuses seed 148.

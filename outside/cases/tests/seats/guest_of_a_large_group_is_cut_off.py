@@ -26,7 +26,7 @@ class Routed(Air):
         node.front.subnet = self.subnets[node.port] = self.subnet
         node.front.bind((f"127.95.{self.subnet}.{len(self.nodes) + 1}", 0))
         self.nodes.append(node)
-        return "%s:%d" % node.front.getsockname()
+        return "{}:{}".format(*node.front.getsockname())
 
 
 air = Routed(0.005)
