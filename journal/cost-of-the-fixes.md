@@ -26,6 +26,38 @@ After each run, 30 fields of 80 to 300 nodes were simulated, from 61090000, 6109
 
 61090217 left 8,941 readings unshown before, and 9,001 after: [the collapse](network-budget.md) is not mended.
 
+## With the budget
+
+The same method, against eaf4b825. The measured code was 9a06f029 with [the budget](network-budget.md#the-second-attempt). It still refused the ledger to unknown peers and had those with no seat wait, and it lacked the fixes of Y and Z and that of a returner's assents. These are all the runs.
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air, MB | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1209001 | before | 113 | 306 | 1,642 | 322 | 553.5 | 37.1 | 13.4 | 147 |
+| | after | 96 | 236 | 1,563 | 204 | 551.2 | 39.9 | 11.7 | 13 |
+| 1209002 | before | 93 | 217 | 2,138 | 194 | 540.5 | 37.7 | 11.0 | 17 |
+| | after | 100 | 251 | 1,592 | 244 | 541.5 | 40.2 | 11.7 | 11 |
+| 1209003 | before | 92 | 226 | 1,845 | 199 | 511.4 | 36.9 | 10.7 | 4 |
+| | after | 93 | 220 | 1,556 | 184 | 511.6 | 39.7 | 10.4 | 8 |
+
+Every promise held. The p99 has not changed measurably, and a node takes 2.7 MB more. Then 90 fresh fields were simulated, from 63000100, 63000200 and 63000300.
+
+| | held | broke `saved` | left readings unshown | median run's p99, s |
+|---|--:|--:|--:|---|
+| before | 76 of 90 | 1 | 0 | 2.1, 1.0, 1.6 |
+| after | 77 of 90 | 1 | **1** | 1.5, 1.3, 2.0 |
+
+**So these seeds show no gain, and one regression.** None of them collapsed before. 63000112 has thin links in series, and left 29 readings unshown. At 0542e441 it leaves **7,410**.
+It was a jam of over two minutes before the budget, which just drained in time. Single runs with switches, close to that commit:
+
+| | unshown | p99, s |
+|---|--:|--:|
+| with all rules | 7,410 | 155 |
+| without the budget | 0 | 105 |
+| without the rules for being short of air | 0 | 126 |
+| without both | 0 | 90 |
+
+Both lengthen this jam, and why was not traced. They are kept since the collapse that they end never drained. That field has no test yet.
+
 ## Earlier figures
 
 `main.toml` on 1,000 real processes, which share 32 cores and one virtual disk, run alternately with the first design, 35454d65. Each had its own drill, and nothing was tuned on these seeds.
