@@ -37,9 +37,23 @@ So either both count everywhere, or neither anywhere, or members differ for good
 | Nowhere: members mark it afterwards | A saved cancellation is undone, after people have acted on it |
 | The remover signs a second later | Narrows K61, and does nothing for a split |
 | A member's word counts, unless the removal was for cause | Built, and narrowed: it gave up a protection that a test holds |
-| **The same, but not in a run that is new to a remover who had seen others** | Chosen. It leaves out an honest member who has restarted, and a thief need not restart |
+| The same, but not in a run that is new to a remover who had seen others | Built. Members still differed on an honest member who had restarted, on a thief, and on what came before a remover's join |
+| **The same, and whoever had a disputed message judges it again by the removal's date** | Chosen |
 
-What comes once every member has applied the removal has nobody's word, and is marked by all. After a removal for cause nothing changes. An exception for epochs from before the remover's join [let a thief through](bugs/bug-what-the-rule-for-new-seats-broke.md).
+What comes once every member has applied the removal has nobody's word, and is marked by all. An exception for epochs from before the remover's join [let a thief through](bugs/bug-what-the-rule-for-new-seats-broke.md).
+
+S6, S3, J2 and S11 had one cause: a node judged a message once, on arrival, and its own never. Now the removal has a date, and a member who had the message holds that against the time at which it came there. Neither clock is the thief's.
+If it came later, that member marks it and undoes it. If not, its word takes the mark off for the rest, who ask only those who have the removal. So clocks decide which way it goes, and agreement does not rest on them.
+
+| date of a removal for cause | |
+|---|---|
+| None: all that it has not seen is undone | A later joiner's removal would undo a year of briefs and cancellations |
+| Its signing | A thief writes before it is reported, and that would count for the side that had it marked |
+| **The loss, or else its author's join** | Chosen. The other two were only reasoned about |
+
+**Costs.** A removal is 5 bytes longer, and there is a new request and a new event. What an honest member wrote on one side of a split is undone there if the other removes them for cause, or if it was written after a removal and a restart. The texts stay, marked.
+Undoing a pin or an end reads the group's whole log once, in one step. A message that a member saves is first marked for those who fetch it, and cleared some seconds later.
+That asking needs a link, and goes to eight members in a run. So by mail alone, or if few of a large group had it, it can stay marked for some.
 
 ## The swarm
 

@@ -87,17 +87,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
-| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
-| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
-| wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
-| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
 | hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
@@ -274,6 +270,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | wrong answer | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
 | wrong answer | [A joiner can't tell which shared order is cancelled](bug-a-joiner-is-not-told-which-order-was-cancelled.md) |
 | wrong answer | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
@@ -705,16 +705,16 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | R16 | fixed | [A returner who had deleted the group gets no brief](bug-a-returner-who-had-deleted-the-group-gets-no-brief.md) |
 | S1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | S2 | fixed | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
-| S3 | open | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
+| S3 | fixed | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | S4 | fixed | [A replaced brief comes back](bug-a-replaced-brief-comes-back.md) |
 | S5 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S6 | open | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
+| S6 | fixed | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
 | S7 | fixed | [Short runs never counted towards expiry](bug-short-runs-never-counted-towards-expiry.md) |
 | S8 | fixed | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S11 | open | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
-| J2 | open | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| S11 | fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| J2 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J4 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J6 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |

@@ -1,6 +1,6 @@
 # What was written just after a removal counts for its sender alone
 
-**Partly fixed.** S11. Wrong answer. Found by `present_swarm::`, on 5 of the 600 seeds from 60 on, such as 114.
+**Fixed.** S11. Wrong answer. Found by `present_swarm::`, on 5 of the 600 seeds from 60 on, such as 114.
 
 ## How it shows
 
@@ -15,8 +15,8 @@ A node never marks its own messages.
 
 A node sends no word of an end of its own that its removal had not seen.
 
-**Still open.** It can't tell by itself whether some member had the message in time, and then it counts for all. It would have to ask them, and to undo what it has heeded. That was not tried.
+Once it is back it asks members about its pins, markers and ends that the removal had not seen, and undoes those that they have marked. Its client gets no event for that: the map, the brief and fates change.
 
 ## Tests
 
-`present::a_returner_sends_no_word_of_what_it_wrote_after_its_removal`. What is left: `present::known_issue_what_counts_for_no_member_does_not_count_for_its_sender_who_is_back`.
+`present::a_returner_sends_no_word_of_what_it_wrote_after_its_removal`. `present::what_counts_for_no_member_does_not_count_for_its_sender_who_is_back` was the known issue. Two more have a wipe, and a member who had it in time.

@@ -1,6 +1,6 @@
 # A later joiner's removal marks earlier messages
 
-**Partly fixed.** S3. Wrong answer. Found by an outside test of the core under stress.
+**Fixed.** S3. Wrong answer. Found by an outside test of the core under stress.
 
 ## How it showed
 
@@ -17,8 +17,8 @@ A removal without cause no longer outweighs a member's word.
 ## What failed
 
 The same for a removal for cause whose author could not read the message. A thief who was cut off with one member was then [unmarked for all](bug-what-the-rule-for-new-seats-broke.md), so it was taken back.
-What is left: `marks::known_issue_a_later_joiners_removal_for_cause_marks_nothing_from_before_its_join`.
 
-## Test
+## The rest
 
-`marks::a_later_joiners_removal_marks_nothing_from_before_its_join`, and the case `seats/later_remover_marks_history`.
+[A member who had it judges it again](../present.md#what-was-written-just-before-going), by the removal's date. For cause, that is the loss or the remover's join.
+`marks::a_later_joiners_removal_for_cause_marks_nothing_from_before_its_join` was the known issue.

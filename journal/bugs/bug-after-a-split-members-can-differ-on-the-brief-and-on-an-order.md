@@ -1,6 +1,6 @@
 # After a split members can differ on the brief and on an order
 
-**Partly fixed.** S6. Wrong answer. Found by an outside test of the core under stress.
+**Fixed.** S6. Wrong answer. Found by an outside test of the core under stress.
 
 ## How it showed
 
@@ -25,4 +25,8 @@ What someone who was removed without cause writes to a member who has not heard 
 ## What failed
 
 The same for a run that the remover had not seen. No node can tell that from `marks::a_thief_who_has_started_as_often_is_marked_all_the_same`, so it was taken back.
-What is left: `present::known_issue_what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it`.
+
+## The rest
+
+[A member who had it judges it again](../present.md#what-was-written-just-before-going), by the removal's date. That tells the two tests apart, and neither has changed.
+`present::what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it` was the known issue, and the swarm no longer leaves out seed 55.

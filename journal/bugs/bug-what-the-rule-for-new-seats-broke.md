@@ -1,6 +1,6 @@
 # What the rule for new seats broke
 
-**Partly fixed.** J2, J3, J4, J6, J7. Wrong answer. Found by an outside test of [that rule](../present.md).
+**Fixed.** J2, J3, J4, J6, J7. Wrong answer. Found by an outside test of [that rule](../present.md).
 
 | ID | how it showed | cause | fix | test |
 |---|---|---|---|---|
@@ -10,5 +10,5 @@
 | J6 | A thief took a marker off every map | The member who had that first sent word of it | None is sent of a thief's end or pin, nor heeded beside the marked end | `present::what_a_thief_has_ended_at_one_member_is_not_ended_for_the_rest_by_a_handover` |
 | J7 | An earlier release's handover brought back a marker | Its quote of the taking off was ignored | That counts | The case `seats/old_handover_revives_marker` |
 
-**Still open,** and older: if the loss was reported by a later joiner, the thief's *brief* is still copied by the member who had it first. Nothing tells it from an honest one that was pinned before that join, which joiners must get.
-`present::known_issue_a_thiefs_brief_does_not_spread_after_a_later_joiners_report`.
+Older than those: if the loss was reported by a later joiner, the thief's *brief* was copied by the member who had it first. [A member who had it judges it again](../present.md#what-was-written-just-before-going), by the removal's date.
+`present::a_thiefs_brief_does_not_spread_after_a_later_joiners_report` was the known issue.

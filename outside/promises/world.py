@@ -439,7 +439,7 @@ class World:
             x = {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "tx": name,
                  "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "left_out": x["left_out"], "extras": extras(x["content"], x),
                  **({"marked": True} if x["after_removal"] else {})}
-        elif kind == "cleared":
+        elif kind in ("cleared", "marked"):
             x = {"id": x["id"][:16]}
         elif kind == "dated":
             x = {"id": x["id"][:16], "clock": x["clock"], "steady": x["steady_unix_s"]}

@@ -55,6 +55,8 @@ const STEPS: &[Step] = &[
         ends::list_by_epoch(records);
         reports::note_seats_known(records);
     },
+    // To 16: new rows and variants.
+    |_| {},
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

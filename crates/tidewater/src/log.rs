@@ -43,6 +43,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Late(message) => debug!(?group, id = ?message.id, "message came late"),
         Happening::Unreadable(sender) => debug!(?group, ?sender, "a message can't be opened"),
         Happening::Accepted(message) => debug!(?group, id = ?message.id, "message accepted"),
+        Happening::Marked(it) => debug!(?group, id = ?it.id, "message marked"),
         Happening::Cleared(it) => debug!(?group, id = ?it.id, "message cleared of its mark"),
         Happening::Dated(it) => debug!(?group, id = ?it.id, "message dated anew"),
         Happening::Delivery(own) => debug!(?group, id = ?own.id, state = ?own.state, "delivery"),

@@ -101,7 +101,8 @@ impl Entry {
 #[derive(Default)]
 struct Entries {
     all: HashMap<MessageId, Entry>,
-    cleared: HashSet<MessageId>,
+    /// Whether each has the mark, of those for which that has changed.
+    marks: BTreeMap<MessageId, bool>,
     /// This node's own messages that are known to have gone out.
     sealed: HashSet<MessageId>,
     bytes: usize,
@@ -120,11 +121,11 @@ impl Entries {
                 return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "log_too_long", advice));
             }
         }
-        for id in &self.cleared {
+        for (id, &is_marked) in &self.marks {
             if let Some(Happening::Shown(it) | Happening::Ahead(it) | Happening::Late(it)) =
                 self.all.get_mut(id).map(|it| &mut it.event.what)
             {
-                it.after_removal = false;
+                it.after_removal = is_marked;
             }
         }
         Ok(())
@@ -133,7 +134,9 @@ impl Entries {
     fn take(&mut self, event: Event) {
         match (&event.what, event.entry()) {
             (Happening::Delivery(it), _) => self.sealed.extend(it.epoch.map(|_| it.id)),
-            (Happening::Cleared(it), _) => _ = self.cleared.insert(it.id),
+            (Happening::Cleared(it) | Happening::Marked(it), _) => {
+                _ = self.marks.insert(it.id, it.after_removal)
+            }
             (_, None) => {}
             (what, Some(id)) => match self.all.get_mut(&id) {
                 None => {

@@ -54,7 +54,7 @@ impl Event {
     /// notice one that holds only on this node. Routine events have none.
     pub fn entry(&self) -> Option<MessageId> {
         match &self.what {
-            Happening::Cleared(it) => Some(it.id),
+            Happening::Cleared(it) | Happening::Marked(it) => Some(it.id),
             Happening::Delivery(it) => (it.state == DeliveryState::Unsent).then_some(it.id),
             Happening::Epoch(_)
             | Happening::Update(_)

@@ -148,36 +148,63 @@ impl Cause {
     }
 }
 
-/// The last byte of a removal. It was once only `is_repeat`, and so those removals keep their IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "u8", try_from = "u8")]
+/// The end of a removal. It was once a byte with only `is_repeat`, and so those removals keep their IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
     /// Why.
     pub cause: Cause,
     /// Whether it repeats a removal for a ledger that is [apart](super::history) from its
     /// author's. They can't check that ledger, so this vouches for none of it.
     pub is_repeat: bool,
+    /// What a member had from its person before this time counts, though the author has not seen it.
+    pub until_unix_s: Option<u64>,
+}
+
+impl Terms {
+    /// The bit of the first byte which says that a time follows.
+    const DATED: u8 = 8;
 }
 
 impl From<Cause> for Terms {
     fn from(cause: Cause) -> Terms {
-        Terms { cause, is_repeat: false }
+        Terms { cause, is_repeat: false, until_unix_s: None }
     }
 }
 
-impl From<Terms> for u8 {
-    fn from(Terms { cause, is_repeat }: Terms) -> u8 {
-        2 * cause as u8 + u8::from(is_repeat)
+impl Serialize for Terms {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let byte = 2 * self.cause as u8 + u8::from(self.is_repeat);
+        match self.until_unix_s {
+            Some(until) => (byte | Terms::DATED, until).serialize(to),
+            None => (byte,).serialize(to),
+        }
     }
 }
 
-impl TryFrom<u8> for Terms {
-    type Error = &'static str;
+impl<'de> Deserialize<'de> for Terms {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Terms, D::Error> {
+        use serde::de::{Error, SeqAccess, Visitor};
+        struct Parts;
+        impl<'de> Visitor<'de> for Parts {
+            type Value = Terms;
 
-    fn try_from(byte: u8) -> Result<Terms, &'static str> {
-        let causes = [Cause::Unstated, Cause::Sweeping, Cause::Distrust, Cause::Ordinary];
-        let cause = *causes.get(usize::from(byte / 2)).ok_or("no such cause")?;
-        Ok(Terms { cause, is_repeat: byte % 2 == 1 })
+            fn expecting(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
+                to.write_str("a removal's terms")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Terms, A::Error> {
+                let bad = || A::Error::custom("no such terms");
+                let byte: u8 = parts.next_element()?.ok_or_else(bad)?;
+                let causes = [Cause::Unstated, Cause::Sweeping, Cause::Distrust, Cause::Ordinary];
+                let cause = *causes.get(usize::from((byte & !Terms::DATED) / 2)).ok_or_else(bad)?;
+                let until_unix_s = match byte & Terms::DATED {
+                    0 => None,
+                    _ => Some(parts.next_element()?.ok_or_else(bad)?),
+                };
+                Ok(Terms { cause, is_repeat: byte % 2 == 1, until_unix_s })
+            }
+        }
+        from.deserialize_tuple(2, Parts)
     }
 }
 
@@ -295,6 +322,26 @@ impl Update {
     /// Whether it is this person's, and follows every removal that they had applied by then.
     pub fn shows_all_of(&self, person: PersonId) -> bool {
         self.author == person && !self.is_in_doubt && !self.is_repeat()
+    }
+
+    /// Whether it is a removal whose author had been shown this message of its person's.
+    pub fn has_seen(&self, number: Number) -> bool {
+        matches!(&self.action, Action::Remove { seen, .. }
+            if seen.iter().any(|it| it.run == number.run && it.count >= number.count))
+    }
+
+    /// Whether it is a removal of another that is for cause, or has seen only other runs than this message's.
+    pub fn suspects(&self, number: Number) -> bool {
+        let Action::Remove { person, seen, terms, .. } = &self.action else { return false };
+        *person != self.author
+            && (terms.cause.is_grave()
+                || !seen.is_empty() && seen.iter().all(|it| it.run != number.run))
+    }
+
+    /// Its [date](Terms::until_unix_s), if it is a removal that has one.
+    pub fn trusts_until(&self) -> Option<u64> {
+        let Action::Remove { terms, .. } = self.action else { return None };
+        terms.until_unix_s
     }
 
     /// Its cause, if it is a removal.

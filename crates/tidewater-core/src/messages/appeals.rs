@@ -2,21 +2,24 @@
 //!
 //! They came from a leaver, or from someone else who could not say that they were in time. So they are
 //! asked for again, of a few members in each run, as if this node lacked them. One that comes with that
-//! word is judged as it would have been had that member brought it first.
+//! word is judged as it would have been had that member brought it first. A node that is back asks
+//! likewise about the last that it wrote in its earlier seat.
 
 use std::collections::BTreeSet;
 
 use super::{
+    afterwords,
     archive::{self, Archive},
     inbox::{Desk, Letter},
     marked,
-    sealed::Sealed,
+    sealed::{Body, Envelope, Sealed},
     tally::Held,
     twins::Place,
 };
 use crate::{
-    epochs::header::EpochTag,
-    ids::{GroupId, PersonId},
+    epochs::{header::EpochTag, keyring},
+    ids::{GroupId, PersonId, UpdateId},
+    ledger::book::{Book, Word},
     ranges::Ranges,
     records::{Key, Records, Table},
     tuning,
@@ -24,6 +27,12 @@ use crate::{
 
 /// The cursor of a message's event, and the generation of the seat that it was written in.
 type Row = (u64, u32);
+/// The rows of this node's own, which have no marked event: one that still counts here, and one that does not.
+const OWN: Row = (0, 0);
+const LOST: Row = (0, 1);
+
+/// A seat, and an update that has ended it.
+pub type Removal = (PersonId, u32, UpdateId);
 
 /// Those of one group.
 pub struct Appeals {
@@ -50,8 +59,35 @@ impl Appeals {
 
     /// The last event has brought one.
     pub fn note(&mut self, records: &mut Records, Letter { sealed, .. }: &Letter) {
-        let row: Row = (records.last_cursor(), sealed.envelope.generation);
-        records.put(&key(self.group, sealed.envelope.place()), &row);
+        self.add(
+            records,
+            sealed.envelope.place(),
+            (records.last_cursor(), sealed.envelope.generation),
+        );
+    }
+
+    /// Takes in one of this node's own, if it changes the present, and the end of an earlier seat had not seen it.
+    pub fn note_own(&mut self, records: &mut Records, book: &Book, letter: &Letter) {
+        let (me, envelope) = (letter.sender(), &letter.sealed.envelope);
+        let changes_present = |body: &Body| {
+            let it = body.clone().into_message(self.group, me, envelope.number);
+            it.changes_map() || it.revision().is_some() || it.pin().is_some()
+        };
+        if book.seats().get(me).is_some_and(|it| envelope.generation < it.generation)
+            && letter.body.as_ref().is_some_and(changes_present)
+            && book.is_after_removal(
+                records,
+                (me, envelope.generation, envelope.number),
+                (Word::None, &[]),
+            )
+            && !records.has(&key(self.group, envelope.place()))
+        {
+            self.add(records, envelope.place(), OWN);
+        }
+    }
+
+    fn add(&mut self, records: &mut Records, place: Place, row: Row) {
+        records.put(&key(self.group, place), &row);
         (self.may_have_any, self.has_new) = (true, true);
         (self.begun, self.heard) = Default::default();
     }
@@ -85,21 +121,74 @@ impl Appeals {
         page
     }
 
-    /// Takes the mark off one, if a member other than its sender has given this copy with its word.
-    pub fn on_copy(&self, desk: &mut Desk, giver: PersonId, copy: &Sealed) -> Option<()> {
-        let place = copy.envelope.place();
-        let (cursor, generation): Row = desk.records.get(&key(self.group, place))?;
-        let mut letter = desk.fetch(place)?;
-        let (sender, is_same) = (letter.sender(), letter.sealed.ciphertext() == copy.ciphertext());
-        (copy.is_in_time && is_same && sender != giver).then_some(())?;
-        let word = (true, &letter.known.epoch.roster[..]);
-        marked::judge(desk.records, &desk.keys.book, (sender, generation), word, cursor)?;
-        marked::forget(desk.records, self.group, (sender, place.0), cursor);
-        // One that was offered ahead has yet to be shown, and others may fetch it from here.
-        letter.sealed.is_in_time = true;
-        desk.archive.rewrite(desk.records, &letter);
-        Some(())
+    /// Takes in a member's copies. One with the word of another than its sender is unmarked. One of this node's own that
+    /// comes without stops counting here, until it comes with that. Says whether anything has changed.
+    pub fn on_copies(
+        &self,
+        desk: &mut Desk,
+        me: PersonId,
+        giver: PersonId,
+        copies: &[Sealed],
+    ) -> bool {
+        let (mut has_cleared, mut lost) = (false, Vec::new());
+        for copy in copies {
+            let place = copy.envelope.place();
+            let letter = desk.records.has(&key(self.group, place)).then(|| desk.fetch(place));
+            let Some(letter) = letter.flatten() else { continue };
+            if letter.sealed.ciphertext() != copy.ciphertext() || letter.sender() == giver {
+                continue;
+            }
+            if letter.sender() != me {
+                has_cleared |= copy.is_in_time && uphold(desk, place).is_some();
+            } else if let Some((_, message)) = archive::message_at(desk.records, self.group, place)
+            {
+                if copy.is_in_time {
+                    forget(desk.records, self.group, place);
+                    super::heed(desk.records, self.group, &message, place);
+                    has_cleared = true;
+                } else if !is_lost(desk.records, self.group, place) {
+                    desk.records.put::<Row>(&key(self.group, place), &LOST);
+                    lost.push((place, message));
+                }
+            }
+        }
+        afterwords::undo(desk.records, &desk.keys.book, me, &lost);
+        has_cleared || !lost.is_empty()
     }
+}
+
+/// Takes the mark off one, if the word of a member who knows of its sender's removals is enough.
+pub(super) fn uphold(desk: &mut Desk, place: Place) -> Option<()> {
+    let group = desk.keys.book.group();
+    let (cursor, generation): Row = desk.records.get(&key(group, place))?;
+    let mut letter = desk.fetch(place)?;
+    let (sender, word) = (letter.sender(), (Word::Aware, &letter.known.epoch.roster[..]));
+    marked::judge(desk.records, &desk.keys.book, (sender, generation), word, cursor)?;
+    marked::forget(desk.records, group, (sender, place.0), cursor);
+    // One that was offered ahead has yet to be shown, and others may fetch it from here.
+    letter.sealed.is_in_time = true;
+    desk.archive.rewrite(desk.records, &letter);
+    Some(())
+}
+
+/// The dated removals of a page's senders, of which a member has to know before it answers.
+pub fn removals(records: &Records, book: &Book, page: &[Place]) -> Vec<Removal> {
+    let Some((epoch, key)) = page.first().and_then(|it| keyring::load(records, book.group(), it.0))
+    else {
+        return Vec::new();
+    };
+    let mut all = BTreeSet::new();
+    for sealed in
+        page.iter().filter_map(|&it| archive::first_to_come(records, book.group(), it, Some(&key)))
+    {
+        let Envelope { sender, generation, number, .. } = sealed.envelope;
+        let person = epoch.roster[usize::from(sender)];
+        let generation = book.seats().get(person).map_or(0, |it| it.generation.min(generation));
+        let removals = book.all_removals(records, person, generation);
+        let dated = removals.filter(|it| it.trusts_until().is_some() && it.suspects(number));
+        all.extend(dated.map(|it| (person, generation, it.id())).take(tuning::APPEALS_AT_ONCE));
+    }
+    all.into_iter().take(tuning::APPEALS_AT_ONCE).collect()
 }
 
 /// What is on a page's shelf, but for that page.
@@ -120,6 +209,11 @@ pub fn held_beside(
         }
     }
     held
+}
+
+/// Whether one of this node's own has stopped counting.
+pub(super) fn is_lost(records: &Records, group: GroupId, place: Place) -> bool {
+    records.get(&key(group, place)) == Some(LOST)
 }
 
 /// A message has lost its mark.

@@ -13,7 +13,10 @@ use super::{appeals, inbox::Desk, log};
 use crate::{
     epochs::{header::EpochTag, keyring::Known},
     ids::{GroupId, PersonId},
-    ledger::{Ledger, LedgerDigest, book::Book},
+    ledger::{
+        Ledger, LedgerDigest,
+        book::{Book, Word},
+    },
     records::{Key, Logged, Marks, Pointer, Records, Table, Told},
     tuning,
 };
@@ -139,19 +142,19 @@ fn judge_all(desk: &mut Desk, sender: PersonId, list: &Key, may_clear: bool) -> 
         };
         desk.records.delete(&list.clone().and(cursor.to_be_bytes()));
         if may_clear {
-            judge(desk.records, &desk.keys.book, (sender, generation), (false, &[]), cursor);
+            judge(desk.records, &desk.keys.book, (sender, generation), (Word::None, &[]), cursor);
         }
     }
     false
 }
 
 /// Tells the client if the mark is off, and says so. The first event keeps it, since the log reads the same
-/// every time. `word` is whether a member says that it was in time, and its readers.
+/// every time. `word` is what a member says of it, and its readers.
 pub(super) fn judge(
     records: &mut Records,
     book: &Book,
     (sender, generation): (PersonId, u32),
-    word: (bool, &[PersonId]),
+    word: (Word, &[PersonId]),
     cursor: u64,
 ) -> Option<()> {
     let Logged::Message(pointer) = records.logged(cursor)? else { return None };

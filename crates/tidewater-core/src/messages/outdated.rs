@@ -90,6 +90,11 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     if message.handover().is_some() {
         records.erase_all(&name_under(key(group, "shared"), place));
     }
+    forget_marks(records, group, message, place);
+}
+
+/// Erases the word that a message has ended others.
+pub fn forget_marks(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let marks = marks_of(message);
     if !marks.is_empty() {
         for list in [key(group, "end"), key(group, "fresh"), since(group, message.steady_unix_s)] {

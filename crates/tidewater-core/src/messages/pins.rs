@@ -82,6 +82,24 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
     records.put(&current_key(group), &all);
 }
 
+/// Takes back a message that has been noted, and says whether it is a pin. The others then have to be noted anew.
+pub fn undo(records: &mut Records, group: GroupId, message: &Message) -> bool {
+    let Some(PinCopy { of, replaces, .. }) = words_of(message) else { return false };
+    for id in replaces {
+        records.erase_all(&replaced_key(group, id));
+        records.erase_all(&stale_key(group).and(id.0));
+    }
+    let mut all = load(records, group);
+    all.retain(|it| it.of != of);
+    records.put(&current_key(group), &all);
+    true
+}
+
+/// Whether a message is a pin, or a copy of one.
+pub fn is_one(message: &Message) -> bool {
+    words_of(message).is_some()
+}
+
 /// Takes in a marked one. Nobody can vouch for the copy that a group's only member has left to several reliefs.
 pub fn note_marked(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     if words_of(message).is_some_and(|it| !it.replaces.contains(&it.of)) {

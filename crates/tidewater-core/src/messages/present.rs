@@ -17,7 +17,7 @@ use crate::{
         keyring,
     },
     ids::{GroupId, PersonId},
-    ledger::update::SignedUpdate,
+    ledger::{book::Word, update::SignedUpdate},
     records::{Key, Records, Table},
 };
 
@@ -140,7 +140,7 @@ impl Present<'_> {
         self.is_back(self.me) && is_unseen() == Some(true)
     }
 
-    /// Whether a message that came in time here is marked for those who had its sender's removal first, by one of its readers.
+    /// Whether a message that came in time here is marked for those who had an undated removal of its sender first, by one of its readers.
     /// Anyone else has seen nothing of it, whenever it was written.
     pub fn may_be_a_thiefs(self, place @ (tag, sender, number): Place) -> bool {
         let is_marked = || {
@@ -156,7 +156,7 @@ impl Present<'_> {
             let mut removals = book.all_removals(self.records, sender, message.1);
             Some(
                 removals.any(|it| epoch.roster.lists(it.author))
-                    && book.is_after_removal(self.records, message, (true, &epoch.roster)),
+                    && book.is_after_removal(self.records, message, (Word::Aware, &epoch.roster)),
             )
         };
         is_marked() == Some(true)

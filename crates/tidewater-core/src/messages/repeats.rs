@@ -85,7 +85,11 @@ impl Repeats {
             return given != own;
         }
         let counts = |what: &Happening| {
-            is_ahead || !matches!(what, Happening::Ahead(_) | Happening::Cleared(_))
+            is_ahead
+                || !matches!(
+                    what,
+                    Happening::Ahead(_) | Happening::Cleared(_) | Happening::Marked(_)
+                )
         };
         envelope.may_be_repeat() && {
             let (index, used_at) = self.index.get_or_insert_default();

@@ -59,6 +59,25 @@ pub fn read(records: &Records, sieve: &Sieve, slice: Slice) -> Vec<Event> {
     events
 }
 
+/// Goes through a group's events in order, the unsynced too. It looks at every outline, so it is for rare use.
+pub fn visit(
+    records: &mut Records,
+    group: GroupId,
+    pick: Pick,
+    mut visit: impl FnMut(&mut Records, &Event) -> Option<()>,
+) {
+    let (sieve, mut list) = (Sieve { groups: Some([group].into()), pick }, Shortlist::default());
+    while !list.is_end {
+        list = shortlist(records, &sieve, list.until);
+        for &slice in &list.slices {
+            read(records, &sieve, slice).iter().for_each(|it| _ = visit(records, it));
+        }
+    }
+    let sifting = sifting(records, &sieve);
+    let rest = records.unsynced().filter(|it| it.cursor > list.until && sifting.takes(it));
+    Vec::from_iter(rest.cloned()).iter().for_each(|it| _ = visit(records, it));
+}
+
 /// Whether the log has a message, in an event that `counts`. It looks at every outline, so it is for rare use.
 pub fn has_message(
     records: &mut Records,

@@ -46,6 +46,14 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     records.put(&original_key(group, message.id), &revision.of);
 }
 
+/// Takes back a message that has been noted. The other versions of its original have to be noted anew.
+pub fn undo(records: &mut Records, group: GroupId, message: &Message) {
+    let Some(revision) = message.revision() else { return };
+    let this = message.version(group);
+    records.erase_all(&current_key(this));
+    revision.replaced().for_each(|id| records.erase_all(&replaced_key(Version { id, ..this })));
+}
+
 /// None if nothing has become of it.
 pub fn fate(records: &Records, this: Version) -> Option<Fate> {
     let replaced = records.get(&replaced_key(this));

@@ -62,6 +62,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         | api::Happening::Acknowledged(_)
         | api::Happening::Dated(_)
         | api::Happening::Cleared(_)
+        | api::Happening::Marked(_)
         | api::Happening::Keeping(_)
         | api::Happening::Expired(_)
         | api::Happening::Deleted => {

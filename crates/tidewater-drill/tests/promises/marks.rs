@@ -18,7 +18,7 @@ pub fn marked(mesh: &Script, node: NodeIndex, group: GroupId) -> Vec<String> {
     for what in mesh.events(node, group) {
         match what {
             Happening::Cleared(cleared) => marked.retain(|it| it.id != cleared.id),
-            what => marked.extend(what.message().filter(|it| it.after_removal).cloned()),
+            what => marked.extend(what.latest_message().filter(|it| it.after_removal).cloned()),
         }
     }
     marked.into_iter().map(|it| it.content.text).collect()
@@ -446,8 +446,7 @@ fn a_later_joiners_removal_marks_nothing_from_before_its_join() {
 }
 
 #[test]
-#[should_panic(expected = "its history is marked")]
-fn known_issue_a_later_joiners_removal_for_cause_marks_nothing_from_before_its_join() {
+fn a_later_joiners_removal_for_cause_marks_nothing_from_before_its_join() {
     remove_by_a_later_joiner(Script::remove_for_cause);
 }
 

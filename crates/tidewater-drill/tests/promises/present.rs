@@ -255,8 +255,7 @@ fn what_a_member_changed_on_one_side_counts_on_the_other_which_has_removed_it() 
 }
 
 #[test]
-#[should_panic(expected = "the sides differ")]
-fn known_issue_what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it() {
+fn what_a_member_changed_after_a_restart_counts_on_the_side_that_has_removed_it() {
     change_all_in_a_split(true);
 }
 
@@ -346,8 +345,7 @@ fn a_returner_sends_no_word_of_what_it_wrote_after_its_removal() {
 }
 
 #[test]
-#[should_panic(expected = "it counts for its sender alone")]
-fn known_issue_what_counts_for_no_member_does_not_count_for_its_sender_who_is_back() {
+fn what_counts_for_no_member_does_not_count_for_its_sender_who_is_back() {
     let (mesh, group) = withdraw_too_late();
     assert_eq!(
         markers(&mesh, 2, group),
@@ -402,8 +400,7 @@ fn a_thiefs_brief_is_not_copied_by_the_member_who_had_it_first() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's brief has spread")]
-fn known_issue_a_thiefs_brief_does_not_spread_after_a_later_joiners_report() {
+fn a_thiefs_brief_does_not_spread_after_a_later_joiners_report() {
     let (mut mesh, group) = accepted(4, 3);
     pin(&mut mesh, 0, group, "school");
     mesh.partition([[0, 3], [1, 2]]);
@@ -414,4 +411,79 @@ fn known_issue_a_thiefs_brief_does_not_spread_after_a_later_joiners_report() {
     mesh.heal();
     mesh.run_for(secs(120));
     assert_eq!(brief(&mesh, 0, group), ["school"], "the thief's brief has spread");
+}
+
+/// Node 4 changes everything on its side of a split, after the other has removed it.
+fn change_all_too_late(is_for_cause: bool) -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = accepted(6, 5);
+    pin(&mut mesh, 0, group, "school");
+    let order = send(&mut mesh, 4, group, to_everyone("cross"), &[]);
+    let of = send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    let [moved] = revise(send(&mut mesh, 4, group, somewhere("pit"), &[HAZARD]), false);
+    mesh.partition([0..2, 2..6]);
+    if is_for_cause {
+        mesh.remove_for_cause(0, group, 4);
+    } else {
+        mesh.remove(0, group, 4);
+        mesh.restart(4, NodeFault::Kill);
+    }
+    mesh.run_for(secs(30));
+    pin(&mut mesh, 4, group, "church");
+    say(&mut mesh, 4, group, "do not", &revise(order, true));
+    say(&mut mesh, 4, group, "gone", &[Extension::Unmark(Unmark { of })]);
+    send(&mut mesh, 4, group, somewhere("no pit"), &[HAZARD, moved]);
+    assert_eq!([brief(&mesh, 2, group), markers(&mesh, 2, group)], [["church"], ["no pit"]]);
+    (mesh, group, order)
+}
+
+#[test_case(true, None)]
+#[test_case(false, None)]
+#[test_case(true, Some(NodeFault::PowerLoss))]
+#[test_case(true, Some(NodeFault::Wipe))]
+fn what_was_written_after_a_removal_stops_counting_for_those_who_had_not_heard(
+    is_for_cause: bool,
+    fault: Option<NodeFault>,
+) {
+    let (mut mesh, group, order) = change_all_too_late(is_for_cause);
+    for _ in 0..2 {
+        fault.inspect(|&it| mesh.restart(2, it));
+        mesh.run_for(secs(30));
+        mesh.heal();
+        mesh.run_for(secs(60));
+    }
+    [4, 5].into_iter().for_each(|it| join(&mut mesh, 3, group, it));
+    mesh.run_for(secs(60));
+    for at in 0..5 {
+        assert_eq!(markers(&mesh, at, group), ["wire", "pit"], "at {at}");
+        assert_eq!(fate(&mesh, at, group, (4, order)), Some(FateState::Doubted), "at {at}");
+    }
+    (0..6).for_each(|at| assert_eq!(brief(&mesh, at, group), ["school"], "at {at}"));
+    (0..4).for_each(|at| {
+        assert_eq!(marked(&mesh, at, group), ["church", "do not", "gone", "no pit"])
+    });
+}
+
+#[test]
+fn what_a_member_had_in_time_counts_for_its_sender_who_is_back_and_for_a_wiped_member() {
+    let (mut mesh, group) = accepted(4, 4);
+    let marker = send(&mut mesh, 3, group, somewhere("wire"), &[HAZARD]);
+    mesh.partition([0..2, 2..4]);
+    mesh.restart(3, NodeFault::Kill);
+    mesh.run_for(secs(30));
+    send(&mut mesh, 3, group, somewhere("moved"), &[HAZARD, revise(marker, false)[0].clone()]);
+    mesh.remove(0, group, 3);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    join(&mut mesh, 0, group, 3);
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(90));
+    (0..4).for_each(|at| assert_eq!(markers(&mesh, at, group), ["moved"], "at {at}"));
+}
+
+#[test]
+fn what_counts_for_no_member_does_not_count_for_its_sender_after_a_wipe_either() {
+    let (mut mesh, group) = withdraw_too_late();
+    mesh.restart(2, NodeFault::Wipe);
+    mesh.run_for(secs(90));
+    assert_eq!(markers(&mesh, 2, group), ["wire"]);
 }

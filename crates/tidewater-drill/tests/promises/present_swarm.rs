@@ -26,8 +26,6 @@ use crate::{
 const NODES: NodeIndex = 7;
 /// These stay, and keep their disks, so that there is always someone who knows.
 const BASES: NodeIndex = 2;
-/// In this seed someone who has restarted writes on one side of a split, and is removed on the other.
-const UNSEEN_RUN: u64 = 55;
 
 struct Run {
     mesh: Script,
@@ -242,13 +240,6 @@ fn all_members_end_with_the_same_present_and_each_answer_is_the_last() {
         let (from, to) = text.split_once("..").expect("a range, such as 1000..4000");
         from.parse().unwrap()..to.parse().unwrap()
     });
-    let failed: Vec<_> =
-        seeds.into_par_iter().filter(|&it| it != UNSEEN_RUN).filter_map(judge).collect();
+    let failed: Vec<_> = seeds.into_par_iter().filter_map(judge).collect();
     assert!(failed.is_empty(), "{} failed:\n{}", failed.len(), failed.join("\n"));
-}
-
-#[test]
-#[should_panic(expected = "1's map has")]
-fn known_issue_members_agree_on_what_a_restored_member_wrote_beside_its_removal() {
-    assert_eq!(judge(UNSEEN_RUN), None);
 }

@@ -76,6 +76,9 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
                 (it.sender, format!("(AN EARLIER MESSAGE IS MISSING) {}", describe(it)))
             }
             Happening::Late(it) => (it.sender, format!("(OUT OF ORDER) {}", describe(it))),
+            Happening::Marked(it) => {
+                (it.sender, format!("(again, AND NO LONGER TO BE ACTED ON) {}", describe(it)))
+            }
             Happening::Cleared(it) => {
                 (it.sender, format!("(again, and known to be a member's) {}", describe(it)))
             }

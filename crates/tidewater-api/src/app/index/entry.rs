@@ -102,7 +102,8 @@ struct Stub {
     also: Option<Stored<Vec<PersonId>>>,
     pin: Option<Stored<Pin>>,
     group: GroupId,
-    is_cleared: bool,
+    /// Whether it has the mark, if that has changed since its event.
+    is_marked: Option<bool>,
 }
 
 /// The entries, known as `e`, that `selection` picks: conditions, order and limit.
@@ -217,14 +218,14 @@ fn read(row: &Row<'_>) -> Result<Stub> {
         also: row.get(7)?,
         pin: row.get(8)?,
         group: GroupId(row.get(9)?),
-        is_cleared: row.get(10)?,
+        is_marked: Some(row.get::<_, i64>(10)?).filter(|&it| it != 0).map(|it| it < 0),
     })
 }
 
 impl Stub {
     fn with(self, Event { mut what, at_unix_s, .. }: Event, delivery: Option<Event>) -> Entry {
         if let Happening::Shown(it) | Happening::Ahead(it) | Happening::Late(it) = &mut what {
-            it.after_removal &= !self.is_cleared;
+            it.after_removal = self.is_marked.unwrap_or(it.after_removal);
         }
         let Stub { group, place, arrival, unread, late, .. } = self;
         let delivery_at_unix_s = delivery.as_ref().and_then(|it| it.at_unix_s);

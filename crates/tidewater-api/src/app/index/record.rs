@@ -29,7 +29,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
                 message(db, conv, cursor, shown, true)?
             }
             Happening::Accepted(mine) => message(db, conv, cursor, mine, false)?,
-            Happening::Cleared(it) => cleared(db, conv, it)?,
+            Happening::Cleared(it) | Happening::Marked(it) => judged(db, conv, it)?,
             Happening::Discarded(id) => entry::of_message(db, conv, *id)?
                 .map_or(Ok(()), |it| entry::remove(db, it.arrival))?,
             Happening::Dated(it) => dated(db, conv, it)?,
@@ -92,9 +92,24 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
     read_marks::count_unread(db, conv, unread.into())
 }
 
-fn cleared(db: &Index, conv: i64, message: &Message) -> Result<()> {
+/// The mark is off, which the column `cleared` has as 1, or on, which is -1.
+fn judged(db: &Index, conv: i64, message: &Message) -> Result<()> {
     let Some(entry) = entry::of_message(db, conv, message.id)? else { return Ok(()) };
-    db.sql("UPDATE entry SET cleared = 1 WHERE arrival = ?")?.execute([entry.arrival])?;
+    db.sql("UPDATE entry SET cleared = ? WHERE arrival = ?")?
+        .execute([if message.after_removal { -1 } else { 1 }, entry.arrival])?;
+    // What it had replaced stands again.
+    for id in message
+        .revision()
+        .filter(|_| message.after_removal)
+        .into_iter()
+        .flat_map(|it| it.replaced())
+    {
+        if let Some(older) = entry::of_message(db, conv, id)?
+            && let Some(it) = older.what.message()
+        {
+            pins::note(db, conv, older.arrival, it)?;
+        }
+    }
     pins::note(db, conv, entry.arrival, message)
 }
 

@@ -237,7 +237,12 @@ impl Fetch {
                 *until = page.last().copied();
                 let epoch = page.first()?.0;
                 let held = appeals::held_beside(&common.mail.archive, &cx.records, epoch, &page);
-                Request::Messages(vec![Wanted { epoch, held }], keys.asker(&mut cx.local(), false))
+                let removals = appeals::removals(&cx.records, &keys.book, &page);
+                Request::Word(
+                    vec![Wanted { epoch, held }],
+                    keys.asker(&mut cx.local(), false),
+                    removals,
+                )
             }
             Want::Names { .. } => Request::Names(keys.asker(&mut cx.local(), true)),
         })

@@ -36,6 +36,7 @@ pub fn answer(
         request,
         Request::Messages(..)
             | Request::Own(..)
+            | Request::Word(..)
             | Request::Named(..)
             | Request::Twins(_)
             | Request::Past(_)
@@ -45,7 +46,10 @@ pub fn answer(
     let yields =
         is_busy(cx, Class::Backlog) || !is_pressing && !cx.view().has_room(Demand::Deferrable);
     let mut answer = Answer::Busy;
-    if common.has_room_for(cx, peer) && !(is_backlog && yields) {
+    if common.has_room_for(cx, peer)
+        && !(is_backlog && yields)
+        && is_informed(cx, common, peer, request)
+    {
         answer = reply(cx, common, presence, peer, request).unwrap_or(Answer::Nothing);
     }
     let bytes = codec::encode(&answer).len();
@@ -59,6 +63,13 @@ pub fn answer(
         (answer, class) = (Answer::Busy, if common.seats(peer) { Class::Keys } else { class });
     }
     cx.emit(Output::Say(peer, class, common.id, Talk::Answer(id, answer)));
+}
+
+/// Whether this node has held against its messages all the removals that a request names.
+fn is_informed(cx: &mut Context, common: &mut Common, peer: PersonId, request: &Request) -> bool {
+    let Request::Word(.., removals) = request else { return true };
+    common.knows(peer)
+        && common.mail.follow_removals(&mut cx.records, cx.now, &mut common.keys, removals)
 }
 
 fn reply(
@@ -99,7 +110,9 @@ fn reply(
                 .take(count.min(tuning::SHELF_PAGES.1).into());
             Answer::Shelves(common.mail.archive.total_for(peer), page.collect())
         }
-        Request::Messages(wanted, asker) | Request::Own(wanted, asker) => {
+        Request::Messages(wanted, asker)
+        | Request::Own(wanted, asker)
+        | Request::Word(wanted, asker, _) => {
             let only_its_own = matches!(request, Request::Own(..));
             let found = common.shared(cx, peer).lacking(wanted, only_its_own);
             let is_new = |epoch| wanted.iter().any(|it| it.epoch == epoch && it.held.is_empty());

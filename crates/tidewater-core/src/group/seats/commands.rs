@@ -20,8 +20,9 @@ use crate::{
         Ledger,
         seats::{Outcome, Seat, Seats},
         settings::Setting,
-        update::{Action, Cause, Invite, Loss, Reinstatement, Update},
+        update::{Action, Cause, Invite, Loss, Reinstatement, Terms, Update},
     },
+    messages::afterwords,
     organisation::notice::Notice,
     records::{Key, Table},
     seam::{GroupOutput, GroupView, Output},
@@ -39,6 +40,7 @@ pub fn found(cx: &mut Context, name: &str, nonce: [u8; 16]) -> Common {
     reminders::note_signed(&mut cx.records, common.id, founding.id(), cx.own.profile().card);
     common.keys.book.add(&mut cx.records, &founding);
     cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
+    afterwords::on_seated(&mut cx.records, common.id);
     common.keys.found(&mut cx.local());
     common
 }
@@ -136,10 +138,11 @@ pub fn unseat(
         start(cx, common, Action::Hold(strangers))?;
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
+    let terms = afterwords::terms(&cx.records, common.id, cause, cx.unix_s);
     let id = start(
         cx,
         common,
-        Action::Remove { person, generation, seen, requests, loss: None, terms: cause.into() },
+        Action::Remove { person, generation, seen, requests, loss: None, terms },
     )?;
     Ok(Carrier::Ledger { id, generation })
 }
@@ -250,7 +253,8 @@ pub fn remove_for_loss(
     loss: Loss,
 ) -> Result<UpdateId, Error> {
     let generation = common.keys.book.seats().generation_to_end(person);
-    let terms = Cause::Distrust.into();
+    let until_unix_s = Some(loss.revocation.lost_at().min(cx.unix_s));
+    let terms = Terms { until_unix_s, ..Cause::Distrust.into() };
     let (seen, loss) = (common.mail.inbox.last_shown(&cx.records, person), Some(Box::new(loss)));
     start(
         cx,

@@ -8,41 +8,39 @@ use crate::{
     records::Records,
 };
 
+/// What a member other than its sender says of a message.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Word {
+    /// Nothing.
+    None,
+    /// That it came in time.
+    Unaware,
+    /// That too, having held it against the dates of its sender's removals.
+    Aware,
+}
+
 impl Book {
     /// Whether a message comes from someone without a seat, and nobody vouches that it was written in time.
     ///
     /// A removal vouches for what it had seen. It can name numbers that have yet to be used, so that counts only
-    /// while its author has a seat to answer with. Any other member vouches by saying that the message `is_in_time`,
-    /// so what has counted for one member counts for all. But a thief may write to one who has not heard, so a removal
-    /// for cause outweighs that, unless the sender has been invited back, and its author is none of the message's `readers`.
-    /// So does any reader's removal, if the device has been started anew since that last heard from it.
+    /// while its author has a seat to answer with. Any other member vouches by its `word`, so what has counted for one
+    /// member counts for all. If a removal [disputes](Book::disputes) the message, that member has to know of it.
     pub fn is_after_removal(
         &self,
         records: &Records,
         (sender, generation, number): (PersonId, u32, Number),
-        (is_in_time, readers): (bool, &[PersonId]),
+        (word, readers): (Word, &[PersonId]),
     ) -> bool {
-        let has_seen = |removal: &SignedUpdate| match &removal.action {
-            Action::Remove { seen, .. } => {
-                seen.iter().any(|s| s.run == number.run && s.count >= number.count)
-            }
-            _ => false,
-        };
-        let is_of_unseen_run = |removal: &SignedUpdate| {
-            readers.binary_search(&removal.author).is_ok()
-                && matches!(&removal.action, Action::Remove { seen, .. }
-                    if !seen.is_empty() && seen.iter().all(|it| it.run != number.run))
-        };
-        let is_back = self.seats().get(sender).is_some_and(|it| generation < it.generation);
+        let is_in_time = word != Word::None;
+        let has_seen = |removal: &SignedUpdate| removal.has_seen(number);
         let is_vouched_for = |generation| {
             let (by_members, by_others): (Vec<_>, Vec<_>) = self
                 .all_removals(records, sender, generation)
                 .take(MAX_MEMBERS)
                 .partition(|it| self.seats().clears(it.author));
             let is_gainsaid = by_members.iter().chain(&by_others).any(|it| {
-                it.author != sender
-                    && (it.cause().is_some_and(Cause::is_grave) || is_of_unseen_run(it))
-                    && (!is_back || readers.binary_search(&it.author).is_ok())
+                self.disputes(it, (sender, generation, number), readers)
+                    && (word != Word::Aware || it.trusts_until().is_none())
             });
             let has_witness = is_in_time || self.has_handed_on_alone(sender, readers);
             by_members.iter().any(has_seen)
@@ -61,6 +59,22 @@ impl Book {
             Some(seat) => !is_vouched_for(seat.generation),
             None => !self.newcomers.contains_key(&sender),
         }
+    }
+
+    /// Whether a removal outweighs the word of a member who has not heard of it, to whom a thief may have written.
+    ///
+    /// One for cause does, unless the sender has been invited back, and its author is none of the message's `readers`.
+    /// So does any reader's, if the device has been started anew since that last heard from it.
+    pub fn disputes(
+        &self,
+        removal: &SignedUpdate,
+        (sender, generation, number): (PersonId, u32, Number),
+        readers: &[PersonId],
+    ) -> bool {
+        let is_back = || self.seats().get(sender).is_some_and(|it| generation < it.generation);
+        removal.suspects(number)
+            && (readers.binary_search(&removal.author).is_ok()
+                || removal.cause().is_some_and(Cause::is_grave) && !is_back())
     }
 
     /// Whether anyone on the line of invitations from a member to this person is out for cause, or there is no such line.

@@ -19,6 +19,7 @@ use change::dropped_key;
 use serde::{Deserialize, Serialize};
 pub use taps::Waiting;
 
+pub use self::marks::Word;
 use super::{
     Ledger, LedgerDigest, Offer,
     backfill::Backfill,
