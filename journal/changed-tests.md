@@ -1258,3 +1258,8 @@ Word of ends is allowed where one of its readers missed one, and a copy with no 
 ## Jams that drain
 
 These were expected to fail and are plain, with the same demands: `collapses::a_crowd_that_takes_a_full_queue_for_a_split_does_not_keep_it_full`, `collapses::guests_who_are_cut_off_just_after_their_invitations_join_once_the_split_heals`, `simulated::a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes`, and `harsh` on seed 13. The swarm's test no longer excuses seed 148.
+
+## Revoked devices
+
+- `after_losses::an_outsider_who_sees_a_revocation_in_one_group_writes_to_that_device_in_no_other` demanded a question about the device's seat. The device now ends that seat itself, so the same story demands that it is gone. A second one, with the device off, demands the question. In both it must read nothing.
+- `lost::a_revoked_officers_thief_can_still_revoke_others_until_the_organisations_key_rules` asserted K40 in one of its two halves. That half now demands that the victim stays, and is expected to fail. The other is `lost::a_revoked_officers_thief_revokes_nobody_once_the_organisations_key_has_ruled`.

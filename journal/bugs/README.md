@@ -911,9 +911,9 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | J8 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | Z1 | partly fixed | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
-| Z2 | partly fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
+| Z2 | fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | Z3 | fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | Z4 | fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
-| Z6 | open | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
-| Z7 | open | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
+| Z6 | fixed | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |

@@ -1,6 +1,6 @@
 # An admin whom a new admin made is lost at a heal
 
-**Open.** Z7. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
+**Fixed.** Z7. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ Ana made Dan an admin, and Dan made Eve one. Across a split Ben made Cy one. Eve
 
 ## Fix
 
-None was tried. `amended` could repeat until it adds nobody.
+`amended` repeats until it adds nobody.
 
 ## Tests
 
-The case `seats/new_admins_choice_is_lost`, which is open, and a race.
+`admins::an_admin_whom_a_new_admin_made_in_a_split_is_one_after_the_heal`, and the case `seats/new_admins_choice_is_lost`.

@@ -1,6 +1,6 @@
 # The replacement of someone who had been expelled was offered
 
-**Partly fixed.** Z2. Leak. Found by an outside test of the fixes for lost devices and admins.
+**Fixed.** Z2. Leak. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -12,14 +12,14 @@ The fix of W3 took every removal that nobody had dated for one after the loss.
 
 ## Fix
 
-It does so only if the remover has no seat, or is the member who is asked.
+A first fix did so only if the remover had no seat, or was the member who is asked. Once the remover had left, the ledger was just like that of W3.
 
-**What is left.** Once the remover has left, and no witness is in reach, the ledger is just like that of W3. The offer does not say that a member had removed that person.
+Now a removal says whether it is for a reported loss, in its `Terms`. One that nobody has dated counts only if it says so.
 
 ## Cost
 
-A later joiner is offered a rightful replacement only once a witness is on.
+Two more values of a removal's last byte. If a lost device was removed with `group remove`, or by an earlier release, its replacement is offered only once a witness has dated that. Without one it can be added, and be handed the history.
 
 ## Tests
 
-The cases `losses/expelled_members_replacement_is_offered`, and `losses/expelled_by_one_who_has_left`, which is open.
+`reliefs::the_next_shift_is_not_offered_the_replacement_of_someone_whom_the_last_one_expelled`, and the cases `losses/expelled_members_replacement_is_offered` and `losses/expelled_by_one_who_has_left`.

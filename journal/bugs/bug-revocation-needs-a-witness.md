@@ -1,6 +1,6 @@
 # A revocation misses, or hits a rightful guest, where no member in reach can know better
 
-**No fix is possible.** Security. Found by a developer.
+**Partly fixed.** Security. Found by a developer.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ None.
 
 ## Tests
 
-`lost_devices::known_issue_a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation`, `lost_devices::known_issue_a_member_who_joined_after_a_puppet_does_not_write_to_it`,
+`lost_devices::known_issue_a_revocation_ends_a_seat_among_outsiders_although_the_device_does_not_hear_of_it`, `lost_devices::known_issue_a_member_who_joined_after_a_puppet_does_not_write_to_it`,
 `lost_devices::known_issue_with_no_witness_in_reach_a_member_who_was_away_keeps_the_lost_devices_earlier_guest`.
 
 ## Attempts to break it
@@ -36,4 +36,9 @@ A later member writes to no undated guest unasked, and one who was away is asked
 K42 is narrowed. A member of no organisation who took the record in one group went on writing to the device in a conversation of two. Now it is asked about that seat, once, and seals nothing meanwhile.
 It is a question, and no removal, because such a member never hears of a ruling. `after_losses::an_outsider_who_sees_a_revocation_in_one_group_writes_to_that_device_in_no_other`.
 
-What is left is a member who shares nothing with the organisation but the lost device. No other node of the organisation knows of that member, and the thief will not tell.
+## The device gives itself up
+
+Most thieves run the program as it is, and that hears of its own revocation. It now records that itself in each group where no colleague stands, or has been put out by it: `give_itself_up` in `losses.rs`.
+The test is `lost_devices::a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation`, which was expected to fail. The cost: someone who is wrongly revoked has to be added to those groups again too.
+
+What is left is a device that is tampered with, or that hears from nobody who holds the notice. That has no fix: no other node of the organisation knows of those members, nor they of it, so they get the same bytes as if nothing had been revoked.

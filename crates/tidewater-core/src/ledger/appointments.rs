@@ -79,15 +79,23 @@ impl Ledger {
 
     /// These `admins` with the changes that their list has missed, if there are any.
     pub(super) fn amended(&self, admins: &[SeatId]) -> Option<Vec<SeatId>> {
-        let kept = Vec::from_iter(admins.iter().copied().filter(|it| !self.is_unmade(it.0)));
-        let is_made = |&(seat, changes): &(&SeatId, &Vec<Change>)| {
+        let mut list = Vec::from_iter(admins.iter().copied().filter(|it| !self.is_unmade(it.0)));
+        let is_made = |list: &[SeatId], seat: &SeatId, changes: &[Change]| {
             !admins.contains(seat)
+                && !list.contains(seat)
                 && self.seats.standing_seat(seat.0).is_some_and(|it| it.generation == seat.1)
                 && changes.iter().all(|it| it.makes)
-                && changes.iter().any(|it| kept.iter().any(|by| by.0 == self.author_of(it)))
+                && changes.iter().any(|it| list.iter().any(|by| by.0 == self.author_of(it)))
         };
-        let made = Vec::from_iter(self.appointments.latest.iter().filter(is_made).map(|it| *it.0));
-        (kept.len() < admins.len() || !made.is_empty()).then(|| [kept, made].concat())
+        // The new list ends each making that it lacks, so it has those by the admins whom it adds too.
+        loop {
+            let made = self.appointments.latest.iter().filter(|it| is_made(&list, it.0, it.1));
+            let made = Vec::from_iter(made.map(|it| *it.0));
+            if made.is_empty() {
+                return (list != admins).then_some(list);
+            }
+            list.extend(made);
+        }
     }
 
     fn author_of(&self, change: &Change) -> PersonId {

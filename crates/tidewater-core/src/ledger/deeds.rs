@@ -60,6 +60,8 @@ pub struct Story {
     pub(super) recorded: Vec<PersonId>,
     /// Those whom anyone has removed for cause.
     pub(super) distrusted: BTreeSet<PersonId>,
+    /// The removals that say that they are for the loss of a device.
+    pub(super) reports: BTreeSet<UpdateId>,
     places: BTreeMap<UpdateId, usize>,
 }
 
@@ -102,7 +104,7 @@ impl Story {
             }
         };
         let (mut name, first) = start.map(|it| (it.name.clone(), it.depth)).unwrap_or_default();
-        let mut distrusted = BTreeSet::new();
+        let (mut distrusted, mut reports) = (BTreeSet::new(), BTreeSet::new());
         for (depth, update) in updates {
             let for_cause = update.ends().filter(|_| update.cause() != Some(Cause::Ordinary));
             distrusted.extend(for_cause.map(|it| it.0));
@@ -111,6 +113,9 @@ impl Story {
             }
             let (id, after) =
                 (update.id(), update.predecessors().chain(last.filter(|_| depth == first)));
+            if matches!(update.action, Action::Remove { terms, .. } if terms.is_for_loss) {
+                reports.insert(id);
+            }
             ranked.insert((depth, id), (update.author, kind(id, &update), Some(after.collect())));
         }
         for rank @ (_, id) in taken {
@@ -140,7 +145,7 @@ impl Story {
             Action::Set(Setting::Admins(settings.admins().unwrap_or_default().to_vec())),
         ];
         let recorded = start.iter().flat_map(|it| it.official.revoked.keys()).copied().collect();
-        Story { deeds, choices, summarised: last, recorded, distrusted, places }
+        Story { deeds, choices, summarised: last, recorded, distrusted, reports, places }
     }
 
     /// For each deed, whether it is one of these or leads up to one.

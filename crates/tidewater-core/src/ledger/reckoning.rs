@@ -204,12 +204,12 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
         Reckoning { unattested, choices: Some(ledger.choices()), ..Reckoning::default() };
     found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
     found.find_offers(ledger, case, [&alleged, &best]);
-    let awaited = found.find_forestalled(ledger, (story, case, &timings), &alleged);
+    found.find_forestalled(story, &timings, &alleged);
     found.find_undated(ledger, (story, case), &best);
     found.find_usurper(ledger, case, [&own, &proven]);
     let due = (0..3).filter_map(|it| choice_due(ledger, (story, &cleared), [&own, &proven], it));
     found.find_undoings(ledger, case, &own, due);
-    let touched = readings.values().flat_map(|it| it.concerned()).chain(awaited);
+    let touched = readings.values().flat_map(|it| it.concerned());
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
     for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
@@ -332,23 +332,13 @@ impl Reckoning {
         }
     }
 
-    /// A remover who has a seat may yet say when that was. Gives those who are so waited for.
-    fn find_forestalled(
-        &mut self,
-        ledger: &Ledger,
-        (story, case, timings): (&Story, &Case, &[Timing]),
-        alleged: &Blame,
-    ) -> Vec<PersonId> {
-        let mut awaited = Vec::new();
-        for &(key, at) in alleged.dismissed.iter().filter(|it| timings[it.1] >= Timing::Unknown) {
-            let by = story.deeds[at].by;
-            if timings[at] == Timing::Unknown && by != case.me && ledger.seats.stands(by) {
-                awaited.push(by);
-            } else {
-                self.forestalled.insert(key);
-            }
-        }
-        awaited
+    /// A removal that nobody has dated counts only if it says that it is for the loss.
+    fn find_forestalled(&mut self, story: &Story, timings: &[Timing], alleged: &Blame) {
+        let counts = |&&(_, at): &&(PersonId, usize)| match timings[at] {
+            Timing::Unknown => story.reports.contains(&story.deeds[at].id),
+            timing => timing > Timing::Unknown,
+        };
+        self.forestalled = alleged.dismissed.iter().filter(counts).map(|it| it.0).collect();
     }
 
     /// Any other member may be a witness. With none, only the user can tell a victim from the rightly removed.

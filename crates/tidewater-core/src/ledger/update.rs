@@ -158,22 +158,27 @@ pub struct Terms {
     pub is_repeat: bool,
     /// What a member had from its person before this time counts, though the author has not seen it.
     pub until_unix_s: Option<u64>,
+    /// Whether its author has reported the device lost, and so has nothing against its owner.
+    pub is_for_loss: bool,
 }
 
 impl Terms {
     /// The bit of the first byte which says that a time follows.
     const DATED: u8 = 8;
+    const FOR_LOSS: u8 = 16;
 }
 
 impl From<Cause> for Terms {
     fn from(cause: Cause) -> Terms {
-        Terms { cause, is_repeat: false, until_unix_s: None }
+        Terms { cause, is_repeat: false, until_unix_s: None, is_for_loss: false }
     }
 }
 
 impl Serialize for Terms {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let byte = 2 * self.cause as u8 + u8::from(self.is_repeat);
+        let byte = 2 * self.cause as u8
+            + u8::from(self.is_repeat)
+            + Terms::FOR_LOSS * u8::from(self.is_for_loss);
         match self.until_unix_s {
             Some(until) => (byte | Terms::DATED, until).serialize(to),
             None => (byte,).serialize(to),
@@ -196,12 +201,14 @@ impl<'de> Deserialize<'de> for Terms {
                 let bad = || A::Error::custom("no such terms");
                 let byte: u8 = parts.next_element()?.ok_or_else(bad)?;
                 let causes = [Cause::Unstated, Cause::Sweeping, Cause::Distrust, Cause::Ordinary];
-                let cause = *causes.get(usize::from((byte & !Terms::DATED) / 2)).ok_or_else(bad)?;
+                let plain = byte & !(Terms::DATED | Terms::FOR_LOSS);
+                let cause = *causes.get(usize::from(plain / 2)).ok_or_else(bad)?;
                 let until_unix_s = match byte & Terms::DATED {
                     0 => None,
                     _ => Some(parts.next_element()?.ok_or_else(bad)?),
                 };
-                Ok(Terms { cause, is_repeat: byte % 2 == 1, until_unix_s })
+                let is_for_loss = byte & Terms::FOR_LOSS != 0;
+                Ok(Terms { cause, is_repeat: byte % 2 == 1, until_unix_s, is_for_loss })
             }
         }
         from.deserialize_tuple(2, Parts)

@@ -7,6 +7,9 @@ use super::{ms, s};
 /// The notices that a node keeps of one officer, and for each renewal as many again. That is more devices than one person could know to
 /// be lost, and bounds what the thief of an officer's device can make every node store.
 pub const MOST_NOTICES_EACH: usize = 256;
+/// The records of other organisations' revocations that a node remembers. Anyone can make those up, so groups
+/// that the user has not touched fill only half, and push none out.
+pub const MOST_FOREIGN_LOSSES: usize = 2048;
 /// The earlier keys that one heir inherits from. Anyone can make up an organisation, and a chain.
 pub const MOST_FOREBEARS: usize = 16;
 /// How long a node that has taken a whole ledger on one peer's word lets a member contradict that.

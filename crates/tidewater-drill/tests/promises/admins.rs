@@ -416,3 +416,23 @@ fn an_unmade_admin_who_is_the_only_one_left_can_still_remove() {
     mesh.remove(1, group, 3);
     mesh.converge(group, 1..3);
 }
+
+#[test]
+fn an_admin_whom_a_new_admin_made_in_a_split_is_one_after_the_heal() {
+    let (mut mesh, group) = settled(5, 1);
+    (1..5).for_each(|guest| _ = mesh.add(0, group, guest));
+    choose(&mut mesh, 0, group, &[0, 1]);
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([0, 3, 4]), NodeSet::from([1, 2])]);
+    choose(&mut mesh, 0, group, &[0, 1, 3]);
+    mesh.run_for(secs(20));
+    choose(&mut mesh, 3, group, &[0, 1, 3, 4]);
+    for name in ["a", "b", "c"] {
+        mesh.command(1, |node, now| node.rename(now, group, name));
+    }
+    choose(&mut mesh, 1, group, &[0, 1, 2]);
+    mesh.run_for(secs(20));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    (0..5).for_each(|node| assert_eq!(admins(&mesh, node, group), 5));
+}

@@ -1251,11 +1251,21 @@ fn a_revocation_also_ends_a_seat_in_a_group_that_an_outsider_founded() {
 }
 
 #[test]
+fn a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation() {
+    revoke_among_outsiders(|_| ());
+}
+
+#[test]
 #[should_panic(expected = "the lost device keeps its seat")]
-fn known_issue_a_revocation_ends_a_seat_where_no_other_member_is_of_the_organisation() {
+fn known_issue_a_revocation_ends_a_seat_among_outsiders_although_the_device_does_not_hear_of_it() {
+    revoke_among_outsiders(|mesh| mesh.partition([0..3, 3..4]));
+}
+
+fn revoke_among_outsiders(before: fn(&mut Script)) {
     let mut mesh = Script::start(4);
     mesh.enrol([0, 3], [3]);
     let (mut mesh, group) = settled_on(mesh, 3);
+    before(&mut mesh);
     mesh.revoke(3, 0, 0);
     mesh.run_for(secs(60));
     assert!(mesh.agree(group, 1..3) && (1..3).all(|it| mesh.roster(1, group).contains(it)));

@@ -38,6 +38,24 @@ fn the_next_shift_confirms_the_replacement_of_a_device_that_the_last_one_removed
 }
 
 #[test]
+fn the_next_shift_is_not_offered_the_replacement_of_someone_whom_the_last_one_expelled() {
+    for remove in [tidewater_core::Node::remove, tidewater_core::Node::remove_for_cause] {
+        let (mut mesh, group) = team(2);
+        let expelled = mesh.person(0);
+        mesh.command(1, |node, now| remove(node, now, group, expelled));
+        mesh.run_for(secs(60));
+        (2..4).for_each(|it| _ = mesh.add(1, group, it));
+        mesh.converge(group, 1..4);
+        mesh.remove(1, group, 1);
+        mesh.run_for(secs(10));
+        mesh.revoke(4, 0, 30);
+        replace(&mut mesh, 0, 5);
+        mesh.run_for(secs(30));
+        assert!(mesh.group(2, group).unwrap().replacements.is_empty(), "it is offered");
+    }
+}
+
+#[test]
 fn of_two_replacements_in_a_split_the_one_that_replaces_the_other_gets_what_both_sides_wrote() {
     for (kept, revoked) in [(5, 6), (6, 5)] {
         let (mut mesh, group) = team(4);

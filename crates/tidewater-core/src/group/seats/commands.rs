@@ -139,6 +139,9 @@ pub fn unseat(
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
     let terms = afterwords::terms(&cx.records, common.id, cause, cx.unix_s);
+    let is_for_loss =
+        cause == Cause::Distrust && super::reported::is_reason(&cx.records, common, person);
+    let terms = Terms { is_for_loss, ..terms };
     let id = start(
         cx,
         common,

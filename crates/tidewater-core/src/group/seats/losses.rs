@@ -423,6 +423,9 @@ pub fn let_stay(common: &mut Common, person: PersonId) {
 /// Acts on any loss, when it is this node's turn, and says whether that changed the ledger.
 pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     review(cx, common);
+    if is_abreast && give_itself_up(cx, common) {
+        return true;
+    }
     common.losses.await_company(cx, &common.keys.book);
     let losses @ Losses { reckoning, unrecorded, undone, due_at, .. } = &common.losses;
     let (Reckoning { puppets, suspects, undoings, .. }, book) = (reckoning, &common.keys.book);
@@ -449,6 +452,22 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     let due_at = due_at.unwrap_or_else(wait);
     common.losses.due_at = Some(due_at);
     due_at <= cx.now && act(cx, common)
+}
+
+/// Records this device's own revocation where no colleague could, and says whether it did.
+fn give_itself_up(cx: &mut Context, common: &mut Common) -> bool {
+    let Some(held) = cx.organisation.revocation(cx.me) else { return false };
+    let book = &common.keys.book;
+    let is_colleague = |it| {
+        !cx.organisation.is_revoked(it)
+            && book.profile(it).is_some_and(|it| it.organisation() == cx.organisation.id())
+    };
+    let members = book.seats().standing();
+    let is_due = common.seats(cx.me)
+        && members.iter().any(|&it| !cx.organisation.is_revoked(it))
+        && !members.iter().copied().chain(common.losses.wronged(cx)).any(is_colleague);
+    let loss = Loss { revocation: held.notice.clone(), witness: Witness::Dated(Date::default()) };
+    is_due && commands::record_loss(cx, common, loss).is_ok() && !common.seats(cx.me)
 }
 
 /// Undoes what thieves have done, and then records where the lost keys' authority ended.

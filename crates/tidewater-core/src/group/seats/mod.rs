@@ -10,6 +10,7 @@
 //! | [`taps`] | What a split leaves for the user to decide. |
 //! | [`losses`] | A lost device's seat is ended, and its puppets'. |
 //! | [`reported`] | The people whom the user has reported lost. |
+//! | [`foreign`] | The devices that other organisations have revoked. |
 //! | [`diary`] | The time of a loss is a place in the ledger. |
 //! | [`names`] | A message keeps the name that it was written under. |
 //! | [`vintage`] | Since when the group has had its settings. |
@@ -18,6 +19,7 @@ pub(crate) mod bar;
 pub(crate) mod choices;
 pub(super) mod commands;
 pub(crate) mod diary;
+pub(crate) mod foreign;
 pub(super) mod losses;
 pub(crate) mod names;
 pub(super) mod offers;
