@@ -231,7 +231,12 @@ fn the_node_makes_the_documents_vectors() {
         ("full_message", codec::encode(&full)),
         ("full_message_id", full_id.0.into()),
         ("removal", codec::encode(&removal(Cause::Distrust.into()))),
-        ("removal_ids", (0..8).flat_map(|it| removal(it.try_into().unwrap()).id().0).collect()),
+        (
+            "removal_ids",
+            (0..8)
+                .flat_map(|it| removal(tidewater_core::codec::decode(&[it]).unwrap()).id().0)
+                .collect(),
+        ),
         ("tap", codec::encode(&tap())),
         ("hold_id", update(Action::Hold(vec![(bob.id(), 2)])).id().0.into()),
         ("formers", formers()),
