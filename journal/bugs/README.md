@@ -623,7 +623,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K36 | open | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
 | K37 | partly fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | K38 | open | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
-| K39 | open | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
+| K39 | partly fixed | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | K40 | open | [The thief of a revoked officer can revoke others, until the organisation's key rules](bug-revoked-officer-revokes-others.md) |
 | K41 | open | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | K42 | partly fixed | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
@@ -631,7 +631,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K44 | open | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | K45 | open | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | K46 | open | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
-| K47 | open | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
+| K47 | partly fixed | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | K48 | open | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | K50 | partly fixed | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | K51 | fixed | [A fallen removal is called applied for a while](bug-a-fallen-removal-is-called-applied-for-a-while.md) |
@@ -661,7 +661,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | K78 | open | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
-| K79 | open | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
+| K79 | partly fixed | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | K80 | partly fixed | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | K81 | open | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |

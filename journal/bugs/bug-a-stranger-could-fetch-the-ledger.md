@@ -1,6 +1,6 @@
 # Anyone with a group's ID could fetch its ledger
 
-**Open.** K39. Leak. It was a limit in the threat model.
+**Partly fixed.** K39. Leak. It was a limit in the threat model.
 
 ## How it showed
 
@@ -19,10 +19,23 @@ Whether that delays them or only gives the run another course was not traced. Se
 
 It was taken back a second time. Beside [the budget](../network-budget.md#the-second-attempt) that seed passes, but `harsh` on seed 4 agrees after 10.5 s with it, and after 7.7 without.
 
+## Fix
+
+Both times the honest were turned away for being unknown. But nearly all of those hold the ledger already, and only want more of it: a joiner who has outrun its join, or someone from the other side of a split. So each request now shows a [pass](../../crates/tidewater-core/src/ledger/pass.rs), a hash of the group's founding and the asker's ID. The group's ID does not give the founding away, and a pass is of no use to whoever sees it.
+A member serves those whom it knows, and those with a pass. A node with no ledger asks whoever has greeted it, who knows it.
+
+The pass stands in for the founding's landmark, and the server puts that back. So until a ledger is folded, requests and answers are as long as they were. The tests of `short-air.toml` pass with it, and those of `harsh` on seeds 3, 4, 11, 12, 13, 31 and 7001; the other seeds were not run.
+
+To bring the signed join along was ruled out by reasoning: its author may be unknown too, so it would take a whole chain.
+
 ## Cost
 
-A newcomer who outruns its join waits for that member to hear of it, or asks another. Former members are still served: the other side of an honest split consists of them, and can't unite without the ledger.
+20 bytes in each request of a node whose ledger is folded. A node with no ledger that asks a member who has yet to hear of its join is told `Busy`; that ledger would not have seated it.
+
+## What is left
+
+Former members are still served: the other side of an honest split consists of them, and can't unite without the ledger.
 
 ## Tests
 
-`outsider::known_issue_a_stranger_who_knows_a_groups_id_gets_no_ledger`, `outsider::known_issue_a_former_member_learns_nothing_of_later_joiners`.
+`outsider::a_stranger_who_knows_a_groups_id_gets_no_ledger`, `outsider::someone_unknown_gets_the_ledger_at_once_with_their_own_pass_and_not_with_anothers`. What is left: `outsider::known_issue_a_former_member_learns_nothing_of_later_joiners`.

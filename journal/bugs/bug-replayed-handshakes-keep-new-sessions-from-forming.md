@@ -14,12 +14,16 @@ One bound covered all handshakes.
 
 An opening that has come another way already gets at most half of them, and is the first to be forgotten.
 
-Anyone with a card can make different ones. Against those it would take a cookie, and so one more round trip in each handshake under load; on one radio link the flooder can answer that too.
+Anyone with a card can make different ones. So the same holds for all but the first four in a second from one host, or through one neighbour, whether or not they turn out to be sound.
+
+## What is left
+
+A flood from hundreds of forged addresses. An opening hides its author until the costly step, so before that step its address is all that tells it from an honest one. A cookie would prove the address, for one more round trip, but on one radio link the flooder hears the cookie too. That is by reasoning; none was built.
 
 ## Cost
 
-None.
+Many nodes behind one address get 500 answers a second from a node, and not 1,000.
 
 ## Tests
 
-`limits::replayed_openings_keep_no_new_session_from_forming`. What is left: `limits::known_issue_thousands_of_different_openings_keep_no_new_session_from_forming`.
+`limits::replayed_openings_keep_no_new_session_from_forming`, `limits::thousands_of_different_openings_keep_no_new_session_from_forming`. What is left: `limits::known_issue_openings_from_thousands_of_forged_addresses_keep_no_new_session_from_forming`.

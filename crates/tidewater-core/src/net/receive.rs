@@ -56,7 +56,7 @@ impl<T: Clone> Net<T> {
             }
             Datagram::Opening { version, noise, .. } => {
                 self.stats.version_mismatches += 1;
-                let person = shared.handshakes.author(now, noise)?;
+                let person = shared.handshakes.author(now, way, noise)?;
                 self.table.events.push_back(Event::OtherVersion(person, version));
                 None
             }

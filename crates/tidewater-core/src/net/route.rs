@@ -187,6 +187,12 @@ impl Route {
         is_news
     }
 
+    /// Forgets its relays, and its address unless a handshake has come from there.
+    pub fn keep_only_proven(&mut self) {
+        self.address = self.source;
+        self.relays.clear();
+    }
+
     /// A handshake has ended. Returns the peer's address, if this shows which it is.
     pub fn on_handshake(&mut self, way: &Way, was_dialled: bool) -> Option<SocketAddr> {
         (self.is_hinted, self.revivals) = (false, 0);

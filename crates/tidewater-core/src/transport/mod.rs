@@ -2,11 +2,18 @@
 
 mod facing;
 mod keys_first;
+mod patience;
 mod ways;
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use keys_first::KeysFirst;
+use patience::Patience;
 
 pub use crate::seam::{Token, Unsent};
 use crate::{
@@ -38,6 +45,7 @@ pub struct Transport {
     book: Book,
     outreach: Outreach,
     keys_first: KeysFirst,
+    patience: Patience,
 }
 
 impl Transport {
@@ -50,9 +58,19 @@ impl Transport {
     ) -> Transport {
         let book = Book::new(records.scan::<(PersonId, Entry)>(&entries_key(), usize::MAX));
         let outreach = Outreach::new(now, records.get(&contacts_key()).unwrap_or_default(), own);
-        let (surroundings, unsent, shut_out, keys_first) = Default::default();
-        let mut transport =
-            Transport { now, me, net, surroundings, unsent, shut_out, book, outreach, keys_first };
+        let (surroundings, unsent, shut_out, keys_first, patience) = Default::default();
+        let mut transport = Transport {
+            now,
+            me,
+            net,
+            surroundings,
+            unsent,
+            shut_out,
+            book,
+            outreach,
+            keys_first,
+            patience,
+        };
         transport.net.set_home(now, &own.addresses);
         transport.name_gateways();
         transport
@@ -158,6 +176,10 @@ impl Transport {
 
     /// Sends a frame that is no group's, and so waits for no group's writes.
     pub fn send_now(&mut self, to: PersonId, class: Class, frame: &Frame) {
+        // A request must not silence a carrier by naming it.
+        if matches!(frame, Frame::Mail(_)) && self.patience.renew(to) {
+            self.locate(to);
+        }
         let others = self.unsent.len();
         self.send(to, class, frame, None);
         let own = self.unsent.split_off(others);
@@ -221,9 +243,19 @@ impl Transport {
 
     /// Notes the addresses in a ledger's profile, if it is the newest.
     pub fn learn_address(&mut self, profile: &Profile) {
-        if self.book.learn(profile, Source::Ledger) && self.net.knows(profile.person) {
-            self.locate(profile.person);
+        if self.book.learn(profile, Source::Ledger) {
+            self.patience.renew(profile.person);
+            self.net.knows(profile.person).then(|| self.locate(profile.person));
         }
+    }
+
+    /// Takes those whom only requests name, each with whether a message is held for them.
+    pub fn on_strangers_word(&mut self, people: BTreeMap<PersonId, bool>) {
+        let people = people.into_iter().filter(|it| !self.outreach.contacts().contains(&it.0));
+        let people = people.map(|(person, is_owed)| (person, is_owed, self.net.heard_at(person)));
+        self.patience.review(self.now, people).into_iter().for_each(|person| {
+            self.net.knows(person).then(|| self.locate(person));
+        });
     }
 
     /// This person was at this address before the start.
@@ -233,7 +265,9 @@ impl Transport {
 
     /// Notes those on a card that has just been handed in.
     pub fn on_card(&mut self, records: &mut Records, profile: &Profile, router: Option<Relay>) {
-        if profile.person != self.me && self.book.on_card(profile, router) {
+        if profile.person != self.me
+            && self.book.on_card(profile, router) | self.patience.renew(profile.person)
+        {
             self.save(records, profile.person);
             self.locate(profile.person);
         }
@@ -260,6 +294,7 @@ impl Transport {
     pub fn on_nearby(&mut self, records: &mut Records, profile: &Profile, from: SocketAddr) {
         let is_news = self.book.is_news(profile, Source::Nearby);
         self.book.on_nearby(self.now, profile, from);
+        self.patience.renew(profile.person);
         is_news.then(|| self.save(records, profile.person));
         self.locate(profile.person);
         self.net.on_sign(self.now, profile.person);
@@ -337,12 +372,17 @@ impl Transport {
     }
 
     fn locate(&mut self, person: PersonId) {
+        if self.patience.is_resting(person) {
+            return self.net.unlocate(self.now, person);
+        }
         let mut relays = self.book.relays(person);
         relays.retain(|&(relay, _)| relay != self.me);
         relays.iter().for_each(|&(relay, address)| self.book.on_hearsay(relay, address));
         let relays: Vec<_> = relays.into_iter().map(|(relay, _)| relay).collect();
         for &person in relays.iter().chain([&person]) {
-            self.book.addresses(person).inspect(|it| self.net.locate(self.now, person, it));
+            let addresses =
+                self.book.addresses(person).filter(|_| !self.patience.is_resting(person));
+            addresses.inspect(|it| self.net.locate(self.now, person, it));
         }
         self.net.set_relays(person, relays);
     }

@@ -28,3 +28,5 @@ pub const SIGHTING_WAIT: Duration = s(1);
 pub const NAT_KEEPALIVE: Duration = s(15);
 /// The first and the longest wait between two changes of relays while a node stays where it is.
 pub const RELAY_WAITS: (Duration, Duration) = (s(1), s(600));
+/// How long someone whom only requests name is called without a sign of them: time for a device to be switched on.
+pub const STRANGERS_WORD_LIFE: Duration = s(300);

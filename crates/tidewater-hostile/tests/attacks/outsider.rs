@@ -14,6 +14,8 @@ use tidewater_core::{
     identity::{Card, Profile, Signed, Whereabouts},
     ledger::{
         Offer,
+        pages::Bookmark,
+        pass::Pass,
         update::{Action, Invite, Update},
     },
     wire::{Answer, Item, Request, Talk, Wanted, Which},
@@ -146,10 +148,22 @@ fn a_stranger_who_knows_a_groups_id_gets_no_key_or_message() {
 }
 
 #[test]
-#[should_panic(expected = "it has the ledger")]
-fn known_issue_a_stranger_who_knows_a_groups_id_gets_no_ledger() {
+fn a_stranger_who_knows_a_groups_id_gets_no_ledger() {
     let is_ledger = |it: &Answer| matches!(it, Answer::Ledger(_) | Answer::Fallen(_));
     assert!(!stranger_asks_for_all().was_answered(is_ledger), "it has the ledger");
+}
+
+#[test]
+fn someone_unknown_gets_the_ledger_at_once_with_their_own_pass_and_not_with_anothers() {
+    for is_own in [true, false] {
+        let mut siege = Siege::start(3, 3);
+        let (mut asker, mut bookmark) = (siege.stranger(1, 2), Bookmark::default());
+        let owner = if is_own { asker.forger.id() } else { siege.person(1) };
+        Pass::of(&asker.forger.ledger, owner).unwrap().put_in(&mut bookmark);
+        asker.ask(siege.person(0), Request::Ledger(bookmark));
+        siege.pass(MOMENT, &mut [&mut asker]);
+        assert_eq!(asker.was_answered(|it| matches!(it, Answer::Ledger(_))), is_own);
+    }
 }
 
 /// It is answered, with no key and no message.

@@ -23,6 +23,7 @@ use crate::{
         unvouched::{self, Unvouched},
     },
     ids::PersonId,
+    ledger::{pages::Bookmark, pass::Pass},
     messages::{Arrival, appeals, sealed::Sealed, tally::Tally},
     seam::{Demand, GroupOutput, GroupView, View},
     sync::{Sync, Want, latest::Latest, ledgers::Sighting, named::Names, pull::Pull},
@@ -204,9 +205,9 @@ impl Fetch {
             }
             Want::Head(_) if is_ledger_coming => return None,
             Want::Ledger(_) | Want::Updates(_) | Want::Head(_) => {
-                Request::Ledger(keys.book.bookmark(cx.me, peer))
+                Request::Ledger(with_pass(cx, keys, keys.book.bookmark(cx.me, peer)))
             }
-            Want::Past => Request::Past(keys.book.past_bookmark(peer)),
+            Want::Past => Request::Past(with_pass(cx, keys, keys.book.past_bookmark(peer))),
             Want::Leaves(_) => Request::Leaves(keys.leaves.summary(&keys.book, cx.rng.random())),
             &mut Want::Epoch(which) => {
                 Request::Epoch(which, keys.asker(&mut cx.local(), self.is_explicit))
@@ -398,6 +399,12 @@ impl Fetch {
         }
         if pull.begin_again() { Yield::Retry } else { Yield::Spent }
     }
+}
+
+/// The peer may have yet to hear of this node's join.
+fn with_pass(cx: &Context, keys: &Keys, mut bookmark: Bookmark) -> Bookmark {
+    Pass::of(&keys.book, cx.me).inspect(|pass| pass.put_in(&mut bookmark));
+    bookmark
 }
 
 fn on_shelves(

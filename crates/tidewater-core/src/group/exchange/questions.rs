@@ -16,7 +16,7 @@ use crate::{
         recovery::{advance, newest, past},
     },
     ids::PersonId,
-    ledger::pages::Bookmark,
+    ledger::{pages::Bookmark, pass::Pass},
     messages::sealed::Sealed,
     seam::{Class, Demand, GroupView, Output, View},
     sync::{Topic, named::Names},
@@ -84,7 +84,7 @@ fn reply(
     Some(match request {
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
-        Request::Past(bookmark) => return past::serve(cx, common, peer, bookmark),
+        Request::Past(at) => return past::serve(cx, common, peer, &admit(common, peer, at)?),
         // A thief and its puppet can make an heir, who is removed with them in a moment.
         _ if common.losses.is_exposed(&keys.book)
             && !keys.keyring.heirs.forebears(peer).is_empty() =>
@@ -153,6 +153,12 @@ fn reply(
     })
 }
 
+/// The ledger is for those whom it names, and those who show that they hold it. Returns the request without its pass.
+fn admit(common: &Common, peer: PersonId, bookmark: &Bookmark) -> Option<Bookmark> {
+    let shown = Pass::of(&common.keys.book, peer).and_then(|pass| pass.take_from(bookmark));
+    shown.or_else(|| common.knows(peer).then(|| bookmark.clone()))
+}
+
 fn ledger_page(
     cx: &Context,
     common: &Common,
@@ -160,6 +166,8 @@ fn ledger_page(
     peer: PersonId,
     bookmark: &Bookmark,
 ) -> Answer {
+    // Someone with an empty disk has no pass, and their join may be on its way here.
+    let Some(bookmark) = &admit(common, peer, bookmark) else { return Answer::Busy };
     // All who have left meanwhile would be sent this node's old ledger, just as its link is needed.
     if bookmark.is_out && bookmark.depths.is_some() && fetch::awaits_first_ledger(common) {
         return Answer::Busy;

@@ -3,7 +3,11 @@
 //! An opening may be a replay, and its source may be forged. So answering one changes nothing of
 //! what is known about a peer, until a datagram has opened in the new session.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+    time::Duration,
+};
 
 use rand::RngExt;
 
@@ -13,7 +17,10 @@ use crate::{
     entropy::Entropy,
     identity::Identity,
     ids::PersonId,
-    net::{route::Way, tuning},
+    net::{
+        route::{Hop, Way},
+        tuning,
+    },
     time::{Allowance, Instant},
 };
 
@@ -29,8 +36,8 @@ pub struct Proven {
 struct Answered {
     unproven: Proven,
     opening: [u8; 16],
-    /// Whether that had come by another way too.
-    is_repeat: bool,
+    /// Whether that had come by another way too, or from a source that is pushing.
+    is_suspect: bool,
     answer: Vec<u8>,
     until: Instant,
 }
@@ -42,8 +49,16 @@ pub struct Handshakes {
     /// Newest first.
     answered: VecDeque<Answered>,
     answers: Allowance,
-    /// The part of that for openings that come again by other ways, so that replays leave room for new ones.
-    repeats: Allowance,
+    /// The part of that for suspect openings, so that replays and floods leave room for others.
+    suspects: Allowance,
+    sources: Sources,
+}
+
+/// How many openings have been read in the present second, of each host and through each neighbour.
+#[derive(Default)]
+struct Sources {
+    counts: BTreeMap<(Option<IpAddr>, Option<Hop>), u32>,
+    until: Instant,
 }
 
 impl Handshakes {
@@ -54,7 +69,8 @@ impl Handshakes {
             rng,
             answered: VecDeque::new(),
             answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
-            repeats: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
+            suspects: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
+            sources: Sources::default(),
         }
     }
 
@@ -80,20 +96,20 @@ impl Handshakes {
         if let Some(known) = earlier.find(is_same) {
             return Some(known.answer.clone());
         }
-        ((!is_repeat || self.repeats.take(now)) && self.answers.take(now)).then_some(())?;
+        let is_suspect = self.afford(now, way, is_repeat)?;
         let index = self.free_index(is_taken);
         let own = Greeting { seen_at: way.address(), ..self.greeting };
         let (greeting, session, answer) =
             noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
         way.may_end_at(greeting.person).then_some(())?;
         if self.answered.len() == tuning::MOST_ANSWERED {
-            let repeat = self.answered.iter().rposition(|it| it.is_repeat);
-            self.answered.remove(repeat.unwrap_or(tuning::MOST_ANSWERED - 1));
+            let suspect = self.answered.iter().rposition(|it| it.is_suspect);
+            self.answered.remove(suspect.unwrap_or(tuning::MOST_ANSWERED - 1));
         }
         self.answered.push_front(Answered {
             unproven: Proven { session, greeting, way: way.clone() },
             opening,
-            is_repeat,
+            is_suspect,
             answer: answer.clone(),
             until: now + tuning::OPENING_LIFE,
         });
@@ -101,8 +117,8 @@ impl Handshakes {
     }
 
     /// Whose opening this is, in any version of the wire format.
-    pub fn author(&mut self, now: Instant, noise: &[u8]) -> Option<PersonId> {
-        self.answers.take(now).then_some(())?;
+    pub fn author(&mut self, now: Instant, way: &Way, noise: &[u8]) -> Option<PersonId> {
+        self.afford(now, way, false)?;
         noise::author(&self.identity, noise, &mut self.rng)
     }
 
@@ -124,6 +140,20 @@ impl Handshakes {
     /// Erases the sessions that nobody came to use.
     pub fn expire(&mut self, now: Instant) {
         while self.answered.pop_back_if(|oldest| oldest.until <= now).is_some() {}
+    }
+
+    /// Pays for reading an opening, if there is enough left for one of its kind. Says whether it is suspect.
+    fn afford(&mut self, now: Instant, way: &Way, is_repeat: bool) -> Option<bool> {
+        if self.sources.until <= now {
+            self.sources = Sources { until: now + Duration::from_secs(1), ..Sources::default() };
+        }
+        let source =
+            (way.address().map(|it| it.ip()), way.hops().and_then(|it| it.first().copied()));
+        let count = self.sources.counts.get(&source).copied().unwrap_or(0);
+        let is_suspect = is_repeat || count >= tuning::HANDSHAKES_PER_SOURCE;
+        ((!is_suspect || self.suspects.take(now)) && self.answers.take(now)).then_some(())?;
+        self.sources.counts.insert(source, count + 1);
+        Some(is_suspect)
     }
 
     fn position(&self, index: Index) -> Option<usize> {
