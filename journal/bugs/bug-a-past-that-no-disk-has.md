@@ -26,7 +26,7 @@ No question is put unasked: anyone with the group's ID could raise it, and one c
 
 ## Cost
 
-That person can tell it anything about the group, as an inviter can. Where only admins may add, the old way remains.
+That person can tell it anything about the group, as an inviter can. That now holds where only admins may add too, for the one member who has added the card.
 
 ## Tests
 
@@ -34,4 +34,8 @@ That person can tell it anything about the group, as an inviter can. Where only 
 
 ## Attempts to break it
 
-An outside test found that the card does not help once the stranded member has removed someone for cause, nor a second stranded member beside one who is back (L5). Both then say `schism`, as without the fix. That was not traced.
+An outside test found that the card does not help once the stranded member has removed someone for cause, nor a second stranded member beside one who is back (L5). Both then said `schism`, as without the fix.
+
+The card counted only while the word to the user was `stranded`, and only if it led to a new invitation. A schism hides that word, the node's own update takes it back for a while, and the first member's invitation had seated the person already.
+Now it counts for anyone who has shown such a ledger (`Presence::is_ahead`), and that is fetched again at once. A member who is no admin signs no invitation for it.
+The three tests `past::a_card_brings_back_…` show it, and the case `seats/card_does_not_end_a_removers_stranding`. The two on L5 were seen to fail before. The one with admins was not run without the fix.

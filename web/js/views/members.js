@@ -20,6 +20,8 @@ export function MembersPanel({ group }) {
   const seated = hasSeat(group);
   // Whoever writes privately should not find a third person reading along after one wrong tap.
   const isOpen = seated && !partnerIn(group);
+  // A member's card is the way back for someone who is stranded, which a schism can hide.
+  const mayAdd = mayManage(group) || ["stranded", "schism"].includes(group.standing);
   const admins = isOpen && adminsAction(group);
   const isForeign = group.organisation && group.organisation !== state.organisation?.id;
   const action = (icon, label, onClick) => html`
@@ -52,7 +54,7 @@ export function MembersPanel({ group }) {
   return html`
     <${Panel} title=${t.group}>
       <ul class="actions">
-        ${isOpen && mayManage(group) && action("add", t.addPeople, openInvite)}
+        ${isOpen && mayAdd && action("add", t.addPeople, openInvite)}
         ${seated && action("brief", t.brief.title, openBrief)}
         ${isOpen && action("pencil", t.rename, openRename)}
         ${seated && mayManage(group) && action("clock", t.keepTitle, openKeep)}

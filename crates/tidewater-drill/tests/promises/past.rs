@@ -299,3 +299,64 @@ fn known_issue_a_split_of_seventy_thousand_updates_heals() {
     mesh.converge(group, 0..3);
     assert_eq!(mesh.group(2, group).unwrap().name, mesh.group(0, group).unwrap().name);
 }
+
+/// Nodes 0, 3 and 4 were away. Node 2 has joined, and node 1, which alone had the past, is destroyed.
+fn several_return_to_a_joiner(has_admins: bool) -> (Script, GroupId) {
+    let mut mesh = Script::start_with(1, 5, crate::reference_link());
+    let group = mesh.create_group(NodeSet::from_iter([0, 1, 3, 4]));
+    mesh.converge(group, [0, 1, 3, 4]);
+    if has_admins {
+        let admins = [mesh.person(1)];
+        mesh.command(0, |node, now| node.choose_admins(now, group, &admins));
+        mesh.run_for(secs(5));
+    }
+    [0, 3, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    age(&mut mesh, 1, group, 700);
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(10), |mesh| mesh.group(2, group).is_some());
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.group(0, group).unwrap().standing, Standing::Stranded);
+    mesh.send(2, group, "while you were away");
+    (mesh, group)
+}
+
+fn assert_back_by_the_card(mesh: &mut Script, group: GroupId, node: NodeIndex) {
+    mesh.add(node, group, 2);
+    mesh.run_for(secs(60));
+    let standing = mesh.group(node, group).unwrap().standing;
+    assert!(mesh.agree(group, [node, 2]), "node {node} is {standing:?}");
+    assert!(crate::has(mesh, node, group, "while you were away"));
+}
+
+#[test]
+fn a_card_brings_back_a_stranded_member_who_has_removed_someone_and_that_one_reads_no_more() {
+    let (mut mesh, group) = several_return_to_a_joiner(false);
+    mesh.remove_for_cause(0, group, 3);
+    mesh.run_for(secs(5));
+    assert_back_by_the_card(&mut mesh, group, 0);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.send(0, group, "secret");
+    mesh.run_for(secs(60));
+    assert!(!crate::has(&mesh, 3, group, "secret"), "the removed member reads it");
+    mesh.remove(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| crate::has(mesh, 2, group, "secret"));
+    assert!(!crate::has(&mesh, 3, group, "secret"));
+}
+
+#[test]
+fn a_card_brings_back_each_of_two_stranded_members() {
+    let (mut mesh, group) = several_return_to_a_joiner(false);
+    mesh.inflict(4, NodeFault::Start);
+    mesh.run_for(secs(60));
+    assert_back_by_the_card(&mut mesh, group, 0);
+    assert_back_by_the_card(&mut mesh, group, 4);
+}
+
+#[test]
+fn a_card_brings_back_a_stranded_member_who_is_no_admin() {
+    let (mut mesh, group) = several_return_to_a_joiner(true);
+    assert_back_by_the_card(&mut mesh, group, 0);
+}

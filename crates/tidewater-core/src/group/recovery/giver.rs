@@ -7,10 +7,11 @@ use super::doubt::Doubt;
 use crate::{
     age::Age,
     context::Context,
-    group::common::Common,
+    group::{common::Common, seats::bar},
     ids::PersonId,
     ledger::{Ledger, update::SignedUpdate},
     records::{Key, Table},
+    sync::ledgers::Sighting,
     tuning,
 };
 
@@ -21,15 +22,25 @@ pub fn note(cx: &mut Context, common: &Common, giver: PersonId) {
 }
 
 /// The user of a stranded node has added this person's card, and so trusts them.
-pub fn name(cx: &mut Context, common: &Common, person: PersonId) {
+pub fn name(cx: &mut Context, common: &mut Common, person: PersonId) {
+    common.sync.ledgers.forget_fetched();
+    common.note_ledger(cx, Sighting { peer: person, digest: None, seat: None });
     cx.records.put(&named_key(common).and(person.0), &Age::new(cx.records.ran()));
+}
+
+/// Whether this node has nothing against someone. Only an admin may be able to give them a seat.
+pub fn may_be_named(cx: &Context, common: &Common, person: PersonId) -> bool {
+    (common.seats(person) || common.keys.book.seats().get(person).is_none())
+        && bar::check(cx, person).is_ok()
 }
 
 /// Whether such a one shows the longer ledger, with a seat for both. No disk may be left that ties it to this one.
 pub fn is_named(cx: &Context, common: &Common, peer: PersonId, theirs: &Ledger) -> bool {
     let named = cx.records.get::<Age>(&named_key(common).and(peer.0));
     named.is_some_and(|it| it.secs(cx.records.ran()) < tuning::ON_TRUST_S)
-        && [cx.me, peer].into_iter().all(|it| common.seats(it) && theirs.seats().stands(it))
+        && common.seats(cx.me)
+        && may_be_named(cx, common, peer)
+        && [cx.me, peer].into_iter().all(|it| theirs.seats().stands(it))
         && theirs.depth() > common.keys.book.depth()
 }
 

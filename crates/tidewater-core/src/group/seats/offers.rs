@@ -178,7 +178,7 @@ fn on_apart(
     offer: &Offer,
     theirs: &Ledger,
 ) -> Yield {
-    presence.on_apart(cx, &common.keys, theirs);
+    presence.on_apart(cx, &common.keys, peer, theirs);
     giver::question(cx, common, peer, theirs);
     let is_misled =
         giver::has_misled(cx, common, peer, theirs) || giver::is_named(cx, common, peer, theirs);
@@ -201,6 +201,7 @@ fn on_apart(
     }
     if !new.is_empty() {
         giver::note(cx, common, peer);
+        presence.on_started_over();
         let Common { keys, doubt, .. } = common;
         doubt.iter_mut().for_each(|doubt| doubt.on_started_over(&mut cx.records, &keys.book));
         common.emit(cx, GroupOutput::Fetch(peer, Want::Past));

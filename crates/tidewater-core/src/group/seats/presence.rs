@@ -50,6 +50,8 @@ pub struct Presence {
     listed_by: Option<PersonId>,
     /// This node's ledger, if a later one that seats it has turned out to be apart from that.
     stranded_at: Option<Lasting<LedgerDigest>>,
+    /// The latest peers to have shown such a ledger, with a seat for themselves.
+    ahead: VecDeque<PersonId>,
     /// When a rival last said hello.
     other_side_heard_at: Instant,
     told: Option<Standing>,
@@ -105,6 +107,7 @@ impl Presence {
             shut_out_by: None,
             listed_by: None,
             stranded_at: None,
+            ahead: VecDeque::new(),
             other_side_heard_at: cx.now,
             told: cx.records.get(&Key::of(Table::Told, group).and("standing")),
         }
@@ -194,6 +197,7 @@ impl Presence {
     /// This node holds all of the peer's ledger, so the peer is at most behind.
     pub fn on_held(&mut self, peer: PersonId) {
         self.opposed.retain(|&it| it != peer);
+        self.ahead.retain(|&it| it != peer);
         self.strays.remove(&peer);
         self.on_judged(peer);
     }
@@ -327,10 +331,26 @@ impl Presence {
 
     /// Notes a ledger that is apart from this node's. Nothing in it can be checked, so all that comes
     /// of it is a word to the user, which the next update takes back.
-    pub fn on_apart(&mut self, cx: &Context, keys: &Keys, theirs: &Ledger) {
+    pub fn on_apart(&mut self, cx: &Context, keys: &Keys, peer: PersonId, theirs: &Ledger) {
+        self.ahead.retain(|&it| it != peer);
+        self.ahead.truncate(MAX_MEMBERS);
         if theirs.seats().stands(cx.me) && theirs.depth() > keys.book.depth() {
             self.stranded_at.get_or_insert(Lasting::new(cx, keys.book.digest()));
+            if theirs.seats().stands(peer) {
+                self.ahead.push_front(peer);
+            }
         }
+    }
+
+    /// Whether this peer's ledger was such a one when it was last fetched, and seats the peer. Unlike the word
+    /// to the user, that is hidden neither by a schism nor by this node's own updates.
+    pub fn is_ahead(&self, peer: PersonId) -> bool {
+        self.ahead.contains(&peer)
+    }
+
+    /// This node has gone over to another ledger.
+    pub fn on_started_over(&mut self) {
+        self.ahead.clear();
     }
 
     /// Notes whether the peer is a stray, and tells the client of one that has stayed so.
