@@ -14,12 +14,18 @@ The key is wrapped for the lost identity, and no other member may open it.
 
 The key is wrapped for the sharer too. Its node, or that of another whom the handover was for, wraps it for the replacement, in a message with no text.
 
-If all of those have left, no member can open it, and the app says to have the hours shared again. Wrapping it for every member would let any earlier joiner read what was never shared with them.
+That left nobody once the sharer had gone. Wrapping it for every member would let any earlier joiner read what was never shared with them. So it is wrapped for up to 12 *stewards*: members whom the epoch of every quote lists,
+and that of every enclosed file. They were sent all of it anyway. For a quote that is passed on, those are the others whom the earlier handover was for.
+
+## What is left
+
+The sharer, the stewards and all others whom it was for are out. No member who is left may read it, so none may hold its key.
 
 ## Cost
 
-81 bytes for each handover, and one message for each replacement. A thief of the sharer's disk can open it. A sharer has no key to one from before this release.
+81 bytes for the sharer and for each steward, and one message for each replacement. A thief of any of their disks can open it, also while it outlasts the messages that it quotes. One from before this release has no such keys.
 
 ## Tests
 
-The case `heirs/replacement_cannot_open_a_handover`. What is left: `heirs/handover_of_a_sharer_who_left`.
+The cases `heirs/replacement_cannot_open_a_handover` and `heirs/handover_of_a_sharer_who_left`. In `replacements`, `a_replacement_opens_a_handover_whose_sharer_is_gone_through_a_reader_of_all_its_messages`, which failed before,
+`a_member_who_was_not_sent_one_of_a_handovers_messages_has_no_key_to_it`, and `known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_have_left`.

@@ -83,7 +83,7 @@ pub struct Handover {
     pub messages: u32,
     /// The shortest time for which one of them is kept, unless all are for good.
     pub keep_s: Option<u32>,
-    /// The key, for each of them in turn, and then for its sender. It is sealed with the rest, and left out of JSON.
+    /// The key, for each of them in turn, then for its sender, and then for its stewards. It is sealed with the rest, and left out of JSON.
     #[serde(skip)]
     pub keys: Vec<WrappedKey>,
 }
@@ -174,7 +174,7 @@ impl Handover {
 
     pub(super) fn from_bytes(bytes: &[u8]) -> Option<Handover> {
         let (handover, keys): (Handover, Vec<_>) = codec::decode(bytes)?;
-        matches!(keys.len().checked_sub(handover.to.len()), Some(0 | 1))
+        (keys.len().checked_sub(handover.to.len())? <= 1 + crate::tuning::STEWARDS)
             .then_some(Handover { keys, ..handover })
     }
 }

@@ -45,6 +45,14 @@ impl Roster {
         self.0.binary_search(&person).ok().map(|at| at as u16)
     }
 
+    /// Whom both list.
+    pub fn among(&self, other: &Roster) -> Roster {
+        if self == other {
+            return self.clone();
+        }
+        Roster(self.iter().copied().filter(|&it| other.lists(it)).collect())
+    }
+
     /// Whom it lists that `other` does not.
     pub fn without<'a>(&'a self, other: &'a Roster) -> impl Iterator<Item = PersonId> + 'a {
         let mut others = other.iter().peekable();

@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 use crate::{
     api::{Error, File, FileKey, Handover},
     codec,
+    epochs::roster::Roster,
     ids::{FileHash, FileId, GroupId, PersonId},
     messages::quotes::Quotes,
 };
@@ -100,6 +101,8 @@ pub struct Sealer {
     pub(crate) sender: PersonId,
     /// The same for each retry of the message, and for no other.
     pub(crate) secret: Zeroizing<[u8; 32]>,
+    /// Those with whom a handover's key may be left.
+    pub(crate) members: Roster,
 }
 
 /// A file that is ready to be sent.
@@ -117,8 +120,12 @@ impl Sealer {
         to: Vec<PersonId>,
         since_unix_s: u64,
     ) -> Result<(Handover, SealedFile), Error> {
-        let (handover, bytes) =
-            quotes.seal((self.group, self.sender), &self.secret, (to, since_unix_s))?;
+        let (handover, bytes) = quotes.seal(
+            (self.group, self.sender),
+            &self.secret,
+            (to, since_unix_s),
+            &self.members,
+        )?;
         Ok((handover, self.seal("handover", &[], &bytes)?))
     }
 
@@ -171,7 +178,8 @@ mod tests {
 
     fn sealed(secret: u8, bytes: &[u8]) -> SealedFile {
         let (group, sender) = (GroupId([1; 20]), PersonId([2; 32]));
-        Sealer { group, sender, secret: [secret; 32].into() }.seal("a", &[], bytes).unwrap()
+        let (secret, members) = ([secret; 32].into(), Roster::default());
+        Sealer { group, sender, secret, members }.seal("a", &[], bytes).unwrap()
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::{
         Quoted, SpareKey, Version,
     },
     context::Context,
-    epochs::{committer, header::EpochTag, keyring},
+    epochs::{committer, header::EpochTag, keyring, roster::Roster},
     files::catalogue::Entry,
     ids::{MessageId, PersonId},
     ledger::{LedgerDigest, update::Cause},
@@ -188,6 +188,12 @@ impl Group {
 
     pub fn is_void(&self, cx: &Context, message: &Message) -> bool {
         self.common.present(cx).is_void(message)
+    }
+
+    /// The members who are cleared, and not revoked.
+    pub fn trusted(&self, cx: &Context) -> Roster {
+        let is_trusted = |&it: &PersonId| self.common.clears(it) && !cx.organisation.is_revoked(it);
+        Roster::new(self.members().iter().copied().filter(is_trusted).collect())
     }
 
     /// Whether nothing is shared with someone, even as a member.

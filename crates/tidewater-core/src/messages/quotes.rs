@@ -2,6 +2,7 @@
 //!
 //! That key is derived one way from its epoch's, and so opens nothing else. The file is sealed twice. Any
 //! member can carry and check the outer layer, as of any file. Only the joiners open the inner one.
+//! Its key is also left with *stewards*, for a joiner's replacement: members who were sent all of it anyway.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -14,9 +15,13 @@ use crate::{
     api::{Error, Extension, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message, Part},
     codec,
     entropy::Entropy,
-    epochs::header::{EpochTag, Header},
+    epochs::{
+        header::{EpochTag, Header},
+        roster::Roster,
+    },
     identity::Identity,
     ids::{GroupId, MessageId, PersonId},
+    tuning,
     wrapped::WrappedKey,
 };
 
@@ -48,6 +53,8 @@ pub struct Quotable {
     pub(crate) epoch: (EpochTag, Header),
     pub(crate) quote: Quote,
     pub(crate) enclosed: Option<Enclosed>,
+    /// Some who were sent it, and what it encloses.
+    pub(crate) readers: Roster,
 }
 
 /// The file of a correction's original, and when that was written. The original can't be quoted, since its key
@@ -56,20 +63,25 @@ pub(crate) type Enclosed = (u64, Part);
 
 /// The files of originals that were handed over, by their senders and IDs.
 #[derive(Default)]
-pub struct HandedFiles(BTreeMap<(PersonId, MessageId), Enclosed>);
+pub struct HandedFiles(BTreeMap<(PersonId, MessageId), (Enclosed, Roster)>);
 
 impl HandedFiles {
     /// Takes note of a quote's, whether or not that still holds.
-    pub fn note(&mut self, Quotable { message, enclosed, .. }: &Quotable) {
+    pub fn note(&mut self, Quotable { message, enclosed, readers, .. }: &Quotable) {
         let own = message.attachment().filter(|_| message.revision().is_none());
         let own = own.map(|it| (message.sent_at_unix_s, Extension::File(it.clone()).part()));
-        self.0.extend(own.or_else(|| enclosed.clone()).map(|it| (Self::key(message), it)));
+        let file = own.or_else(|| enclosed.clone());
+        self.0.extend(file.map(|it| (Self::key(message), (it, readers.clone()))));
     }
 
     /// Gives a correction its original's.
     pub fn enclose(&self, quote: &mut Quotable) {
-        if quote.enclosed.is_none() && lacks_file(&quote.message) {
-            quote.enclosed = self.0.get(&Self::key(&quote.message)).cloned();
+        if quote.enclosed.is_none()
+            && lacks_file(&quote.message)
+            && let Some((file, readers)) = self.0.get(&Self::key(&quote.message))
+        {
+            quote.enclosed = Some(file.clone());
+            quote.readers = quote.readers.among(readers);
         }
     }
 
@@ -88,28 +100,35 @@ pub struct Quotes {
     /// By their corrections. If there are any, they are encoded after the rest.
     #[serde(skip)]
     enclosed: BTreeMap<MessageId, Enclosed>,
+    /// Some who were sent all of it. Only its sharer knows them.
+    #[serde(skip)]
+    readers: Roster,
 }
 
 impl FromIterator<Quotable> for Quotes {
     fn from_iter<T: IntoIterator<Item = Quotable>>(all: T) -> Quotes {
         let (mut epochs, mut quotes, mut enclosed) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let mut readers = None::<Roster>;
         for each in all {
+            readers = Some(each.readers.among(readers.as_ref().unwrap_or(&each.readers)));
             epochs.extend([each.epoch]);
             quotes.push(each.quote);
             enclosed.extend(each.enclosed.map(|it| (each.message.id, it)));
         }
-        Quotes { headers: epochs.into_values().collect(), quotes, enclosed }
+        let readers = readers.unwrap_or_default();
+        Quotes { headers: epochs.into_values().collect(), quotes, enclosed, readers }
     }
 }
 
 impl Quotes {
     /// Seals them for these people, and gives the bytes of the file. All follows from the `secret`, which
-    /// is the sender's for this one message, so a retry gives the same.
+    /// is the sender's for this one message, so a retry gives the same. Its stewards are some of the `members`.
     pub fn seal(
         &self,
         (group, sender): (GroupId, PersonId),
         secret: &[u8; 32],
         (to, since_unix_s): (Vec<PersonId>, u64),
+        members: &Roster,
     ) -> Result<(Handover, Vec<u8>), Error> {
         let enclosed =
             BTreeMap::from_iter(self.enclosed.iter().filter(|it| it.1.0 >= since_unix_s));
@@ -125,10 +144,14 @@ impl Quotes {
             bytes.filter(|it| it.len() <= MAX_FILE_BYTES && self.quotes.len() <= MAX_QUOTES);
         let wrap =
             |&it: &PersonId| WrappedKey::for_person(it, &info(group, sender), &key, &mut rng);
+        let mut stewards = self.readers.among(members).to_vec();
+        stewards.retain(|it| *it != sender && !to.contains(it));
+        stewards.truncate(tuning::STEWARDS);
         let handover = Handover {
             keys: to
                 .iter()
                 .chain([&sender])
+                .chain(&stewards)
                 .map(wrap)
                 .collect::<Option<_>>()
                 .ok_or(Error::BadHandover)?,
@@ -178,6 +201,7 @@ impl Quotes {
     ) -> impl DoubleEndedIterator<Item = Quotable> {
         let ids = self.headers.iter().filter(|it| it.group == group).map(|it| (it.id(), it));
         let epochs = BTreeMap::from_iter(ids.map(|it| (EpochTag::from(it.0), it)));
+        let readers = Roster::new(handover.to.clone());
         let check = move |quote @ Quote { author, sealed, .. }: &Quote| {
             let (id, header) = *epochs.get(&sealed.envelope.epoch)?;
             let mut message = Message { epoch: Some(id), ..quote.unchecked(group)? };
@@ -198,6 +222,7 @@ impl Quotes {
                     epoch,
                     quote: quote.clone(),
                     enclosed: enclosed.cloned(),
+                    readers: readers.clone(),
                 }
             })
         };
@@ -210,15 +235,17 @@ pub(crate) fn lacks_file(message: &Message) -> bool {
     message.revision().is_some() && message.attachment().is_none()
 }
 
-/// A handover's key for one more reader, if this identity has sent it or been given it.
+/// A handover's key for one more reader, if this identity has sent it, been given it, or is its steward.
 pub(crate) fn wrap_for(
     reader: PersonId,
     identity: &Identity,
     (group, sender): (GroupId, PersonId),
     handover: &Handover,
 ) -> Option<WrappedKey> {
-    let mut slots = handover.to.iter().chain([&sender]).zip(&handover.keys);
-    let key = slots.find(|it| *it.0 == identity.id())?.1.open_as(identity, &info(group, sender))?;
+    let own = handover.to.iter().chain([&sender]).position(|&it| it == identity.id());
+    let slots = own.into_iter().chain((handover.to.len() + 1..).take(tuning::STEWARDS));
+    let mut keys = slots.filter_map(|it| handover.keys.get(it));
+    let key = keys.find_map(|it| it.open_as(identity, &info(group, sender)))?;
     let rng = Entropy::new(codec::hash("spare key randomness", &(*key, reader)));
     WrappedKey::for_person(reader, &info(group, sender), &key, rng)
 }

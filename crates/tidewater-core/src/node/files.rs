@@ -31,7 +31,8 @@ impl Node {
         let tag = self.retry_tag(group, retry_key)?.unwrap_or_else(|| self.cx.rng.random());
         let own = self.cx.identity.derive_key("tidewater file keys");
         let secret = codec::hash("file secret", &(*own, group, tag)).into();
-        Ok(Sealer { group, sender: self.cx.me, secret })
+        let members = self.groups.get(group).map(|it| it.trusted(&self.cx)).unwrap_or_default();
+        Ok(Sealer { group, sender: self.cx.me, secret, members })
     }
 
     /// Like [`Node::send_with`], for a message with a file, in the group that it was sealed for.

@@ -63,9 +63,11 @@ impl Node {
             .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
             (to.is_empty() || !to.iter().all(|&it| epoch.roster.lists(it))).then_some(())?;
+            let (enclosed, its_readers) =
+                handovers::original_file(&self.cx.records, group, &message).unzip();
+            let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
             let epoch = (epoch.tag(), (*epoch.header).clone());
-            let enclosed = handovers::original_file(&self.cx.records, group, &message);
-            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed })
+            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed, readers })
         };
         events.into_iter().filter_map(quotable).collect()
     }

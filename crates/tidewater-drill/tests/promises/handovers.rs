@@ -101,7 +101,9 @@ fn open(
     id: MessageId,
 ) -> Result<(Quotes, Handover), Error> {
     let message = messages(mesh, at, group).into_iter().find(|it| it.id == id).unwrap();
-    let (handover, bytes) = (message.handover().unwrap(), file(mesh, at, group, id));
+    let given = mesh.node(at).unwrap().0.handover_given(group, &message).ok();
+    let handover = given.as_ref().or(message.handover()).unwrap();
+    let bytes = file(mesh, at, group, id);
     Ok((
         Quotes::open(mesh.identity(at), (group, message.sender), handover, &bytes)?,
         handover.clone(),

@@ -176,21 +176,22 @@ pub fn spare_key_owed(
     })
 }
 
-/// The file that a correction's original has, if that is by the same sender.
+/// The file that a correction's original has, if that is by the same sender, and who was sent it.
 pub(crate) fn original_file(
     records: &Records,
     group: GroupId,
     message: &Message,
-) -> Option<Enclosed> {
+) -> Option<(Enclosed, Roster)> {
     let of = message.revision().filter(|_| quotes::lacks_file(message))?.of;
     let (entry, file) =
         catalogue::named_by(records, group, of).filter(|it| it.0.label.sender == message.sender)?;
-    let written_at = entry.messages.iter().find_map(|it| match it.1 {
-        Origin::Shelf(place) => Some(body(records, group, place)?.sent_at_unix_s),
+    let (written_at, epoch) = entry.messages.iter().find_map(|it| match it.1 {
+        Origin::Shelf(place) => Some((body(records, group, place)?.sent_at_unix_s, place.0)),
         // Only the handover itself says when a quoted one was written.
         Origin::Quoted(_) | Origin::Draft(_) => None,
     })?;
-    Some((written_at, Extension::File(file).part()))
+    let readers = keyring::load(records, group, epoch)?.0.roster.clone();
+    Some(((written_at, Extension::File(file).part()), readers))
 }
 
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
@@ -235,7 +236,8 @@ pub fn place_of(records: &Records, group: GroupId, id: MessageId) -> Option<Plac
         .find(|&it| id_at(records, group, it) == Some(id))
 }
 
-fn id_at(records: &Records, group: GroupId, place: Place) -> Option<MessageId> {
+/// The ID of the message in a place, if that is here.
+pub fn id_at(records: &Records, group: GroupId, place: Place) -> Option<MessageId> {
     Some(body(records, group, place)?.id(group, sender_at(records, group, place)?, place.2))
 }
 
