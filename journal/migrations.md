@@ -39,7 +39,7 @@ The loading shares that sync. So a step that leaves a row unreadable fails befor
 | Leave only that group out | Its loading has written by then, and a member's hello would load it again as a new one. Not built |
 | **Tell the disk, which fails** | Chosen: `Disk::on_unreadable`. A failed disk already keeps nothing, sends nothing and says why. A simulated disk panics, so every test looks for such rows |
 
-The price is that one bad row stops the node, and not one group. Events are the exception: nothing is decided by an old one, so it is logged, left on the disk and passed over.
+The price was that one bad row stopped the node, [until the next opening left its group out](bugs/bug-one-row-that-wont-decode-stops-the-whole-node.md). Events are the exception: nothing is decided by an old one, so it is logged, left on the disk and passed over.
 A ledger whose rows decode and make no sense is still fetched anew, since a stranger may have made it. During an upgrade it fails the start instead, since no member would have a good one.
 
 That rule made a harmless thing dangerous. The node's own rows are kept under a group ID of zeros, and a stranger's hello about that group had them loaded as a group's.

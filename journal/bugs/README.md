@@ -33,7 +33,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
 | hang | [Five fault tests fail with changes that are not merged](bug-five-fault-tests-fail-with-changes-that-are-not-merged.md) |
 | hang | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
-| hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | hang | [Overloaded cores can start a storm of commits](bug-overloaded-cores-can-start-a-storm-of-commits.md) |
 | hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
@@ -446,6 +445,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
+| hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | hang | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | hang | [A group of three that lost a member refused every send after 23 hours](bug-a-dead-member-fills-the-outbox.md) |
 | hang | [A lying member could keep a restarted node from sending until its user acted](bug-a-liar-holds-up-a-restart.md) |
@@ -660,8 +660,8 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K75 | open | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
-| K78 | open | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | K79 | partly fixed | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
+| K78 | fixed | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | K80 | partly fixed | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | K81 | open | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
@@ -880,7 +880,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | L2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | L3 | fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | L4 | fixed | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
-| L5 | open | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| L5 | fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | L6 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
 | U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |

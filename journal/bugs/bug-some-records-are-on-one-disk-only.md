@@ -14,11 +14,14 @@ No other node is given them, or not at once.
 
 ICS 214 marks are the one kind that the user can't work out again. They now go into the keepsake, each with its time, so that an old copy undoes nothing. A copy has room for the latest 300 or so.
 
+In a group whose messages expire a mark must not have its message's ID, against which a text can be guessed, since a trustee's copy outlasts the expiry. There it has the message's place: its epoch, sender and number.
+That says nothing of the text, and gives the ID again once the message is back. It is longer, so fewer fit.
+
 ## What is left
 
 | | why |
 |---|---|
-| Marks in groups whose messages expire | A mark has its message's ID, against which a text can be guessed, and a trustee's copy would outlast the expiry |
+| Marks on notices | A notice is named by its cursor, and is itself only on that disk |
 | Decisions that had reached no trustee | With nobody in reach there is no second disk. To refuse a block until there is would be worse |
 | Read marks of the last hours | They are paced to 5 bytes a second. Their loss shows messages as unread, and hides nothing |
 | Retry keys of updates, and an officer's list | No fix was tried. A key would have to be with a trustee before its request is answered |
@@ -29,4 +32,4 @@ A mark causes three copies, 10 s later at the soonest, and within the keepsake's
 
 ## Tests
 
-`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, and `keepsakes::known_issue_marks_outlast_a_wipe_in_a_group_whose_messages_expire`.
+`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::known_issue_the_retry_key_of_an_update_outlasts_a_wipe`.

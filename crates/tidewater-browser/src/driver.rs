@@ -17,7 +17,7 @@ use tidewater_api::{
     gate::{Datagram, HEARTBEAT},
     handle::{Answer, Call, CallError, Callers, Feed, NodeHandle, Purpose, SyncRule},
 };
-use tidewater_core::{Config, Identity, Instant, Node, Now, OpenError, SyncNeed};
+use tidewater_core::{Config, Identity, Instant, Node, Now, OpenError, Spoilt, SyncNeed};
 use tidewater_store::plain::PlainStore;
 use wasm_bindgen::prelude::*;
 
@@ -96,12 +96,18 @@ pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
 }
 
 fn open_node(identity: &Identity, store: &PlainStore, now: Now) -> Result<Node> {
+    thread_local!(static SPOILT: Spoilt = Spoilt::default());
+    SPOILT.with(|spoilt| spoilt.retry(|| try_to_open(identity, store, spoilt.clone(), now)))
+}
+
+fn try_to_open(identity: &Identity, store: &PlainStore, spoilt: Spoilt, now: Now) -> Result<Node> {
     store.roll_back();
     let config = Config {
         disk_mark: Some(store.mark_and_note()?.0),
         is_identity_old: has_run()?,
         papers: files::kept("papers")?.unwrap_or_default(),
         sleeps: true,
+        spoilt,
         ..Config::default()
     };
     let node = Node::open(identity.clone(), Box::new(store.clone()), config, *random_bytes(), now);

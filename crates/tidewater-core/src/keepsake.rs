@@ -115,19 +115,6 @@ impl Notes {
 }
 
 impl Keepsake {
-    /// The latest of some marks, as far as a copy of this has room left.
-    pub fn fit(&self, mut all: Vec<(Mark, GroupId, MessageId)>) -> Marks {
-        let (mut marks, mut bytes) = (Marks::new(), codec::encode(self).len() + size_of::<u32>());
-        all.sort_unstable();
-        for it @ (mark, group, entry) in all.into_iter().rev() {
-            bytes += codec::encode(&it).len() + 1;
-            if bytes <= tuning::MOST_KEEPSAKE_BYTES {
-                marks.entry(group).or_default().insert(entry, mark);
-            }
-        }
-        marks
-    }
-
     /// As much as a copy has room for. The oldest read marks go first, then the oldest of the rest, and reports last.
     pub fn abridged(&self) -> Keepsake {
         let mut copy = self.clone();

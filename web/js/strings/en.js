@@ -431,6 +431,8 @@ export default {
   faults: {
     readOnly:
       "This device's storage is full. You can read what has arrived, but nothing is sent or received until you free some space.",
+    stoppedGroup:
+      "A group is stopped on this device by a fault in Tidewater, so you miss its messages. Tell your technician.",
     twoDevices:
       "Your identity is running on another device too, so each misses messages. Switch one off. If you have no other, report this device lost.",
     theirTwoDevices: (names) =>

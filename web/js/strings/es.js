@@ -435,6 +435,8 @@ export default {
   faults: {
     readOnly:
       "Este equipo no tiene espacio. Puedes leer lo que ya llegó, pero no se envía ni se recibe nada hasta que liberes espacio.",
+    stoppedGroup:
+      "Un grupo está detenido en este equipo por un fallo de Tidewater, así que no recibes sus mensajes. Avisa a tu técnico.",
     twoDevices:
       "Tu identidad está en uso también en otro equipo, así que a cada uno le faltan mensajes. Apaga uno. Si no tienes otro, da este equipo por perdido.",
     theirTwoDevices: (names) => `En dos equipos a la vez: ${names}. Pide que apaguen uno.`,

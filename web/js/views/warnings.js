@@ -14,6 +14,7 @@ import { span } from "../words/text.js";
  * @property {number | null} clock_ahead_s
  * @property {boolean} is_on_two_devices
  * @property {Named[]} on_two_devices
+ * @property {string[]} [stopped_groups]
  */
 
 /** Any more would fill a phone's screen while a large team upgrades. */
@@ -42,6 +43,7 @@ export function Warnings() {
   const faults = t.faults;
   return [
     disk?.is_read_only && faults.readOnly,
+    warnings.stopped_groups && faults.stoppedGroup,
     warnings.is_on_two_devices && faults.twoDevices,
     twice.length > 0 && faults.theirTwoDevices(namesOf(twice)),
     newer.length > 0 && faults.newer(namesOf(newer)),

@@ -32,7 +32,7 @@ pub fn unmark(records: &mut Records, group: GroupId, entry: MessageId) {
     }
 }
 
-pub fn all(records: &Records, group: GroupId) -> BTreeSet<MessageId> {
+fn all(records: &Records, group: GroupId) -> BTreeSet<MessageId> {
     records.scan(&Key::of(Table::Activity, group), usize::MAX).into_iter().collect()
 }
 

@@ -10,6 +10,7 @@ use super::{
     Node,
     consent::{self, Consent},
     groups::Groups,
+    placed_marks::{self, Marked, PlacedMarks},
     safe::{Safe, say},
 };
 use crate::{
@@ -219,7 +220,7 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let ((trustee, copy, heard), marks) = open(cx, copy)?;
+                let ((trustee, copy, heard), marks, mut placed) = open(cx, copy)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
@@ -230,6 +231,8 @@ impl Keepsakes {
                         activities::take(&mut cx.records, (group, entry), mark);
                     }
                 }
+                placed.retain(|&group, _| self.is_kept(group));
+                placed_marks::keep(&mut cx.records, placed);
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
@@ -256,13 +259,23 @@ impl Keepsakes {
             .is_none_or(|it| it.given_up.is_none() || it.accepted > it.given_up)
     }
 
-    /// The marks for a copy. A trustee's would outlast an expiry, so groups that have one are left out.
-    fn marks(&self, cx: &Context, groups: &Groups, own: &Keepsake) -> Marks {
-        let mut ids = BTreeSet::from_iter(self.own.groups.keys().copied().chain(groups.ids()));
-        ids.retain(|&id| self.is_kept(id) && !groups.get(id).is_ok_and(|it| it.is_expiring()));
-        let of =
-            |id| activities::words(&cx.records, id).into_iter().map(move |it| (it.1, id, it.0));
-        own.fit(ids.into_iter().flat_map(of).collect())
+    /// The marks for a copy. A trustee's would outlast an expiry, so it has no ID from a group that has one.
+    fn marks(&self, cx: &mut Context, groups: &Groups, own: &Keepsake) -> (Marks, PlacedMarks) {
+        let ids = BTreeSet::from_iter(self.own.groups.keys().copied().chain(groups.ids()));
+        let mut all = Vec::new();
+        for id in ids.into_iter().filter(|&id| self.is_kept(id)) {
+            // Nothing is known of one that is only on the disk.
+            let may_expire = groups.get(id).map_or(groups.is_on_disk(id), |it| it.is_expiring());
+            if may_expire || placed_marks::has_any(&cx.records, id) {
+                let placed = placed_marks::all(&mut cx.records, id);
+                all.extend(placed.into_iter().map(|it| (it.1, id, Marked::At(it.0))));
+            }
+            if !may_expire {
+                let words = activities::words(&cx.records, id);
+                all.extend(words.into_iter().map(|it| (it.1, id, Marked::Entry(it.0))));
+            }
+        }
+        placed_marks::fit(own, all)
     }
 
     fn merge(&mut self, cx: &mut Context, copy: Keepsake) {
@@ -324,8 +337,9 @@ impl Keepsakes {
         let heard = BTreeSet::from_iter(heard.map(|it| codec::prefix(&it.0)));
         let heard = Heard::from_iter(heard.into_iter().take(tuning::CONTACTS));
         let marks = self.marks(cx, groups, &own);
-        let has_any = own != Keepsake::default() || !marks.is_empty();
-        let copy_for = |cx: &Context, trustee| match marks.is_empty() {
+        let has_no_marks = marks == Default::default();
+        let has_any = own != Keepsake::default() || !has_no_marks;
+        let copy_for = |cx: &Context, trustee| match has_no_marks {
             true => Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard))),
             false => {
                 Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &marks)))
@@ -365,13 +379,17 @@ impl Keepsakes {
 }
 
 /// A copy, with the trustee and the contacts that it names. Those of 0.2.0 end before the reports, and many have no marks.
-fn open(cx: &Context, copy: &Bytes) -> Option<((PersonId, Keepsake, Heard), Marks)> {
+fn open(cx: &Context, copy: &Bytes) -> Option<((PersonId, Keepsake, Heard), Marks, PlacedMarks)> {
     let older = || {
         let (trustee, blocks, groups) = cx.identity.open_own("keepsake", copy)?;
         Some((trustee, Keepsake { blocks, groups, reports: BTreeMap::new() }, Heard::new()))
     };
     let unmarked = || Some((cx.identity.open_own("keepsake", copy).or_else(older)?, Marks::new()));
-    cx.identity.open_own("keepsake", copy).or_else(unmarked)
+    let unplaced = || {
+        let (start, marks) = cx.identity.open_own("keepsake", copy).or_else(unmarked)?;
+        Some((start, marks, PlacedMarks::new()))
+    };
+    cx.identity.open_own("keepsake", copy).or_else(unplaced)
 }
 
 fn id_of(copy: &Bytes) -> CopyId {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Node;
+use super::{Node, placed_marks};
 use crate::{
     api::{Acknowledger, Error, Event, Renamed, Shortlist, Sieve, Slice},
     context::Context,
@@ -38,6 +38,9 @@ impl Node {
     /// Marks an [entry](Event::entry) for the user's activity log, or takes the mark off.
     pub fn mark(&mut self, group: GroupId, entry: MessageId, is_marked: bool) -> Result<(), Error> {
         self.listed(group)?;
+        if let Some(&last) = placed_marks::words(&self.cx.records, group).get(&entry) {
+            activities::take(&mut self.cx.records, (group, entry), last);
+        }
         activities::set(&mut self.cx.records, (group, entry), is_marked);
         self.keepsakes.send_soon(self.cx.now);
         Ok(())
@@ -45,7 +48,8 @@ impl Node {
 
     /// The entries that are marked so.
     pub fn marked(&self, group: GroupId) -> BTreeSet<MessageId> {
-        activities::all(&self.cx.records, group)
+        let words = placed_marks::words(&self.cx.records, group);
+        words.into_iter().filter(|it| it.1.is_on).map(|it| it.0).collect()
     }
 
     /// Has `revise` sign a profile whose name may be new, with the version that it is given. That lies

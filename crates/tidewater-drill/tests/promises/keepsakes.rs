@@ -251,7 +251,22 @@ fn the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the marks are not as they were")]
-fn known_issue_marks_outlast_a_wipe_in_a_group_whose_messages_expire() {
+fn marks_outlast_a_wipe_in_a_group_whose_messages_expire() {
     assert_marks_outlast(NodeFault::Wipe, Some(86_400));
+}
+
+#[test]
+#[should_panic(expected = "it is done twice")]
+fn known_issue_the_retry_key_of_an_update_outlasts_a_wipe() {
+    let (mut mesh, group) = accepted(1, 5);
+    let rename = |mesh: &mut Script, key, name: &str| {
+        mesh.command(1, |node, now| node.once(Some(key), &name, |it| it.rename(now, group, name)));
+        mesh.run_for(secs(120));
+    };
+    rename(&mut mesh, "first", "River");
+    rename(&mut mesh, "second", "Bridge");
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    rename(&mut mesh, "first", "River");
+    assert_eq!(mesh.group(0, group).unwrap().name, "Bridge", "it is done twice");
 }

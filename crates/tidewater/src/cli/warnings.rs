@@ -10,8 +10,14 @@ use crate::names::one_line;
 
 /// What to tell the user, each with the name of its check and whether messages are at stake.
 pub fn describe(warnings: &Warnings) -> Vec<(&'static str, bool, String)> {
-    let Warnings { other_versions, clock_ahead_s, wrong_clocks, is_on_two_devices, on_two_devices } =
-        warnings;
+    let Warnings {
+        other_versions,
+        clock_ahead_s,
+        wrong_clocks,
+        is_on_two_devices,
+        on_two_devices,
+        stopped_groups,
+    } = warnings;
     let versions = other_versions.iter().map(|it| {
         let advice =
             format!("{} {}; messages wait, and arrive afterwards", name(&it.who), version(it));
@@ -44,7 +50,12 @@ pub fn describe(warnings: &Warnings) -> Vec<(&'static str, bool, String)> {
             "have them stop one. If they have only one, the key is stolen: `tidewater lost`";
         ("two_devices", false, format!("{} is running on two devices at once; {advice}", name(who)))
     });
-    versions.chain(own_clock).chain(clocks).chain(own_twin).chain(twins).collect()
+    let stopped = stopped_groups.iter().map(|id| {
+        let advice = "a row of it can't be read, by a fault in Tidewater. Keep this folder, and upgrade. \
+                      Or move `store` out of it: the node then fetches what other members have";
+        ("groups", true, format!("group {id} is stopped on this device: {advice}"))
+    });
+    versions.chain(own_clock).chain(clocks).chain(own_twin).chain(twins).chain(stopped).collect()
 }
 
 /// Follows a person's name.

@@ -210,17 +210,28 @@ fn events_in_an_earlier_layout_do_not_end_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "in the table Head can't be read")]
-fn known_issue_a_row_that_will_not_decode_stops_only_its_own_group() {
+fn a_row_that_will_not_decode_stops_only_its_own_group() {
     let (mut a, b) = (Node::start(), Node::start());
     let [spoilt, sound] = [(); 2].map(|()| a.found(&[&b]));
-    assert!(a.stop().success());
-    rows_after(&a.data, |disk| {
-        let heads = disk.scan(&[12], &[13], usize::MAX);
-        let (key, row) = heads.iter().find(|(key, _)| key[1..].starts_with(&spoilt.0)).unwrap();
-        disk.put(key, &[&row[..], &[0]].concat());
-    });
-    a.start_again();
+    let change_head = |a: &mut Node, change: fn(&mut Vec<u8>)| {
+        assert!(a.stop().success());
+        rows_after(&a.data, |disk| {
+            let mut heads = disk.scan(&[12], &[13], usize::MAX).into_iter();
+            let (key, mut row) = heads.find(|(key, _)| key[1..].starts_with(&spoilt.0)).unwrap();
+            change(&mut row);
+            disk.put(&key, &row);
+        });
+        a.start_again();
+    };
+    change_head(&mut a, |row| row.push(0));
     a.send(sound, "still here");
     b.await_inbox(&["still here"]);
+    b.send(spoilt, "meanwhile");
+    b.send(sound, "good");
+    a.await_inbox(&["good"]);
+    assert_eq!(crate::warnings::warnings(&a).stopped_groups, [spoilt]);
+
+    change_head(&mut a, |row| _ = row.pop());
+    a.await_inbox(&["good", "meanwhile"]);
+    assert_eq!(crate::warnings::warnings(&a).stopped_groups, []);
 }
