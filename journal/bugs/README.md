@@ -608,13 +608,13 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K21 | no bug | [A returner wrote to someone who had been removed a second before](bug-a-returner-wrote-to-someone-who-had-been-removed-a-second-before.md) |
 | K22 | fixed | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | K23 | open | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
-| K24 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
-| K25 | open | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
+| K24 | partly fixed | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
+| K25 | partly fixed | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | K26 | open | [An image that nothing gives away seals for someone whom it had removed](bug-image-that-nothing-gives-away.md) |
 | K27 | open | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
 | K28 | open | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
 | K29 | open | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
-| K30 | open | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
+| K30 | fixed | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | K31 | partly fixed | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | K32 | partly fixed | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | K33 | open | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
@@ -628,7 +628,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K41 | open | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | K42 | partly fixed | [A revocation misses, or hits a rightful guest, where no member in reach can know better](bug-revocation-needs-a-witness.md) |
 | K43 | open | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
-| K44 | open | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
+| K44 | partly fixed | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | K45 | open | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | K46 | open | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | K47 | partly fixed | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |

@@ -31,3 +31,7 @@ and `known_issue_an_image_that_nothing_gives_away_brings_back_no_phone`. None ru
 
 A tester put a folder back by copying, by copying over the present one, from an archive and by moving, and put back `phones.json` alone. The unpaired phone stayed out each time.
 It got in where the very same file came back: the original folder after a time on its copy, with no member to give it away, and a backup that held a hard link to that file.
+
+## The user can say so
+
+[`tidewater restored`](bug-image-that-nothing-gives-away.md#the-user-can-say-so) unpairs the phones and has the token replaced, whatever the files show.

@@ -1,6 +1,6 @@
 # A guest who declined a group erased the second copy of a settled removal
 
-**Partly fixed.** Security. Found by a tester of the core.
+**Fixed.** Security. Found by a tester of the core.
 
 ## How it showed
 
@@ -14,15 +14,17 @@ A deleted group was kept only for messages. It was erased as soon as one member 
 
 It is also kept, hidden, while one of its last 64 removals is known to be held neither by two other members nor by all. A member holds one if it has signed it or something after it, or has since been seen with the same ledger. Meanwhile the node greets a few members from time to time, so that they fetch it. Like one that is kept for a message, a request is put away when it is in the way, and counts against the strangers' share of the disk.
 
-**What is left.** If only one member remains, the group is erased once that one is level. To keep it would be for ever, in every group that has dwindled so. And a restored node does not wait for a guest of whom nobody in reach has heard, so what it writes before that guest is heard can still be read. When the first case was run again, the removed person ended up out both times, and after the restore had read one message.
+If only one member remains (K30), it is kept until the removed person has said that they are out, has deleted the group, or is revoked. Meanwhile the node greets that person and the last member, who so gets the removal back after a restore.
+
+**What is left** is K28. A restored node does not wait for a guest of whom nobody in reach has heard, so what it writes before that guest is heard can still be read. When the first case was run again, the removed person ended up out both times, and after the restore had read one message.
 
 ## Cost
 
-A deleted group that has had a removal stays on the disk until two members have been in reach, and for good if they never are.
+A deleted group that has had a removal stays on the disk until two members have been in reach, and for good if they never are. With one member left it stays for good if the removed person is never heard again.
 
 ## Tests
 
-`second_disks::a_guest_who_declines_keeps_a_removal_until_two_members_have_it`, `a_group_with_a_removal_is_still_erased_however_it_has_gone_on`. What is left: `second_disks::known_issue_a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left`.
+`second_disks::a_guest_who_declines_keeps_a_removal_until_two_members_have_it`, `a_group_with_a_removal_is_still_erased_however_it_has_gone_on`, `second_disks::a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left`.
 
 ## Attempts to break it
 

@@ -25,3 +25,10 @@ What is left of W1 also holds for two who were cut off and have restarted, and f
 ## Tests
 
 `owners_choices::`, with its known issue, and the case `losses/thief_keeps_its_admins`.
+
+## Narrowed again
+
+If the device has answered a member's start with that member's very ledger, then what it hands over later was made later. The diary notes that time with the choice, and it is proof if it is after the loss.
+`owners_choices::a_thiefs_end_of_expiry_is_undone_though_every_member_was_off` was expected to fail, and passes.
+
+What is left is a choice that the thief made before anyone heard the device again. The owner could have signed the same bytes after the last member had stopped, so no member can tell. In a group of over 37 a start asks only a few, and the device may not be among them.

@@ -27,3 +27,11 @@ A thief's choices stand 1.5 s longer. If every member was away, its list of admi
 ## Tests
 
 `owners_choices::`, with its known issue, and the case `losses/returner_undoes_owners_choices`.
+
+## Narrowed again
+
+A member who has not itself heard the device since the loss has the choice from another, who may have had it earlier. So it shortens no time until it has heard every colleague, and greets those whom it has not.
+`owners_choices::two_who_were_cut_off_put_back_no_expiry_that_the_owner_had_ended` was expected to fail, and passes.
+
+The cost is in Z1's row: a thief's longer time can stand while a colleague is away, until someone sets it again. That keeps messages, and erases none.
+The same wait for admins was rejected on paper, as was one for members who have heard the device: one dead member would then leave every such choice of a thief's standing.

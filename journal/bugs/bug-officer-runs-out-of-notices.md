@@ -28,3 +28,8 @@ A new kind of notice. The thief of a renewed officer has what is left of all the
 ## Attempts to break it
 
 A second reader looked for a way for an officer to sign a renewal, for one to count twice, and for one to pass for a revocation or a ruling. They found none, by reading alone.
+
+## Revocations have a share of their own
+
+Replacements and warrants came out of the same 256, so an officer who replaced each lost device was refused at the 129th. Now they have 256 of their own: `lost::an_officers_warrants_use_up_none_of_its_revocations`.
+A thief can have each node store twice as many notices for that, and can shut out no more people.

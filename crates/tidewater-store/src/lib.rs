@@ -86,6 +86,8 @@ pub use error::{Error, read_through, take_failed_read};
 pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
 #[cfg(unix)]
 pub use header::FORMAT_VERSION;
+#[cfg(unix)]
+pub use recovery::mark_as_restored;
 pub use rusqlite;
 #[cfg(unix)]
 pub use store::{Flush, Store};

@@ -10,7 +10,7 @@
 use std::fs::{self, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::database::Folded;
 use crate::error::{At, Error};
@@ -54,7 +54,25 @@ pub(crate) fn note_closing(dir: &Path, last: &Folded) -> Result<(), Error> {
     open_private(&path)?.write_all_at(hash.as_bytes(), 0).at(&path)
 }
 
-/// Whether that was noted in these very files.
+/// Has the store in `dir` pass for a copy at its next opening.
+pub(crate) fn disown(dir: &Path) -> Result<(), Error> {
+    let (note, header) = (dir.join(CLOSING_NOTE), dir.join(header::FILE_NAME));
+    let before = about(&header)?;
+    let file = open_private(&note)?;
+    file.set_len(0).and_then(|()| file.sync_all()).at(&note)?;
+    // A file system may keep times by the second.
+    for wait in [Duration::ZERO, Duration::from_secs(2)] {
+        std::thread::sleep(wait);
+        fs::set_permissions(&header, before.permissions()).at(&header)?;
+        if changed_ns(&about(&header)?) != changed_ns(&before) {
+            return fs::File::open(&header).and_then(|it| it.sync_all()).at(&header);
+        }
+    }
+    Err(std::io::Error::other("it keeps no time of change; start from a copy of the folder"))
+        .at(&header)
+}
+
+/// Whether a closing was noted in these very files.
 pub(crate) fn is_as_closed(dir: &Path, last: &Folded) -> Result<bool, Error> {
     let noted = fs::read(dir.join(CLOSING_NOTE)).unwrap_or_default();
     Ok(closing(dir, last)?.is_some_and(|hash| hash == noted[..]))

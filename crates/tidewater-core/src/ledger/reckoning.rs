@@ -42,6 +42,8 @@ pub struct Taken {
 pub struct Notes {
     /// The updates since its first ledger.
     pub taken: BTreeMap<UpdateId, Taken>,
+    /// For some choices, a time at which their author showed a ledger without them.
+    pub made_after: BTreeMap<UpdateId, u64>,
     /// Those whom its user has let stay, each with the number of that entry.
     pub staying: BTreeMap<PersonId, u64>,
     /// The seats that its user does not want given back.
@@ -182,6 +184,7 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
             let is_vouched = records.iter().any(|it| it.clears(at));
             let is_seen = case.was_there(key, deed)
                 || case.lost[&key].was_running
+                || case.diary.made_after.get(&deed.id) > Some(&case.lost[&key].since)
                 || case.is_seizure(deed, &unaided)
                 || sure().any(|it| it.is_before[at] == Some(false));
             unproven.extend((is_vouched || !is_seen).then_some(at));

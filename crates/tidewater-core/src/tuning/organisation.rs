@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::{ms, s};
 
-/// The notices that a node keeps of one officer, and for each renewal as many again. That is more devices than one person could know to
-/// be lost, and bounds what the thief of an officer's device can make every node store.
+/// The revocations that a node keeps of one officer, as many of their other notices, and for each renewal as many again.
+/// That is more devices than one person could know to be lost, and bounds what the thief of an officer's device can make every node store.
 pub const MOST_NOTICES_EACH: usize = 256;
 /// The records of other organisations' revocations that a node remembers. Anyone can make those up, so groups
 /// that the user has not touched fill only half, and push none out.

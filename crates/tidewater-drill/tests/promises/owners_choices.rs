@@ -77,8 +77,7 @@ fn a_returner_puts_back_no_expiry_and_no_admin_while_the_witnesses_are_off(is_of
 
 /// Nodes 1 and 3 were cut off together, and bear each other out. Node 2 is off at the report.
 #[test]
-#[should_panic(expected = "the ended expiry is back")]
-fn known_issue_two_who_were_cut_off_put_back_no_expiry_that_the_owner_had_ended() {
+fn two_who_were_cut_off_put_back_no_expiry_that_the_owner_had_ended() {
     let (mut mesh, group) = organised(5, 4);
     choose(&mut mesh, group, ("old", Some(60), &[0, 1]));
     mesh.run_for(secs(10));
@@ -202,8 +201,63 @@ fn a_thief_who_lists_only_itself_unmakes_no_admin_though_every_member_was_off() 
 }
 
 #[test]
-#[should_panic(expected = "the thief's choice stands")]
-fn known_issue_a_thiefs_end_of_expiry_is_undone_though_every_member_was_off() {
+fn a_thiefs_end_of_expiry_is_undone_though_every_member_was_off() {
     let (mesh, group) = stolen_before_a_start(300, ("mine", None, &[0, 3]));
     assert_eq!(mesh.group(2, group).unwrap().keep_s, Some(9000), "the thief's choice stands");
+}
+
+#[test]
+fn a_thiefs_admins_are_undone_though_every_member_was_off_at_the_loss() {
+    let (mesh, group) = stolen_before_a_start(300, ("mine", None, &[0, 3]));
+    check(&mesh, 2, group, ("ours", Some(9000), &[2]));
+}
+
+/// To the members that is just like a choice of the owner's, made after they had stopped.
+#[test]
+#[should_panic(expected = "the thief's choice stands")]
+fn known_issue_an_end_of_expiry_that_a_thief_chose_while_every_member_was_off_is_undone() {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("ours", Some(9000), &[0, 2]));
+    mesh.run_for(secs(120));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.run_for(secs(300));
+    choose(&mut mesh, group, ("mine", None, &[0, 2]));
+    (1..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.run_for(secs(16));
+    mesh.revoke(4, 0, 20);
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.group(2, group).unwrap().keep_s, Some(9000), "the thief's choice stands");
+}
+
+/// The other admin need not have heard the thief's device, which is off by the report.
+#[test_matrix([12, 45])]
+fn a_thiefs_end_of_expiry_is_undone_in_a_larger_group(members: NodeIndex) {
+    for admins in [&[0, 1], &[0, 2], &[0, 3]] {
+        let (mut mesh, group) = organised(members + 1, members);
+        choose(&mut mesh, group, ("ours", Some(9000), admins));
+        mesh.run_for(secs(120));
+        mesh.command(0, |node, now| node.set(now, group, Setting::Keep(None)));
+        mesh.run_for(secs(5));
+        mesh.inflict(0, NodeFault::Kill);
+        mesh.revoke(members, 0, 8);
+        mesh.wait_for(secs(30), |mesh| mesh.group(1, group).unwrap().keep_s == Some(9000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the unmade admin is back")]
+fn known_issue_two_who_were_cut_off_put_back_no_admin_whom_the_owner_had_unmade() {
+    let (mut mesh, group) = organised(5, 4);
+    choose(&mut mesh, group, ("old", None, &[0, 1, 3]));
+    mesh.run_for(secs(10));
+    mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3])]);
+    choose(&mut mesh, group, ("new", None, &[0, 1]));
+    mesh.run_for(secs(120));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.revoke(4, 0, 40);
+    mesh.run_for(secs(20));
+    assert_eq!(mesh.group(1, group).unwrap().authority.admins.len(), 1, "the unmade admin is back");
 }

@@ -155,10 +155,10 @@ fn a_guest_who_declines_keeps_a_removal_until_two_members_have_it() {
 }
 
 #[test]
-#[should_panic(expected = "the removal is gone")]
-fn known_issue_a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left() {
-    let (mesh, group) = settles_by_a_guest_who_declines(2, NodeFault::Restore);
+fn a_guest_who_declines_keeps_a_removal_if_only_one_member_is_left() {
+    let (mut mesh, group) = settles_by_a_guest_who_declines(2, NodeFault::Restore);
     assert_eq!(mesh.roster(0, group), [0].into(), "the removal is gone");
+    mesh.wait_for(secs(900), |mesh| is_erased(mesh, 4, group));
 }
 
 #[test]

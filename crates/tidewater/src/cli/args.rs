@@ -47,6 +47,8 @@ pub enum Command {
     Remote(Remote),
     /// Find out what is wrong, such as why nobody can be reached
     Doctor,
+    /// Say that this disk was put back from an image or a snapshot. Do so before the node starts
+    Restored,
     /// Back up, restore, lock or unlock this node's identity
     Identity(IdentityArgs),
     /// Make a data folder for each person on a roster, with their groups

@@ -27,6 +27,7 @@ mod read;
 mod receiver;
 mod register;
 mod remote;
+mod restored;
 mod share;
 mod warnings;
 
@@ -69,6 +70,7 @@ fn run(cli: Cli, out: Output) -> Result<ExitCode> {
             remote::run(command, &Client::of(&folder)?, &folder, out)?;
         }
         Command::Doctor => return doctor::run(&folder()?, out),
+        Command::Restored => restored::run(&folder()?, out)?,
         Command::Identity(args) => identity::run(args, &folder()?, out)?,
         Command::Provision(args) => provision::run(args, out)?,
         Command::Charter(args) => charter::run(args, out)?,

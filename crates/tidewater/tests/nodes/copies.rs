@@ -140,6 +140,28 @@ fn an_image_that_a_member_gives_away_drops_its_phones_and_renews_its_token_at_th
 }
 
 #[test]
+fn an_image_that_its_user_calls_restored_waits_for_every_member_and_drops_its_phones_and_token() {
+    for is_closed in [false, true] {
+        let (mut it, mut other) = (Shimmed::start(), Node::start());
+        let (group, token) = (it.node.found(&[&other]), it.node.api.endpoint().token.clone());
+        other.kill();
+        unpair_and_put_back_an_image(&mut it, |_| {});
+        let is_in_doubt = |node: &Node| {
+            node.api.get::<Value>(&format!("/v1/groups/{group}")).unwrap()["is_in_doubt"] == true
+        };
+        if is_closed {
+            it.node.stop();
+        } else {
+            it.node.kill();
+        }
+        it.node.cli(&["restored"]);
+        it.start_again();
+        assert!(is_in_doubt(&it.node) && !is_paired(&it.node));
+        assert!(it.node.api.endpoint().token != token);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the phone is paired again")]
 fn known_issue_an_image_that_nothing_gives_away_brings_back_no_phone() {
     let mut it = Shimmed::start();

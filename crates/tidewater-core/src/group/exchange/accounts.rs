@@ -133,9 +133,9 @@ pub fn on_level(common: &mut Common, member: PersonId) {
     keepers.insert(0, member);
 }
 
-/// Whether some removal is known to be held neither by two other members, nor by all.
-pub fn has_rare_removal(me: PersonId, common: &Common) -> bool {
-    let book = &common.keys.book;
+/// Whether some removal is known to be held neither by two other members, nor by all and by its person.
+pub fn has_rare_removal(cx: &Context, common: &Common) -> bool {
+    let (me, book) = (cx.me, &common.keys.book);
     let is_member = |&it: &PersonId| it != me && book.seats().stands(it);
     let enough = book.seats().standing().iter().copied().filter(is_member).take(2).count();
     let keepers = BTreeSet::from_iter(common.keepers.iter().copied().filter(is_member));
@@ -149,12 +149,33 @@ pub fn has_rare_removal(me: PersonId, common: &Common) -> bool {
     // Whoever holds a later one mostly holds the earlier too, and a stranger can make thousands.
     let removals = Vec::from_iter(book.updates().filter(|it| is_to_be_kept(me, it)));
     keepers.len() < enough && removals.into_iter().rev().take(tuning::MOST_UNTOLD).any(is_rare)
+        || !unaware(cx, common).is_empty()
+}
+
+/// If only one other member is left, those of the removed who may not know. That one's backup would have them back.
+fn unaware(cx: &Context, common: &Common) -> Vec<PersonId> {
+    let book = &common.keys.book;
+    if book.seats().standing().iter().filter(|&&it| it != cx.me).count() != 1 {
+        return Vec::new();
+    }
+    let removed = book.updates().filter(|it| is_to_be_kept(cx.me, it)).filter_map(|it| it.ends());
+    let is_unaware = |&it: &PersonId| {
+        !common.seats(it)
+            && !common.told_out.contains(&it)
+            && !common.is_revoked(cx, it)
+            && !deletions::has_deleted(cx, common, it)
+    };
+    removed.map(|it| it.0).filter(is_unaware).take(tuning::OUTSIDERS_GREETED).collect()
 }
 
 /// Has a few more members greeted, so that they fetch such a removal or show that they have it.
 pub fn hand_on(cx: &mut Context, common: &mut Common) {
     let members = common.keys.book.seats().standing().iter().copied();
-    let others = members.filter(|it| *it != cx.me && !common.keepers.contains(it));
+    let unaware = unaware(cx, common);
+    // The last member may have been restored since it was level.
+    let others =
+        members.filter(|it| *it != cx.me && !(common.keepers.contains(it) && unaware.is_empty()));
+    let others = others.chain(unaware.iter().copied());
     common.sync.outsiders.tell(others.sample(&mut cx.rng, tuning::OUTSIDERS_GREETED));
     common.emit(cx, GroupOutput::Awaiting);
 }

@@ -172,6 +172,11 @@ impl Hellos {
 
         if is_member && hello.ledger == common.keys.book.digest() {
             on_level(cx, common, reports, peer, hello.head);
+            if hello.echo == Some(self.hearing.challenge()) {
+                common.losses.on_level(cx, peer);
+            }
+        } else if !is_member && hello.seat.is_none() && common.is_dismissed && common.knows(peer) {
+            common.told_out.insert(peer);
         }
     }
 

@@ -27,6 +27,8 @@ pub(crate) enum Note {
     Stays(PersonId),
     /// The user does not bring back the person who had this seat.
     Declined(PersonId, u32),
+    /// This update's author had yet to make it at that time.
+    MadeAfter(UpdateId, u64),
 }
 
 /// A note's time and number, since when this node had then run with a steady clock, and the note.
@@ -76,6 +78,7 @@ impl Diary {
                     notes.taken.entry(id).or_insert(Taken { at, steady_since, number });
                     updates.push((at, depth, id));
                 }
+                Note::MadeAfter(id, at) => _ = notes.made_after.entry(id).or_insert(at),
                 Note::Stays(person) => _ = notes.staying.insert(person, number),
                 Note::Declined(person, generation) => {
                     _ = notes.declined.insert((person, generation))

@@ -37,7 +37,7 @@ use crate::{
     },
     records::{Key, Records, Table},
     room::Footing,
-    seam::View,
+    seam::{GroupOutput, View},
     time::Instant,
     tuning,
 };
@@ -51,6 +51,8 @@ pub struct Losses {
     diary: Option<Diary>,
     /// The user's answers that it has yet to take.
     answers: Vec<Note>,
+    /// When members have answered this start with this node's very ledger, by the wall clock.
+    level_at: BTreeMap<PersonId, u64>,
     /// What the rest was worked out for.
     reckoned: Option<(LedgerDigest, Circumstances)>,
     reckoning: Reckoning,
@@ -66,6 +68,8 @@ pub struct Losses {
     undoing_since: Option<Instant>,
     /// Whether there are colleagues here who could dispute that, and it has heard none of them since.
     is_alone: bool,
+    /// Whether a shorter time to keep waits for one whom it has not heard since.
+    awaits_all: bool,
 }
 
 impl Losses {
@@ -75,6 +79,13 @@ impl Losses {
 
     pub fn deadline(&self) -> Option<Instant> {
         self.due_at
+    }
+
+    /// A member has answered this start with this node's ledger, so what else it has signed is later.
+    pub fn on_level(&mut self, cx: &Context, member: PersonId) {
+        if self.diary.is_some() && cx.backlog_since().is_none() {
+            self.level_at.insert(member, cx.unix_s);
+        }
     }
 
     /// The suspects whom the user is asked about, once a witness has had the time to speak.
@@ -95,14 +106,13 @@ impl Losses {
     fn undoings(&self, me: PersonId, book: &Book) -> Vec<Undoing> {
         let may =
             |it: &&Undoing| book.draft(me, it.action.clone()).is_some_and(|it| book.permits(&it));
-        let can_wait = |it: &Undoing| match &it.action {
+        let waits = |it: &Undoing| match &it.action {
             Action::Set(Setting::Admins(_)) => {
-                book.settings().admins().is_some_and(|it| !it.is_empty())
+                self.is_alone && book.settings().admins().is_some_and(|it| !it.is_empty())
             }
-            Action::Set(keep) => keep.shortens(book.settings().keep_s()),
-            _ => false,
+            _ => (self.is_alone || self.awaits_all) && shortens(book, it),
         };
-        let is_due = |it: &&Undoing| it.is_amends || !(self.is_alone && can_wait(it));
+        let is_due = |it: &&Undoing| it.is_amends || !waits(it);
         self.reckoning.undoings.iter().filter(may).filter(is_due).cloned().collect()
     }
 
@@ -111,8 +121,9 @@ impl Losses {
     }
 
     /// A member who was cut off takes itself for a witness. So what would erase messages or unseat admins waits
-    /// until a colleague has had the chance to know better.
-    fn await_company(&mut self, cx: &Context, book: &Book) {
+    /// until a colleague has had the chance to know better. That one may have been cut off too, so a member who has
+    /// not itself heard the device since its loss erases nothing until all have. Gives those to greet for that.
+    fn await_company(&mut self, cx: &Context, book: &Book) -> Vec<PersonId> {
         let Reckoning { undoings, usurper, puppets, .. } = &self.reckoning;
         let undoes = !undoings.is_empty() || usurper.is_some();
         self.undoing_since = undoes.then(|| self.undoing_since.unwrap_or(cx.now));
@@ -123,15 +134,31 @@ impl Losses {
                 && book.profile(it).is_some_and(|it| it.organisation().is_some())
         };
         let colleagues = || book.seats().standing().iter().copied().filter(is_colleague);
-        let is_alone = undoes
-            && colleagues().next().is_some()
-            && colleagues().all(|it| cx.view().heard_at(it) < self.undoing_since);
-        if std::mem::replace(&mut self.is_alone, is_alone)
-            && !is_alone
+        let is_unheard = |&it: &PersonId| cx.view().heard_at(it) < self.undoing_since;
+        let is_alone =
+            undoes && colleagues().next().is_some() && colleagues().all(|it| is_unheard(&it));
+        let is_hearsay =
+            |it: &Undoing| !it.is_amends && shortens(book, it) && !self.has_met_thief(cx, it.key);
+        let awaits_all = undoings.iter().any(is_hearsay) && colleagues().any(|it| is_unheard(&it));
+        let begins = awaits_all && !self.awaits_all;
+        let unheard = if begins { colleagues().filter(is_unheard).collect() } else { Vec::new() };
+        if (self.is_alone && !is_alone || self.awaits_all && !awaits_all)
             && self.unrecorded.is_empty()
         {
             self.due_at = None;
         }
+        (self.is_alone, self.awaits_all) = (is_alone, awaits_all);
+        unheard
+    }
+
+    /// Whether this node has itself heard a lost device since the loss.
+    fn has_met_thief(&self, cx: &Context, key: PersonId) -> bool {
+        let lost_at =
+            self.revocations(cx).find(|it| it.notice.lost == key).map(|it| it.notice.lost_at());
+        let heard = cx.view().heard_at(key).zip(lost_at);
+        heard.is_some_and(|(at, lost_at)| {
+            (cx.now - at).as_secs() < cx.unix_s.saturating_sub(lost_at)
+        })
     }
 
     fn has_more_to_undo(&self, me: PersonId, book: &Book) -> bool {
@@ -262,6 +289,11 @@ impl Losses {
     }
 }
 
+/// Whether it would have messages erased sooner.
+fn shortens(book: &Book, undoing: &Undoing) -> bool {
+    matches!(&undoing.action, Action::Set(it) if it.shortens(book.settings().keep_s()))
+}
+
 /// Tells a replacement whose places it has taken since the heirs were these. One update can bring
 /// several, and a first ledger or a summary brings them with no update.
 pub fn report_forebears(cx: &mut Context, book: &Book, before: &Heirs, now: &Heirs) {
@@ -284,7 +316,11 @@ fn review(cx: &mut Context, common: &mut Common) {
     let taken = arrivals
         .iter()
         .map(|(depth, id, it)| (Note::Took(*depth, *id), it.notices().next().is_some()));
-    let notes = Vec::from_iter(losses.answers.drain(..).map(|it| (it, false)).chain(taken));
+    let choices = arrivals.iter().filter(|it| matches!(it.2.action, Action::Set(_)));
+    let made = choices
+        .filter_map(|(_, id, it)| Some(Note::MadeAfter(*id, *losses.level_at.get(&it.author)?)));
+    let notes =
+        Vec::from_iter(losses.answers.drain(..).chain(made).map(|it| (it, false)).chain(taken));
     let is_new = losses.diary.is_none();
     let diary = losses.diary.get_or_insert(Diary::new(common.id, cx.unix_s));
     cx.note_uptime(!notes.is_empty());
@@ -426,7 +462,16 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
     if is_abreast && give_itself_up(cx, common) {
         return true;
     }
-    common.losses.await_company(cx, &common.keys.book);
+    let unheard = common.losses.await_company(cx, &common.keys.book);
+    // In a large group one who has the right will do, since all must be there anyway.
+    let book = &common.keys.book;
+    let has_right = |&it: &PersonId| {
+        !cx.organisation.is_revoked(it) && !common.losses.is_intruder(it) && book.may_invite(it)
+    };
+    let first = || book.seats().standing().iter().copied().find(has_right);
+    if !unheard.is_empty() && (common.is_small() || first() == Some(cx.me)) {
+        unheard.into_iter().for_each(|it| common.emit(cx, GroupOutput::Tell(it)));
+    }
     let losses @ Losses { reckoning, unrecorded, undone, due_at, .. } = &common.losses;
     let (Reckoning { puppets, suspects, undoings, .. }, book) = (reckoning, &common.keys.book);
     let has_work =
@@ -441,10 +486,8 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_abreast: bool) -> bool {
         let rank = committer::rank(common.keys.head.tag(), cx.me, others);
         // One who was away may take a rightful guest for a puppet, so those who see none go first.
         // So do those who would have no message erased sooner, and those who have nothing to undo.
-        let keep_s = book.settings().keep_s();
-        let shortens = |it: &Undoing| matches!(&it.action, Action::Set(it) if it.shortens(keep_s));
         let undoes = reckoning.usurper.is_some()
-            || undoings.iter().any(|it| shortens(it) || unrecorded.contains(&it.key));
+            || undoings.iter().any(|it| shortens(book, it) || unrecorded.contains(&it.key));
         let is_sure = puppets.is_empty() && suspects.is_empty() && !undoes;
         let doubt = if is_sure { Duration::ZERO } else { tuning::PUPPET_WAIT };
         cx.now + committer::delay(cx.view().trips(1), rank) + doubt
