@@ -916,4 +916,11 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | Z4 | fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
 | Z6 | fixed | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| I45 | fixed | [One puppet opened the group of an only admin](bug-a-puppet-opened-a-sole-admins-group.md) |
+| I46 | fixed | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
+| I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
+| I2 | fixed | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
+| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
+| I49 | fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |

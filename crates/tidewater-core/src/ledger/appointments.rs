@@ -80,22 +80,44 @@ impl Ledger {
     /// These `admins` with the changes that their list has missed, if there are any.
     pub(super) fn amended(&self, admins: &[SeatId]) -> Option<Vec<SeatId>> {
         let mut list = Vec::from_iter(admins.iter().copied().filter(|it| !self.is_unmade(it.0)));
-        let is_made = |list: &[SeatId], seat: &SeatId, changes: &[Change]| {
-            !admins.contains(seat)
-                && !list.contains(seat)
-                && self.seats.standing_seat(seat.0).is_some_and(|it| it.generation == seat.1)
-                && changes.iter().all(|it| it.makes)
-                && changes.iter().any(|it| list.iter().any(|by| by.0 == self.author_of(it)))
+        let is_present = |seat: &SeatId| {
+            self.seats.standing_seat(seat.0).is_some_and(|it| it.generation == seat.1)
         };
+        let chosen = self.settings.admins().unwrap_or_default();
+        let mut gone = Vec::from_iter(chosen.iter().copied().filter(|it| !is_present(it)));
         // The new list ends each making that it lacks, so it has those by the admins whom it adds too.
         loop {
-            let made = self.appointments.latest.iter().filter(|it| is_made(&list, it.0, it.1));
-            let made = Vec::from_iter(made.map(|it| *it.0));
+            let counts = |it: &Change| {
+                let is_author = |by: &&SeatId| by.0 == self.author_of(it);
+                list.iter().any(|by| is_author(&by))
+                    || gone.iter().filter(is_author).any(|&by| self.has_retired_after(by, it))
+            };
+            let is_made = |&(seat, changes): &(&SeatId, &Vec<Change>)| {
+                ![admins, &list, &gone].iter().any(|it| it.contains(seat))
+                    && changes.iter().all(|it| it.makes)
+                    && changes.iter().any(counts)
+            };
+            let made =
+                Vec::from_iter(self.appointments.latest.iter().filter(is_made).map(|it| *it.0));
             if made.is_empty() {
                 return (list != admins).then_some(list);
             }
-            list.extend(made);
+            for seat in made {
+                if is_present(&seat) { list.push(seat) } else { gone.push(seat) }
+            }
         }
+    }
+
+    /// Whether an admin's seat has ended without cause, and nothing has ended it or unmade them that had not seen this change.
+    fn has_retired_after(&self, seat: SeatId, change: &Change) -> bool {
+        let id = |it: &Change| self.graph.entries[it.at].id;
+        let changes = self.appointments.latest.get(&seat).into_iter().flatten();
+        let mut ends = self.removals(seat.0, seat.1).map(|it| it.id()).peekable();
+        ends.peek().is_some()
+            && !self.is_distrusted(seat.0)
+            && ends
+                .chain(changes.filter(|it| !it.makes).map(id))
+                .all(|it| self.follows(it, id(change)))
     }
 
     fn author_of(&self, change: &Change) -> PersonId {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     deeds::{ADMINS, Deed, Kind, Story},
     reckoning::Case,
+    settings::Setting,
     update::{Action, Certainty, Loss, Witness},
     waiting::reach,
 };
@@ -148,6 +149,9 @@ impl Blame {
                         is_rightful && loss.is_none() && case.lost.contains_key(&whom);
                     blame.dismissed.extend(is_dismissal.then_some((whom, at)));
                     blame.remove(case, deed, (whom, thief), (loss.as_deref(), grounds));
+                    if let Some(&(generation, _)) = story.removals.get(&id) {
+                        blame.unmake((whom, generation), choices[ADMINS]);
+                    }
                 }
                 Kind::Held(people) if thief.is_some() => {
                     people
@@ -273,6 +277,19 @@ impl Blame {
             }
             _ => Status::Gone,
         };
+    }
+
+    /// A list of admins names seats. So a thief who ends one of those changes it, and it is due again.
+    fn unmake(&mut self, seat: (PersonId, u32), list: &Action) {
+        if let Some(key) = self.get(seat.0).striker
+            && matches!(list, Action::Set(Setting::Admins(seats)) if seats.contains(&seat))
+        {
+            self.due[ADMINS].get_or_insert_with(|| Undoing {
+                action: list.clone(),
+                key,
+                is_amends: false,
+            });
+        }
     }
 
     /// A warrant gives back only what a thief took. A member who came after the loss may not have seen

@@ -7,7 +7,7 @@ use super::{
     seats::Outcome,
     settings::Setting,
     summary::Summary,
-    update::{Action, Cause, Loss, SignedUpdate},
+    update::{Action, Cause, Loss, SignedUpdate, Terms},
 };
 use crate::ids::{PersonId, UpdateId};
 
@@ -60,8 +60,8 @@ pub struct Story {
     pub(super) recorded: Vec<PersonId>,
     /// Those whom anyone has removed for cause.
     pub(super) distrusted: BTreeSet<PersonId>,
-    /// The removals that say that they are for the loss of a device.
-    pub(super) reports: BTreeSet<UpdateId>,
+    /// For each removal, the generation that it ends, and its terms.
+    pub(super) removals: BTreeMap<UpdateId, (u32, Terms)>,
     places: BTreeMap<UpdateId, usize>,
 }
 
@@ -104,7 +104,7 @@ impl Story {
             }
         };
         let (mut name, first) = start.map(|it| (it.name.clone(), it.depth)).unwrap_or_default();
-        let (mut distrusted, mut reports) = (BTreeSet::new(), BTreeSet::new());
+        let (mut distrusted, mut removals) = (BTreeSet::new(), BTreeMap::new());
         for (depth, update) in updates {
             let for_cause = update.ends().filter(|_| update.cause() != Some(Cause::Ordinary));
             distrusted.extend(for_cause.map(|it| it.0));
@@ -113,8 +113,8 @@ impl Story {
             }
             let (id, after) =
                 (update.id(), update.predecessors().chain(last.filter(|_| depth == first)));
-            if matches!(update.action, Action::Remove { terms, .. } if terms.is_for_loss) {
-                reports.insert(id);
+            if let Action::Remove { generation, terms, .. } = update.action {
+                removals.insert(id, (generation, terms));
             }
             ranked.insert((depth, id), (update.author, kind(id, &update), Some(after.collect())));
         }
@@ -145,7 +145,7 @@ impl Story {
             Action::Set(Setting::Admins(settings.admins().unwrap_or_default().to_vec())),
         ];
         let recorded = start.iter().flat_map(|it| it.official.revoked.keys()).copied().collect();
-        Story { deeds, choices, summarised: last, recorded, distrusted, reports, places }
+        Story { deeds, choices, summarised: last, recorded, distrusted, removals, places }
     }
 
     /// For each deed, whether it is one of these or leads up to one.

@@ -87,6 +87,8 @@ pub struct Case<'a> {
     pub diary: &'a Notes,
     /// The revocations in force.
     pub lost: &'a BTreeMap<PersonId, Lost>,
+    /// Whether they are by the group's organisation, so that any member can record them.
+    pub is_official: bool,
     /// What takes others back.
     pub rulings: &'a Rulings,
     /// What was taken before these makes no puppet, and no suspect: what justified it may be older than the diary.
@@ -338,7 +340,9 @@ impl Reckoning {
     /// A removal that nobody has dated counts only if it says that it is for the loss.
     fn find_forestalled(&mut self, story: &Story, timings: &[Timing], alleged: &Blame) {
         let counts = |&&(_, at): &&(PersonId, usize)| match timings[at] {
-            Timing::Unknown => story.reports.contains(&story.deeds[at].id),
+            Timing::Unknown => {
+                story.removals.get(&story.deeds[at].id).is_some_and(|it| it.1.is_for_loss)
+            }
             timing => timing > Timing::Unknown,
         };
         self.forestalled = alleged.dismissed.iter().filter(counts).map(|it| it.0).collect();
@@ -361,7 +365,10 @@ impl Reckoning {
     fn find_usurper(&mut self, ledger: &Ledger, case: &Case, [own, proven]: [&Blame; 2]) {
         let admins = ledger.authority().admins;
         let is_enemy = |it: &PersonId| case.lost.contains_key(it) || self.puppets.contains_key(it);
-        let master = self.puppets.values().next().filter(|_| admins.iter().all(is_enemy));
+        // Their records end the seats of lost admins, and leave the owner's list, which keeps the group closed.
+        let will_go = case.is_official && admins.iter().all(|it| case.lost.contains_key(it));
+        let master =
+            self.puppets.values().next().filter(|_| !will_go && admins.iter().all(is_enemy));
         let by = |it: &Blame| it.usurper.or(master.map(|it| it.0)).filter(|_| !admins.is_empty());
         (self.usurper, self.may_be_usurped) = (by(proven), by(own).is_some());
         debug_assert!(self.usurper.is_none() || self.may_be_usurped, "what is proven is likely");

@@ -129,6 +129,7 @@ impl Theft {
         let taken =
             |(at, deed): &(u64, Deed)| (deed.id, Taken { at: *at, steady_since: 0, number: 0 });
         let case = Case {
+            is_official: true,
             me: rules.ids[me],
             diary: &Notes {
                 taken: state.diaries[me].iter().rev().map(taken).collect(),

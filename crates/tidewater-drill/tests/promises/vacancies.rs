@@ -95,3 +95,40 @@ fn without_a_replacement_the_longest_standing_member_chooses_or_another_claims(i
     mesh.remove(admin, group, chooser);
     mesh.converge(group, [admin, third, 6]);
 }
+
+#[test]
+fn a_thief_who_only_adds_a_puppet_does_not_leave_the_group_open() {
+    let (mut mesh, group) = ruled_by(&[0]);
+    mesh.add(0, group, 5);
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(30));
+    mesh.converge(group, 1..4);
+    check_is_closed(&mut mesh, group, &Error::AdminsLost);
+}
+
+#[test]
+fn admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back() {
+    let (mut mesh, group) = ruled_by(&[0, 2, 3]);
+    (2..4).for_each(|it| _ = mesh.remove(0, group, it));
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(30));
+    for (count, victim) in [(1, 2), (2, 3)] {
+        let person = mesh.person(victim);
+        mesh.command(victim - 1, |node, now| node.bring_back(now, group, &[person]));
+        mesh.run_for(secs(30));
+        assert_eq!(mesh.group(1, group).unwrap().authority.admins.len(), count);
+    }
+}
+
+#[test]
+fn the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves() {
+    let (mut mesh, group) = ruled_by(&[0, 1]);
+    mesh.revoke(4, 0, 0);
+    mesh.run_for(secs(30));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(10));
+    mesh.add(2, group, 6);
+    mesh.converge(group, [2, 3, 6]);
+}

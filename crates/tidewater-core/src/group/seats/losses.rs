@@ -240,6 +240,22 @@ impl Losses {
         was_only_revoked || wronged.contains_key(&old) || forestalled.contains(&old)
     }
 
+    /// Whether the owner of `old` has since had a seat by a later key, up to `new`, and a member has meant to end that.
+    fn has_expelled_heir(&self, cx: &Context, book: &Book, old: PersonId, new: PersonId) -> bool {
+        let is_meant = |it: SignedUpdate| matches!(it.action, Action::Remove { loss: None, terms, .. } if !terms.is_for_loss);
+        let is_expelled = |key| {
+            let seat = book.seats().get(key).filter(|_| !book.seats().stands(key));
+            seat.is_some_and(|it| book.all_removals(&cx.records, key, it.generation).any(is_meant))
+                && !self.is_intruder(key)
+                && !self.would_stand(&cx.records, book, key)
+        };
+        let earlier = cx.organisation.forebears(new).into_iter();
+        earlier
+            .filter(|&it| cx.organisation.forebears(it).contains(&old))
+            .chain([new])
+            .any(is_expelled)
+    }
+
     /// Whether a thief has changed a choice of some admins, which has yet to be put back.
     pub fn has_admins_to_put_back(&self) -> bool {
         let mut all = self.reckoning.undoings.iter().filter(|it| !it.is_amends);
@@ -280,7 +296,8 @@ impl Losses {
             let needs_seat = seats.stands(cx.me)
                 && self.would_stand(&cx.records, ledger, old)
                 && (ledger.is_revoked(old) || !is_ours)
-                && !is_done;
+                && !is_done
+                && !self.has_expelled_heir(cx, ledger, old, new.person);
             (needs_seat || is_unproven)
                 && new.person != cx.me
                 && is_mine_to_confirm
@@ -400,7 +417,9 @@ fn reckon_anew(
     let lost = &losses.revocations(cx).map(|it| (it.notice.lost, diary.date(cx, it))).collect();
     let age_s = MAX_LOSS_AGE_S.into();
     let horizons = (cx.unix_s.saturating_sub(age_s), cx.uptime.before(cx.unix_s, age_s));
-    let case = Case { me: cx.me, diary: &notes, lost, rulings, horizons };
+    let is_official =
+        losses.revocations(cx).any(|it| Some(it.notice.organisation) == book.organisation());
+    let case = Case { me: cx.me, diary: &notes, lost, is_official, rulings, horizons };
     Some(reckon(book, &story, &case))
 }
 

@@ -4,7 +4,7 @@
 //! anyone who was ever a member can sign any number. So unlike the other [questions](super::questions) these mark no
 //! message, and one "they stay" mutes all later ones until a member next removes someone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -92,21 +92,26 @@ impl Book {
         (!open.is_empty()).then(|| tell(open.iter().map(|it| it.0).collect()))
     }
 
-    /// Those in the ledger that are of a present seat, and which no other member has answered.
+    /// Those in the ledger that are of a present seat, and which nobody has answered who is not accused or expelled too.
     fn accusations(&self) -> impl Iterator<Item = &Alleged> {
-        self.updates().flat_map(move |update| {
-            let told = if let Action::Accuse(told) = &update.action { &told[..] } else { &[] };
-            told.iter().filter(move |told| {
-                let answers = |it: &SignedUpdate| {
-                    it.action == Action::Acquit(told.person)
-                        && it.author != told.person
-                        && self.follows(it.id(), update.id())
-                };
-                let seat = self.seats.standing_seat(told.person);
-                seat.is_some_and(|it| it.generation == told.generation)
-                    && !self.updates().any(answers)
+        let all = || {
+            self.updates().flat_map(|update| {
+                let told = if let Action::Accuse(told) = &update.action { &told[..] } else { &[] };
+                told.iter().map(move |it| (update, it))
             })
-        })
+        };
+        let accused = BTreeSet::from_iter(all().map(|it| it.1.person));
+        let is_open = move |&(update, told): &(&SignedUpdate, &Alleged)| {
+            let answers = |it: &SignedUpdate| {
+                it.action == Action::Acquit(told.person)
+                    && !accused.contains(&it.author)
+                    && !self.is_distrusted(it.author)
+                    && self.follows(it.id(), update.id())
+            };
+            let seat = self.seats.standing_seat(told.person);
+            seat.is_some_and(|it| it.generation == told.generation) && !self.updates().any(answers)
+        };
+        all().filter(is_open).map(|it| it.1)
     }
 
     /// Asks about those of a first ledger.
