@@ -52,15 +52,15 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let mut socket = addresses::bind_mesh(settings)?;
     let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
     let listen = socket.address();
-    let phones = Arc::new(Phones::of(&folder));
+    let file = IdentityFile::at(settings.identity_in(&folder));
+    let identity = load_identity(&folder, &file, settings)?;
+    let phones = Arc::new(Phones::of(&folder, &identity));
     let interfaces = Interfaces::new(listen, settings, &phones);
     socket.follow(interfaces.subscribe());
     let (on_card, surroundings) = (interfaces.for_card(), interfaces.surroundings());
     let api_at = listener.local_addr()?;
     let mut endpoint = endpoint(claim, api_at, listen)?;
 
-    let file = IdentityFile::at(settings.identity_in(&folder));
-    let identity = load_identity(&folder, &file, settings)?;
     let stop = stop_signal()?;
     let config = settings.for_core(on_card.clone());
     let papers = identity::papers(file.present());

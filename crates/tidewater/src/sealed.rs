@@ -28,10 +28,7 @@ pub fn save_knowing_origin<T: Serialize>(
     value: impl FnOnce(Origin) -> T,
 ) -> Result<()> {
     write_knowing_origin(path, |origin| {
-        let (nonce, plain) =
-            (random_bytes::<NONCE_BYTES>(), Zeroizing::new(serde_json::to_vec(&value(origin))?));
-        let sealed = cipher(identity, purpose).encrypt(&XNonce::from(*nonce), &plain[..]);
-        Ok([&nonce[..], &sealed.map_err(|_| ErrorKind::FileTooLarge)?].concat())
+        Ok(seal(identity, purpose, &Zeroizing::new(serde_json::to_vec(&value(origin))?)))
     })
 }
 
@@ -45,13 +42,22 @@ pub fn load<T: DeserializeOwned>(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.with_context(|| format!("can't read {}", path.display()))?,
     };
-    let open = || {
-        let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
-        let plain = cipher(identity, purpose).decrypt(&XNonce::from(*nonce), sealed).ok()?;
-        serde_json::from_slice(&plain).ok()
-    };
-    open()
+    open(identity, purpose, &bytes)
+        .and_then(|plain| serde_json::from_slice(&plain).ok())
         .with_context(|| format!("{} is damaged, or another identity's; delete it", path.display()))
+}
+
+/// Seals a secret that is only a part of its file.
+pub fn seal(identity: &Identity, purpose: &str, plain: &[u8]) -> Vec<u8> {
+    let nonce = random_bytes::<NONCE_BYTES>();
+    let sealed = cipher(identity, purpose).encrypt(&XNonce::from(*nonce), plain);
+    [&nonce[..], &sealed.expect("it is far below the cipher's limit")].concat()
+}
+
+/// The reverse.
+pub fn open(identity: &Identity, purpose: &str, bytes: &[u8]) -> Option<Vec<u8>> {
+    let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
+    cipher(identity, purpose).decrypt(&XNonce::from(*nonce), sealed).ok()
 }
 
 fn cipher(identity: &Identity, purpose: &str) -> XChaCha20Poly1305 {

@@ -11,18 +11,20 @@ pub(crate) mod server;
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
 };
 
 use anyhow::Context;
 use axum::Router;
 use certificate::Certificates;
+use data_encoding::BASE64;
 use pairings::Pairings;
 pub use pairings::{CODE_LIFETIME, Phone};
 use serde::{Deserialize, Serialize};
 pub use server::OverTheAir;
 use server::Site;
+use tidewater_core::Identity;
 use time::OffsetDateTime;
 use tokio::sync::watch;
 
@@ -30,10 +32,13 @@ use crate::{
     addresses,
     driver::unsleeping_now,
     folder::{Folder, Origin, write_knowing_origin},
+    sealed,
 };
 
 /// A small computer has no clock battery. One that says an earlier year has not been set.
 pub(crate) const EARLIEST_YEAR: i32 = 2026;
+
+const PURPOSE: &str = "phones";
 
 /// Why something was not done.
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +85,9 @@ pub struct Listener {
 struct Saved {
     address: SocketAddr,
     certificates: Certificates,
+    /// Whether their key is sealed under the identity. It is in the file, unless an earlier release wrote that.
+    #[serde(default)]
+    is_sealed: bool,
     pairings: Pairings,
     /// The file that this was written to. In any other, a phone may have been unpaired since.
     origin: Option<Origin>,
@@ -88,6 +96,7 @@ struct Saved {
 /// A node's phones. Every change is on the disk before it counts.
 pub struct Phones {
     path: PathBuf,
+    identity: Identity,
     folder: Option<Folder>,
     saved: Mutex<Option<Saved>>,
     site: watch::Sender<Option<Site>>,
@@ -95,13 +104,25 @@ pub struct Phones {
 
 impl Phones {
     /// Reads the file at `path`. A damaged one admits no phone, and does not stop the node. Nor does a copy.
-    pub fn load(path: PathBuf) -> Phones {
-        let phones =
-            Phones { path, folder: None, saved: Mutex::default(), site: watch::Sender::default() };
+    pub fn load(path: PathBuf, identity: &Identity) -> Phones {
+        let phones = Phones {
+            path,
+            identity: identity.clone(),
+            folder: None,
+            saved: Mutex::default(),
+            site: watch::Sender::default(),
+        };
         let restore = || {
             let saved: Saved = serde_json::from_slice(&fs::read(&phones.path)?)?;
+            let was_sealed = saved.is_sealed;
+            let saved = saved.opened(identity).context("it is another identity's")?;
             phones.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
-            anyhow::Ok((saved.origin != Some(Origin::of(&phones.path.metadata()?)), saved))
+            let is_copy = saved.origin != Some(Origin::of(&phones.path.metadata()?));
+            // To write a copy with its pairings would make it pass for the original.
+            if !was_sealed && (!is_copy || saved.pairings.phones.is_empty()) {
+                phones.write(&saved).ok();
+            }
+            anyhow::Ok((is_copy, saved))
         };
         match phones.path.exists().then(restore).transpose() {
             Ok(None) => {}
@@ -115,8 +136,8 @@ impl Phones {
     }
 
     /// Those of a folder that has been claimed. No change is made while its disk is away.
-    pub fn of(folder: &Folder) -> Phones {
-        Phones { folder: Some(folder.clone()), ..Phones::load(folder.phones()) }
+    pub fn of(folder: &Folder, identity: &Identity) -> Phones {
+        Phones { folder: Some(folder.clone()), ..Phones::load(folder.phones(), identity) }
     }
 
     /// For a disk that may have forgotten an unpairing. The certificate is kept.
@@ -131,6 +152,14 @@ impl Phones {
         if self.write(saved).is_err() {
             fs::remove_file(&self.path).ok();
         }
+    }
+
+    /// The same for a claimed folder whose node is not running. It needs no identity, since the key stays as it is.
+    pub fn unpair_all_in(folder: &Folder) -> anyhow::Result<()> {
+        let path = folder.phones();
+        let bytes = path.exists().then(|| fs::read(&path)).transpose()?.unwrap_or_default();
+        let Ok(saved) = serde_json::from_slice::<Saved>(&bytes) else { return Ok(()) };
+        Saved { pairings: Pairings::default(), ..saved }.write(&path)
     }
 
     /// Where phones are served, while any is paired or expected.
@@ -177,7 +206,13 @@ impl Phones {
             None if now.year() < EARLIEST_YEAR => return Err(Refusal::Clock),
             None => {
                 let certificates = Certificates::issue(address.ip(), now)?;
-                Saved { address, certificates, pairings: Pairings::default(), origin: None }
+                Saved {
+                    address,
+                    certificates,
+                    is_sealed: false,
+                    pairings: Pairings::default(),
+                    origin: None,
+                }
             }
         };
         self.write(&next)?;
@@ -229,9 +264,7 @@ impl Phones {
     fn write(&self, saved: &Saved) -> anyhow::Result<()> {
         let disk = self.folder.as_ref().map_or(Ok(()), Folder::require_disk);
         disk.with_context(|| format!("can't write {}", self.path.display()))?;
-        write_knowing_origin(&self.path, |origin| {
-            Ok(serde_json::to_vec(&Saved { origin: Some(origin), ..saved.clone() })?)
-        })
+        saved.clone().sealed(&self.identity).write(&self.path)
     }
 
     fn saved(&self) -> MutexGuard<'_, Option<Saved>> {
@@ -240,6 +273,28 @@ impl Phones {
 }
 
 impl Saved {
+    fn write(self, path: &Path) -> anyhow::Result<()> {
+        write_knowing_origin(path, |origin| {
+            Ok(serde_json::to_vec(&Saved { origin: Some(origin), ..self })?)
+        })
+    }
+
+    fn sealed(mut self, identity: &Identity) -> Saved {
+        debug_assert!(!self.is_sealed, "in memory it is open");
+        let key = &mut self.certificates.leaf_key;
+        *key = BASE64.encode(&sealed::seal(identity, PURPOSE, key.as_bytes()));
+        Saved { is_sealed: true, ..self }
+    }
+
+    fn opened(mut self, identity: &Identity) -> Option<Saved> {
+        if std::mem::take(&mut self.is_sealed) {
+            let key = &mut self.certificates.leaf_key;
+            let plain = sealed::open(identity, PURPOSE, &BASE64.decode(key.as_bytes()).ok()?)?;
+            *key = String::from_utf8(plain).ok()?;
+        }
+        Some(self)
+    }
+
     fn listener(&self) -> Listener {
         let Certificates { authority, expires_unix_s, .. } = self.certificates.clone();
         Listener { address: self.address, certificate: authority, expires_unix_s }
@@ -260,6 +315,10 @@ fn try_out(address: SocketAddr) -> Result<SocketAddr, Refusal> {
 mod tests {
     use super::*;
 
+    fn load(path: PathBuf) -> Phones {
+        Phones::load(path, &Identity::from_secret(&[1; 32]))
+    }
+
     fn any_port() -> SocketAddr {
         "127.0.0.1:0".parse().unwrap()
     }
@@ -271,7 +330,7 @@ mod tests {
     #[test]
     fn a_certificate_is_never_replaced_under_a_paired_phone() {
         let dir = tempfile::tempdir().unwrap();
-        let (phones, now) = (Phones::load(dir.path().join("p")), OffsetDateTime::now_utc());
+        let (phones, now) = (load(dir.path().join("p")), OffsetDateTime::now_utc());
         let first = phones.listen(any_port(), now).unwrap();
         pair(&phones).unwrap();
         assert_eq!(phones.listen(first.address, now).unwrap().certificate, first.certificate);
@@ -286,7 +345,7 @@ mod tests {
     #[test]
     fn a_certificate_from_a_fast_clock_is_not_offered_once_that_is_set() {
         let dir = tempfile::tempdir().unwrap();
-        let (phones, now) = (Phones::load(dir.path().join("p")), OffsetDateTime::now_utc());
+        let (phones, now) = (load(dir.path().join("p")), OffsetDateTime::now_utc());
         let fast = now + time::Duration::days(60);
         let first = phones.listen(any_port(), fast).unwrap();
         let second = phones.listen(first.address, now).unwrap();
@@ -302,7 +361,7 @@ mod tests {
     #[test]
     fn no_certificate_is_made_by_an_unset_clock_or_for_every_address() {
         let dir = tempfile::tempdir().unwrap();
-        let phones = Phones::load(dir.path().join("p"));
+        let phones = load(dir.path().join("p"));
         let unset = phones.listen(any_port(), OffsetDateTime::UNIX_EPOCH);
         assert!(matches!(unset, Err(Refusal::Clock)));
         let everywhere = phones.listen("0.0.0.0:0".parse().unwrap(), OffsetDateTime::now_utc());
@@ -310,17 +369,36 @@ mod tests {
     }
 
     #[test]
+    fn the_key_is_sealed_on_the_disk_and_so_is_an_earlier_releases_from_the_first_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("p");
+        let phones = load(path.clone());
+        phones.listen(any_port(), OffsetDateTime::now_utc()).unwrap();
+        let token = pair(&phones).unwrap();
+        let saved = phones.saved().clone().unwrap();
+        let has_key = || fs::read_to_string(&path).unwrap().contains(&saved.certificates.leaf_key);
+        assert!(!has_key());
+        assert!(!Phones::load(path.clone(), &Identity::from_secret(&[2; 32])).admits(&token));
+
+        let old =
+            |origin| Ok(serde_json::to_vec(&Saved { origin: Some(origin), ..saved.clone() })?);
+        write_knowing_origin(&path, old).unwrap();
+        assert!(has_key() && load(path.clone()).admits(&token));
+        assert!(!has_key() && load(path.clone()).admits(&token));
+    }
+
+    #[test]
     fn a_pairing_outlives_a_restart_and_the_disk_never_has_its_token() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("p");
-        let phones = Phones::load(path.clone());
+        let phones = load(path.clone());
         phones.listen(any_port(), OffsetDateTime::now_utc()).unwrap();
         let token = pair(&phones).unwrap();
         assert!(!fs::read_to_string(&path).unwrap().contains(&token));
-        assert!(Phones::load(path.clone()).admits(&token));
+        assert!(load(path.clone()).admits(&token));
 
         phones.unpair(&phones.list().1[0].id).unwrap();
-        let restarted = Phones::load(path);
+        let restarted = load(path);
         assert!(!restarted.admits(&token) && restarted.site.borrow().is_none());
     }
 }

@@ -143,7 +143,8 @@ fn assert_shows(node: &Node, then: &Value) {
         assert!(covers(&answer, &retry["answer"]), "{retry} now gives {answer}");
     }
     if let Some(token) = then["phone"].as_str() {
-        assert!(Phones::load(node.data.join("phones.json")).admits(token));
+        let secret = Secret::load(&node.data.join("identity"), Passphrase(None)).unwrap();
+        assert!(Phones::load(node.data.join("phones.json"), &secret.identity()).admits(token));
     }
 }
 
