@@ -630,7 +630,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K43 | open | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | K44 | partly fixed | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | K45 | open | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
-| K46 | open | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
+| K46 | partly fixed | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | K47 | partly fixed | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | K48 | open | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | K50 | partly fixed | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
@@ -663,7 +663,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K79 | partly fixed | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | K78 | fixed | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | K80 | partly fixed | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
-| K81 | open | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
+| K81 | fixed | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
 | K83 | open | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | K84 | open | [Five fault tests fail with changes that are not merged](bug-five-fault-tests-fail-with-changes-that-are-not-merged.md) |
@@ -686,7 +686,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K104 | open | [Jitter slows a link far too much](bug-jitter-slows-a-link-far-too-much.md) |
 | K105 | open | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
 | K106 | open | [On a busy host a heal takes 12 to 20 s](bug-on-a-busy-host-a-heal-takes-12-to-20-s.md) |
-| K107 | open | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
+| K107 | partly fixed | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
 | R1 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | R2 | fixed | [A change of shift erased every copy of a saved file](bug-deletions-left-fewer-than-three-copies.md) |
 | R3 | fixed | [A slow clock made a message expire that was written to be kept for good](bug-a-slow-clock-made-a-waiting-message-expire.md) |

@@ -36,6 +36,8 @@ To bring the signed join along was ruled out by reasoning: its author may be unk
 
 Former members are still served: the other side of an honest split consists of them, and can't unite without the ledger.
 
+To refuse only those who were removed for cause was tried. Thirteen tests of `out`, `reunions` and `cures` failed: such people no longer heard what was refused, and members were not told of removals that fell. To serve them only up to their removal was not run. By reasoning it fails too, since what they must hear comes later.
+
 ## Tests
 
 `outsider::a_stranger_who_knows_a_groups_id_gets_no_ledger`, `outsider::someone_unknown_gets_the_ledger_at_once_with_their_own_pass_and_not_with_anothers`. What is left: `outsider::known_issue_a_former_member_learns_nothing_of_later_joiners`.

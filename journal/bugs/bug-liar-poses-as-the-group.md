@@ -14,6 +14,8 @@ To an empty disk that is exactly one side of a real schism, in which all others 
 
 The node could ask for the whole past, back to the founding. Whoever once had a seat can give a true one, on a private branch. It could stop whenever a second ledger turns up. But then anyone with the ID could stop any joiner, and it is of no use while no member is in reach.
 
+The summary needs the group's founding. [A stranger can no longer fetch that](bug-a-stranger-could-fetch-the-ledger.md), so the liar must once have held the ledger.
+
 ## Cost
 
 None.

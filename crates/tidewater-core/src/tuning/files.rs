@@ -49,6 +49,8 @@ pub const FILE_REPEAT: Duration = s(4);
 pub const FILE_PATIENCE: Duration = s(10);
 /// The same for one who answers, and gives no piece. It may be behind a heal's hundred photos, or lie.
 pub const EXCUSE_PATIENCE: Duration = s(300);
+/// After this much of that, others are asked too. On a slow cell an honest wait for one piece is over ten seconds.
+pub const ASIDE_WAIT: Duration = s(40);
 /// The least wait after "busy", or for a member to get the message.
 pub const LEAST_FILE_WAIT: Duration = ms(150);
 /// The rest after a first search in vain. Each is four times the last, up to [`AUDIT_INTERVAL`].

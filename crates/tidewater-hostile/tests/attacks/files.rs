@@ -35,7 +35,7 @@ fn photo(siege: &mut Siege) -> (MessageId, Label) {
     (message, labels.find(|it| it.sender == siege.person(0)).unwrap())
 }
 
-fn is_whole(siege: &Siege, node: NodeIndex, message: MessageId) -> bool {
+pub fn is_whole(siege: &Siege, node: NodeIndex, message: MessageId) -> bool {
     siege.node(node).unwrap().0.file(siege.id, message).is_ok_and(|it| it.state == FileState::Whole)
 }
 
@@ -44,7 +44,7 @@ fn want(id: FileId, pieces: Vec<u16>) -> Talk {
 }
 
 /// Says of each file on this node's disk that it is about to send it.
-fn staller(siege: &Siege, node: NodeIndex) -> impl FnMut(&mut Enemy) + use<> {
+pub fn staller(siege: &Siege, node: NodeIndex) -> impl FnMut(&mut Enemy) + use<> {
     let ids = BTreeSet::from_iter(
         forensics::file_labels(siege.disk(node), siege.id).iter().map(Label::id),
     );
@@ -178,7 +178,6 @@ fn a_source_who_only_promises_a_file_is_passed_over_after_five_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "still waiting after 60s")]
-fn known_issue_a_source_who_only_promises_a_file_delays_it_by_under_a_minute() {
+fn a_source_who_only_promises_a_file_delays_it_by_under_a_minute() {
     comes_past_a_liar_within(6 * SETTLE);
 }

@@ -12,7 +12,10 @@ use tidewater_drill::{
     sim::{Hardware, Mesh, Script},
 };
 
-use crate::siege::{Enemy, SETTLE, Siege};
+use crate::{
+    files::{is_whole, staller},
+    siege::{Enemy, SETTLE, Siege},
+};
 
 const CAMP: NodeIndex = 12;
 const CULPRIT: NodeIndex = 2 * CAMP - 1;
@@ -71,11 +74,30 @@ fn a_false_survey_is_undone_by_a_check() {
 }
 
 #[test]
-#[should_panic(expected = "a message still crosses")]
-fn known_issue_a_false_site_is_undone_by_a_check() {
+fn a_false_site_is_undone_by_a_check() {
     let draw = |all| Claim { sites: [(SiteLabel([7; 4]), all)].into(), ..Claim::default() };
     let count = crossings_after_a_false_map(draw);
     assert!(count <= 2, "a message still crosses {count} times");
+}
+
+/// For some of so many files, the culprit is the one who fetches for its camp.
+#[test]
+#[should_panic(expected = "still waiting after 60s")]
+fn known_issue_a_member_who_only_promises_to_fetch_a_file_for_its_place_delays_it_by_under_a_minute()
+ {
+    let (mut siege, mut culprit) = camps();
+    let id = siege.id;
+    (0..CULPRIT).for_each(|it| siege.command(it, |node, now| node.accept(now, id)));
+    let notes = Vec::from_iter((0..30).map(|number| {
+        siege.command(number % CAMP, |node, now| {
+            let file = node.sealer(id, None)?.seal("note", &[], &[number as u8; 500])?;
+            node.send_file(now, file, Default::default(), &[], None)
+        })
+    }));
+    siege.pass(SETTLE / 5, &mut [&mut culprit]);
+    let stall = staller(&siege, 0);
+    let has_all = |siege: &Siege| notes.iter().all(|&it| is_whole(siege, CAMP, it));
+    siege.endure(6 * SETTLE, &mut culprit, stall, has_all);
 }
 
 /// This attack works. Nobody can know how many others have been told the same.

@@ -169,6 +169,9 @@ impl Fetches {
                 search.pass(cx.now);
             }
         }
+        if search.is_none() && cx.vault.held(id) > next {
+            fetch.search.iter_mut().for_each(|it| it.on_outrun(cx.now, peer));
+        }
         fetch.pass_on(cx);
     }
 

@@ -24,6 +24,8 @@ use crate::{
 pub struct Source {
     pub peer: PersonId,
     pub role: Role,
+    /// Whether it is in this node's place.
+    pub is_near: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -130,7 +132,11 @@ pub fn sources(
                 && sources.iter().all(|it| it.peer != peer)
         };
         let people = Vec::from_iter(people.filter(is_new).take(tuning::SOURCES_TRIED));
-        sources.extend(people.into_iter().map(|&peer| Source { peer, role }));
+        sources.extend(people.into_iter().map(|&peer| Source {
+            peer,
+            role,
+            is_near: together(cx.me, peer),
+        }));
     };
     add(Role::Holder, &mut tip.iter().filter(|&&it| together(cx.me, it)));
     add(Role::Forebear, &mut { forebears });

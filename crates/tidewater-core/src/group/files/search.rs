@@ -30,6 +30,8 @@ pub struct Search {
     paused_until: Option<Instant>,
     /// Whether it has said that it is fetching the file itself.
     pub is_waiting: bool,
+    /// How many of the others have been asked aside since its last piece.
+    asides: u32,
 }
 
 impl Search {
@@ -49,7 +51,7 @@ impl Search {
 
     /// Asks for what is due, and says when to do so again. None once no source is left.
     pub fn poll(&mut self, cx: &mut Context, label: &Label) -> Option<Instant> {
-        let Source { peer, role } = *self.sources.front()?;
+        let Source { peer, role, .. } = *self.sources.front()?;
         // On a thin link one piece may take longer than any patience.
         self.heard_at = self.heard_at.max(cx.view().fed_at(peer).unwrap_or_default());
         if cx.view().reach(peer) == Reach::Down
@@ -60,6 +62,7 @@ impl Search {
             return self.poll(cx, label);
         }
         let next = cx.vault.held(label.id());
+        self.ask_aside(cx, label, next);
         self.asked.retain(|&it| it >= next);
         let is_repeat = !self.asked.is_empty() && self.repeat_at() <= cx.now;
         self.paused_until.take_if(|at| is_repeat || *at <= cx.now);
@@ -84,6 +87,29 @@ impl Search {
         Some(self.paused_until.unwrap_or(self.repeat_at()).min(look_at))
     }
 
+    /// While the source only makes excuses, asks each of the others in turn for the next piece, if they have it.
+    /// It does not behind a queue, nor across a link unless it is fetching across one anyway.
+    fn ask_aside(&mut self, cx: &mut Context, label: &Label, next: Piece) -> Option<()> {
+        let source = *self.sources.front()?;
+        let since = self.gained_at.max(cx.view().fed_at(source.peer).unwrap_or_default());
+        let is_due = cx.now - since >= tuning::ASIDE_WAIT + tuning::FILE_REPEAT * self.asides;
+        (is_due && !cx.view().is_congested()).then_some(())?;
+        let mut others = self.sources.iter().skip(1).filter(|it| it.is_near || !source.is_near);
+        let peer = others.nth(self.asides as usize)?.peer;
+        self.asides += 1;
+        let want = FileTalk::Want { pieces: vec![next], is_for_place: false, is_repeat: false };
+        say(cx, peer, label.group, label.id(), want);
+        Some(())
+    }
+
+    /// Someone else has given the next piece. If they may have been asked aside, they take the source's turn.
+    pub fn on_outrun(&mut self, now: Instant, peer: PersonId) {
+        if let Some(at) = self.sources.iter().position(|it| it.peer == peer && self.asides > 0) {
+            self.sources.swap(0, at);
+            *self = Search::new(now, std::mem::take(&mut self.sources));
+        }
+    }
+
     /// Keeps a piece of the source's until those before it have come.
     pub fn on_early(&mut self, now: Instant, piece: Piece, bytes: Vec<u8>) {
         self.asked.remove(&piece);
@@ -95,6 +121,7 @@ impl Search {
     pub fn on_gain(&mut self, now: Instant, next: Piece) -> Option<Vec<u8>> {
         (self.heard_at, self.gained_at, self.paused_until, self.is_waiting) =
             (now, now, None, false);
+        self.asides = 0;
         self.early.retain(|&it, _| it >= next);
         self.early.remove(&next)
     }

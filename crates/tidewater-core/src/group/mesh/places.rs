@@ -7,7 +7,8 @@
 //! its own members has measured the ways from there.
 //!
 //! A wrong map costs air or time, and never an answer. So claims are not signed, and any member may
-//! make them. Of two labels for one person the higher counts, and a site goes before any survey.
+//! make them. Of two labels for one person the higher counts, and a site goes before any survey
+//! of the same *era*. To disown a site begins the next.
 
 use std::{
     cell::OnceCell,
@@ -36,6 +37,8 @@ pub type Place = usize;
 /// The unit of a claim's round trips.
 pub const TRIP_UNIT: Duration = Duration::from_micros(100);
 const MARK_BITS: u32 = 24;
+/// An era has some thousand serials, which is more than most maps ever take.
+const ERA_BITS: u32 = 10;
 /// How far above all known labels a new one may be, so that nobody can use them up.
 const LONGEST_LEAP: u64 = 1 << (MARK_BITS + 20);
 
@@ -43,6 +46,10 @@ impl Label {
     /// The label with this serial, of this surveyor.
     pub fn new(serial: u64, surveyor: Option<PersonId>) -> Label {
         Label(serial << MARK_BITS | surveyor.map_or(0, mark))
+    }
+
+    fn era(self) -> u64 {
+        self.0 >> (MARK_BITS + ERA_BITS)
     }
 
     fn is_of(self, person: PersonId) -> bool {
@@ -81,6 +88,11 @@ impl Member {
         if let Name::Site(site) = self.name { Some(site) } else { None }
     }
 
+    /// Of two words on a member, the greater counts.
+    fn weight(&self) -> (u64, bool, Label) {
+        (self.label.era(), self.site().is_some(), self.label)
+    }
+
     fn check(&self) -> u8 {
         let site = self.site().map_or(0, |it| u32::from_le_bytes(it.0));
         ((self.subnet ^ u64::from(site)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
@@ -107,6 +119,8 @@ pub struct Places {
     parts: OnceCell<Vec<Place>>,
     highest: Label,
     digest: PlacesDigest,
+    /// Whether anyone has lost a seat in this run, and may have left a lie behind.
+    pub has_lost_member: bool,
     /// Rises with each change.
     pub version: u32,
 }
@@ -311,6 +325,19 @@ impl Places {
         Label::new((self.highest.0 >> MARK_BITS) + 1, Some(surveyor))
     }
 
+    /// The claim by which a member leaves the site that it is said to be at. All who leave one come into one orphan.
+    pub fn disowning(&self, me: PersonId, roster: &Roster) -> Claim {
+        let serial = (self.label(me).era() + 1) << ERA_BITS;
+        Claim {
+            label: self.fresh(me).max(Label::new(serial, Some(me))),
+            members: Positions::new(roster.position(me).as_slice()),
+            chart: Some(
+                Chart { joins: Some(Label::new(serial, None)), trips: Default::default() }.into(),
+            ),
+            ..Claim::default()
+        }
+    }
+
     /// All that it knows of those in a roster.
     pub fn claims(&self, roster: &Roster) -> Vec<Claim> {
         let mut labels = BTreeMap::<Label, BTreeMap<Name, Vec<u16>>>::new();
@@ -373,7 +400,7 @@ impl Places {
                 for sorted in positions.within(roster.len()).filter_map(person) {
                     let Some(member) = self.members.get_mut(&sorted) else { continue };
                     let new = Member { label: claim.label, name, ..*member };
-                    if (member.site().is_some(), member.label) < (new.site().is_some(), new.label) {
+                    if member.weight() < new.weight() {
                         (*member, is_new, has_sorted) = (new, true, true);
                     }
                 }
@@ -401,6 +428,7 @@ impl Places {
             self.members.insert(person, Member { subnet, sleeps, ..old });
             self.seniority.push(person);
         }
+        self.has_lost_member |= before.keys().any(|it| !self.members.contains_key(it));
         self.has_sleepers = self.members.values().any(|it| it.sleeps);
         if self.has_sleepers {
             self.seniority.sort_by_cached_key(|it| self.members[it].sleeps);

@@ -2,6 +2,7 @@
 //!
 //! An echo says at which site its sender is. So whoever has invited members knocks at each once, and
 //! claims them for their sites. Failing that, one of them does. Whoever roams claims itself.
+//! Whoever reads no site, and is said to be at one, disowns it once a member has gone.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -28,6 +29,8 @@ pub struct Sites {
     /// The height of the last of its own epochs for whose sake it has knocked.
     called_for: Option<u64>,
     claimed_at: Option<Instant>,
+    /// Whether it has read any in this run. It may then only be between two access points.
+    has_read: bool,
 }
 
 impl Sites {
@@ -60,6 +63,18 @@ pub fn poll(cx: &mut Context, common: &mut Common, is_ready: bool) -> bool {
         .head
         .epoch()
         .filter(|it| it.roster.len() >= tuning::FEWEST_SURVEYED && it.roster.lists(cx.me));
+    sites.has_read |= own.is_some();
+    let is_belied = !sites.has_read && places.has_lost_member && places.site(cx.me).is_some();
+    if let Some(head) = head.filter(|_| is_belied && is_ready) {
+        // The whole place may be about to do the same.
+        let spread = tuning::DISOWNING_GAP * places.around(cx.me).len() as u32;
+        if *sites.turn_at.get_or_insert_with(|| cx.now + cx.up_to(spread)) <= cx.now {
+            sites.turn_at = None;
+            let (head, claim) = (head.clone(), places.disowning(cx.me, &head.roster));
+            spreading::push_claim(cx, common, &head, claim);
+        }
+        return false;
+    }
     let Some((own, head)) = own.zip(head).filter(|_| places.is_in_main_subnet(cx.me)) else {
         (sites.roll, sites.turn_at) = (None, None);
         return true;
