@@ -17,9 +17,14 @@ The key is wrapped for the sharer too. Its node, or that of another whom the han
 That left nobody once the sharer had gone. Wrapping it for every member would let any earlier joiner read what was never shared with them. So it is wrapped for up to 12 *stewards*: members whom the epoch of every quote lists,
 and that of every enclosed file. They were sent all of it anyway. For a quote that is passed on, those are the others whom the earlier handover was for.
 
+If all of those are out, none can seal a message. They then send the key straight to the heir (`bequests`), by the same test as the door's.
+
 ## What is left
 
-The sharer, the stewards and all others whom it was for are out. No member who is left may read it, so none may hold its key.
+All of them have erased the group or are gone, or the door is shut to the heir there, and no user is asked. Every device that was ever allowed to read those messages has then lost them or given them up.
+Whatever let the rest open it for a true heir would let them open it for one whom they had made up.
+One way would give nothing to a single person: half of the key for the members, and half for the officers, who together [can read any history](bug-an-officer-and-one-member-can-read-anyones-history.md) anyway.
+It was not built. A sharer does not know the officers, least of all later ones.
 
 ## Cost
 
@@ -28,4 +33,5 @@ The sharer, the stewards and all others whom it was for are out. No member who i
 ## Tests
 
 The cases `heirs/replacement_cannot_open_a_handover` and `heirs/handover_of_a_sharer_who_left`. In `replacements`, `a_replacement_opens_a_handover_whose_sharer_is_gone_through_a_reader_of_all_its_messages`, which failed before,
-`a_member_who_was_not_sent_one_of_a_handovers_messages_has_no_key_to_it`, and `known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_have_left`.
+`a_member_who_was_not_sent_one_of_a_handovers_messages_has_no_key_to_it`, `a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_have_left`, which failed with stewards alone,
+and `known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_are_gone`.

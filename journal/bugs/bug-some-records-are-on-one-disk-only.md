@@ -17,6 +17,8 @@ ICS 214 marks are the one kind that the user can't work out again. They now go i
 In a group whose messages expire a mark must not have its message's ID, against which a text can be guessed, since a trustee's copy outlasts the expiry. There it has the message's place: its epoch, sender and number.
 That says nothing of the text, and gives the ID again once the message is back. It is longer, so fewer fit.
 
+The people whom an officer has enrolled are in no register, so their IDs, names and roles take the room that is left.
+
 ## What is left
 
 | | why |
@@ -24,7 +26,12 @@ That says nothing of the text, and gives the ID again once the message is back. 
 | Marks on notices | A notice is named by its cursor, and is itself only on that disk |
 | Decisions that had reached no trustee | With nobody in reach there is no second disk. To refuse a block until there is would be worse |
 | Read marks of the last hours | They are paced to 5 bytes a second. Their loss shows messages as unread, and hides nothing |
-| Retry keys of updates, and an officer's list | No fix was tried. A key would have to be with a trustee before its request is answered |
+| The list from an officer's kit | It can have thousands, and the kit and the charter's register have it too |
+| Retry keys of updates | See below |
+
+**Retry keys.** This was reasoned, and not built. Two runs that made the same update under different keys leave the same bytes on all other disks, so a wiped node can't tell a retry from a new request.
+A keepsake does not mend that. It travels apart from the update, so either can outlast the disk alone. If the key does, a retried removal is called done though nobody has it, which is worse than doing it twice.
+Only a tag inside the signed update would do, as a message has. [What is signed can't gain a field](../migrations.md), so that takes new kinds of update, and summaries that keep their tags.
 
 ## Cost
 
@@ -32,4 +39,4 @@ A mark causes three copies, 10 s later at the soonest, and within the keepsake's
 
 ## Tests
 
-`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::known_issue_the_retry_key_of_an_update_outlasts_a_wipe`.
+`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::known_issue_the_retry_key_of_an_update_outlasts_a_wipe`.

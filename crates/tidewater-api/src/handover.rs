@@ -206,12 +206,16 @@ async fn gather(
         BTreeSet::from_iter(api.node.read(move |node, _| Ok(node.handovers_given(group))).await?);
     while let Some(events) = search.next().await? {
         let mut handed = Vec::new();
-        for message in events.iter().filter_map(|it| it.what.latest_message()) {
+        for (event, message) in events.iter().filter_map(|it| Some((it, it.what.latest_message()?)))
+        {
             let Some(told) = message.handover().filter(|_| !message.after_removal) else {
                 continue;
             };
             let have_it =
                 !to.is_empty() && to.iter().all(|it| told.to.contains(it) || *it == message.sender);
+            let (event, people) = (event.clone(), to.to_vec());
+            let have_it = have_it
+                && api.node.read(move |node, _| Ok(node.goes_to_all(&event, &people))).await?;
             if after > 0 && have_it && message.sender == me && told.since_unix_s <= since_unix_s {
                 // The remainder is that later handover's now.
                 return Ok(Gathered::default());

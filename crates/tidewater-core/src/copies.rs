@@ -13,7 +13,7 @@ pub enum Stake {
     MayRead,
     /// They are out, and have it. They may read it again after a lost disk, and may be about to delete it.
     Holds,
-    /// Their device is replaced, or they are out and have deleted the group.
+    /// Their device is replaced, or they are out and have deleted the group, or they were only told of its handover.
     Settled,
 }
 

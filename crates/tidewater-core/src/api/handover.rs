@@ -102,7 +102,7 @@ pub struct WrappedKey {
 pub struct SpareKey {
     /// The message that tells of the handover.
     pub of: MessageId,
-    /// The replacement.
+    /// The replacement. If it is one of the handover's own `to`, the key is for its sharer.
     pub to: PersonId,
     /// It is sealed with the rest, and left out of JSON.
     #[serde(skip)]

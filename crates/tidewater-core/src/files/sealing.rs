@@ -175,6 +175,10 @@ fn file_hash(group: GroupId, sender: PersonId, size: u32, list: &[u8]) -> FileHa
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        api::{Extension, MAX_EXTENSION_BYTES, MAX_HANDOVER_READERS},
+        identity::Identity,
+    };
 
     fn sealed(secret: u8, bytes: &[u8]) -> SealedFile {
         let (group, sender) = (GroupId([1; 20]), PersonId([2; 32]));
@@ -233,5 +237,18 @@ mod tests {
         assert_eq!(key(7, b"one"), key(7, b"one"));
         assert_ne!(key(7, b"one"), key(7, b"two"));
         assert_ne!(key(7, b"one"), key(8, b"one"));
+    }
+
+    #[test]
+    fn a_handover_for_the_most_readers_fits_in_a_message_whoever_could_be_its_steward() {
+        let people = Vec::from_iter((0..150).map(|it| Identity::from_secret(&[it; 32]).id()));
+        let (to, readers) = (people[..MAX_HANDOVER_READERS].to_vec(), Roster::new(people.clone()));
+        let (group, secret) = (GroupId::default(), [0; 32].into());
+        let sealer = Sealer { group, sender: people[149], secret, members: readers.clone() };
+        let mut quotes = Quotes::default();
+        quotes.readers = readers;
+        let (handover, sealed) = sealer.seal_handover(&quotes, to, 0).unwrap();
+        let parts = [Extension::Handover(handover).part(), Extension::File(sealed.file).part()];
+        assert!(codec::encode(&parts).len() <= MAX_EXTENSION_BYTES);
     }
 }

@@ -12,7 +12,12 @@ use crate::{
         Quoted, SpareKey, Version,
     },
     context::Context,
-    epochs::{committer, header::EpochTag, keyring, roster::Roster},
+    epochs::{
+        committer,
+        header::{Epoch, EpochTag},
+        keyring,
+        roster::Roster,
+    },
     files::catalogue::Entry,
     ids::{MessageId, PersonId},
     ledger::{LedgerDigest, update::Cause},
@@ -188,6 +193,11 @@ impl Group {
 
     pub fn is_void(&self, cx: &Context, message: &Message) -> bool {
         self.common.present(cx).is_void(message)
+    }
+
+    /// Whether an epoch lists someone in the seat that they have now.
+    pub fn is_of_present_seat(&self, cx: &Context, person: PersonId, epoch: &Epoch) -> bool {
+        self.seats(person) && self.common.present(cx).is_of_seat(person, epoch)
     }
 
     /// The members who are cleared, and not revoked.

@@ -89,6 +89,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     }
     if message.handover().is_some() {
         records.erase_all(&name_under(key(group, "shared"), place));
+        spare_keys::forget_all_of(records, group, message.id);
     }
     forget_marks(records, group, message, place);
 }

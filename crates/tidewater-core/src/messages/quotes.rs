@@ -12,7 +12,9 @@ use zeroize::Zeroizing;
 
 use super::sealed::{MessageKey, Sealed};
 use crate::{
-    api::{Error, Extension, Handover, MAX_FILE_BYTES, MAX_QUOTES, Message, Part},
+    api::{
+        Error, Extension, Handover, MAX_FILE_BYTES, MAX_HANDOVER_READERS, MAX_QUOTES, Message, Part,
+    },
     codec,
     entropy::Entropy,
     epochs::{
@@ -102,7 +104,7 @@ pub struct Quotes {
     enclosed: BTreeMap<MessageId, Enclosed>,
     /// Some who were sent all of it. Only its sharer knows them.
     #[serde(skip)]
-    readers: Roster,
+    pub(crate) readers: Roster,
 }
 
 impl FromIterator<Quotable> for Quotes {
@@ -146,7 +148,8 @@ impl Quotes {
             |&it: &PersonId| WrappedKey::for_person(it, &info(group, sender), &key, &mut rng);
         let mut stewards = self.readers.among(members).to_vec();
         stewards.retain(|it| *it != sender && !to.contains(it));
-        stewards.truncate(tuning::STEWARDS);
+        // A message has no room for more keys.
+        stewards.truncate(tuning::STEWARDS.min(MAX_HANDOVER_READERS.saturating_sub(to.len())));
         let handover = Handover {
             keys: to
                 .iter()

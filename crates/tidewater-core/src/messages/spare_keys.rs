@@ -2,7 +2,7 @@
 
 use crate::{
     api::{Extension, Part, SpareKey},
-    ids::GroupId,
+    ids::{GroupId, MessageId},
     records::{Key, Records, Table},
     tuning,
 };
@@ -12,6 +12,20 @@ pub fn note(records: &mut Records, group: GroupId, spare: &SpareKey) {
     if !has(records, group, spare) {
         records.put(&key(group, spare), &Extension::SpareKey(spare.clone()).part());
     }
+}
+
+/// Takes in one from a former member, and says whether it is the first. A member's comes before it.
+pub fn note_bequest(records: &mut Records, group: GroupId, spare: &SpareKey) -> bool {
+    let is_first = !records.has_any(&key(group, spare));
+    if is_first {
+        records.put(&key(group, spare).and("bequest"), &Extension::SpareKey(spare.clone()).part());
+    }
+    is_first
+}
+
+/// A handover has expired.
+pub fn forget_all_of(records: &mut Records, group: GroupId, handover: MessageId) {
+    records.erase_all(&Key::of(Table::SpareKey, group).and(handover.0));
 }
 
 /// Its message has expired.

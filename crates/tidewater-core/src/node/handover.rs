@@ -5,6 +5,7 @@ use crate::{
     api::{
         Brief, Content, Error, Event, Extension, FateState, Handover, MAX_REPLACED, Message, Quoted,
     },
+    epochs::header::Epoch,
     files::SealedFile,
     group::files::handovers,
     ids::{GroupId, MessageId, PersonId},
@@ -48,7 +49,7 @@ impl Node {
     }
 
     /// The messages of these events that may be shared with these people: those that have been sealed, are
-    /// not marked, have not been corrected or withdrawn, and were not sent to all of them anyway.
+    /// not marked, have not been corrected or withdrawn, and were not sent to all of them in their present seats.
     pub fn quote(&self, events: Vec<Event>, to: &[PersonId]) -> Vec<Quotable> {
         let mut log = log::Reader::new(&self.cx.records);
         let quotable = |Event { cursor, group, what, at_unix_s }| {
@@ -62,7 +63,7 @@ impl Node {
                 && quotes::may_be_quoted(&message))
             .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
-            (to.is_empty() || !to.iter().all(|&it| epoch.roster.lists(it))).then_some(())?;
+            (to.is_empty() || !self.lists_all(group, &epoch, to)).then_some(())?;
             let (enclosed, its_readers) =
                 handovers::original_file(&self.cx.records, group, &message).unzip();
             let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
@@ -70,6 +71,20 @@ impl Node {
             Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed, readers })
         };
         events.into_iter().filter_map(quotable).collect()
+    }
+
+    /// Whether the message of an event has gone to all of these people in their present seats, or has yet to go.
+    pub fn goes_to_all(&self, event: &Event, to: &[PersonId]) -> bool {
+        let sealed = log::Reader::new(&self.cx.records).quote(event.cursor);
+        sealed.is_none_or(|(epoch, _)| self.lists_all(event.group, &epoch, to))
+    }
+
+    /// What someone was sent in an earlier seat, they may have deleted with the group.
+    fn lists_all(&self, group: GroupId, epoch: &Epoch, people: &[PersonId]) -> bool {
+        let group = self.groups.get(group);
+        group.is_ok_and(|group| {
+            people.iter().all(|&it| group.is_of_present_seat(&self.cx, it, epoch))
+        })
     }
 
     /// Whether a message that was handed over may be handed on. Each handover is kept for its time anew,

@@ -9,6 +9,7 @@ use std::{
 use super::{
     Node,
     consent::{self, Consent},
+    enrolled,
     groups::Groups,
     placed_marks::{self, Marked, PlacedMarks},
     safe::{Safe, say},
@@ -68,6 +69,9 @@ impl Node {
 
 /// By trustee: its life when it last answered, and the copy that it then had.
 type Trustees = BTreeMap<PersonId, (Life, CopyId)>;
+
+/// What a copy has.
+type Contents = ((PersonId, Keepsake, Heard), Marks, PlacedMarks, enrolled::List);
 
 /// This node's keepsake, and those of others.
 pub struct Keepsakes {
@@ -220,7 +224,7 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let ((trustee, copy, heard), marks, mut placed) = open(cx, copy)?;
+                let ((trustee, copy, heard), marks, mut placed, people) = open(cx, copy)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
@@ -233,6 +237,7 @@ impl Keepsakes {
                 }
                 placed.retain(|&group, _| self.is_kept(group));
                 placed_marks::keep(&mut cx.records, placed);
+                enrolled::recall(&mut cx.records, people);
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
@@ -337,12 +342,15 @@ impl Keepsakes {
         let heard = BTreeSet::from_iter(heard.map(|it| codec::prefix(&it.0)));
         let heard = Heard::from_iter(heard.into_iter().take(tuning::CONTACTS));
         let marks = self.marks(cx, groups, &own);
-        let has_no_marks = marks == Default::default();
-        let has_any = own != Keepsake::default() || !has_no_marks;
-        let copy_for = |cx: &Context, trustee| match has_no_marks {
+        let taken = codec::encode(&(&own, &marks)).len() + size_of::<u16>();
+        let people = enrolled::some(&cx.records, tuning::MOST_KEEPSAKE_BYTES.saturating_sub(taken));
+        let rest = (marks, people);
+        let has_no_rest = rest == Default::default();
+        let has_any = own != Keepsake::default() || !has_no_rest;
+        let copy_for = |cx: &Context, trustee| match has_no_rest {
             true => Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard))),
             false => {
-                Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &marks)))
+                Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &rest)))
             }
         };
         let is_fit = |it| {
@@ -365,7 +373,7 @@ impl Keepsakes {
         let is_put_off = others.extract_if(.., is_early).count() > 0;
         let behind = self.trustees.iter().filter(|&(&it, kept)| kept.1 != id_of(&copy_for(cx, it)));
         self.asked = behind.map(|(&it, _)| it).chain(others).filter(|_| has_any).collect();
-        let bytes = (codec::encode(&(&own, &marks)).len() - 1) * tuning::TRUSTEES;
+        let bytes = (codec::encode(&(&own, &rest)).len() - 1) * tuning::TRUSTEES;
         self.rest = Duration::from_secs((bytes / tuning::KEEPSAKE_BYTES_PER_S) as u64);
         let is_done = self.asked.is_empty() && self.trustees.len() >= tuning::TRUSTEES;
         let wait = self.wait.max(self.rest)
@@ -379,7 +387,7 @@ impl Keepsakes {
 }
 
 /// A copy, with the trustee and the contacts that it names. Those of 0.2.0 end before the reports, and many have no marks.
-fn open(cx: &Context, copy: &Bytes) -> Option<((PersonId, Keepsake, Heard), Marks, PlacedMarks)> {
+fn open(cx: &Context, copy: &Bytes) -> Option<Contents> {
     let older = || {
         let (trustee, blocks, groups) = cx.identity.open_own("keepsake", copy)?;
         Some((trustee, Keepsake { blocks, groups, reports: BTreeMap::new() }, Heard::new()))
@@ -387,7 +395,7 @@ fn open(cx: &Context, copy: &Bytes) -> Option<((PersonId, Keepsake, Heard), Mark
     let unmarked = || Some((cx.identity.open_own("keepsake", copy).or_else(older)?, Marks::new()));
     let unplaced = || {
         let (start, marks) = cx.identity.open_own("keepsake", copy).or_else(unmarked)?;
-        Some((start, marks, PlacedMarks::new()))
+        Some((start, marks, PlacedMarks::new(), Vec::new()))
     };
     cx.identity.open_own("keepsake", copy).or_else(unplaced)
 }

@@ -29,7 +29,7 @@ pub enum Marked {
 /// The latest of some marks, as far as a copy of a keepsake has room left.
 pub fn fit(own: &Keepsake, mut all: Vec<(Mark, GroupId, Marked)>) -> (Marks, PlacedMarks) {
     let (mut marks, mut placed) = (Marks::new(), PlacedMarks::new());
-    let mut bytes = codec::encode(own).len() + size_of::<u32>();
+    let mut bytes = codec::encode(own).len() + size_of::<u64>();
     all.sort_unstable();
     for it @ (mark, group, what) in all.into_iter().rev() {
         bytes += codec::encode(&it).len();

@@ -270,3 +270,20 @@ fn known_issue_the_retry_key_of_an_update_outlasts_a_wipe() {
     rename(&mut mesh, "first", "River");
     assert_eq!(mesh.group(0, group).unwrap().name, "Bridge", "it is done twice");
 }
+
+#[test]
+fn an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe() {
+    let mut mesh = Script::start_with(1, 5, crate::reference_link());
+    mesh.enrol(0..4, [1]);
+    let (mut mesh, group) = crate::settled_on(mesh, 4);
+    (0..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    let (card, ana) = (mesh.card(4), mesh.person(4));
+    mesh.command(1, |node, now| node.certify(now, &card, ("Ana", "Medic"), None));
+    mesh.run_for(secs(120));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    let (officer, _) = mesh.node(1).unwrap();
+    let listed = officer.colleagues().into_iter().find(|it| it.id == ana);
+    assert_eq!(listed.map(|it| [it.name, it.role]), Some(["Ana".into(), "Medic".into()]));
+    assert!(officer.has_heard_of(ana));
+}

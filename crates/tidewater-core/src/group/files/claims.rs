@@ -73,7 +73,9 @@ impl Claims {
             _ if is_filed(it) && (self.own.contains(&it) || reliefs.contains(&it)) => Stake::Keeps,
             _ => Stake::MayRead,
         };
-        copies::may_go(false, self.all.iter().map(stake))
+        // What a handover among more than two has called saved was not only ever between two.
+        let onlooker = self.handed.iter().any(|it| it.roster.len() > 2).then_some(Stake::Settled);
+        copies::may_go(false, self.all.iter().map(stake).chain(onlooker))
     }
 
     pub fn is_by_handover(&self, person: PersonId) -> bool {

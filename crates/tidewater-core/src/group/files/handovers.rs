@@ -138,7 +138,9 @@ pub fn given(cx: &Context, group: GroupId) -> Vec<MessageId> {
         .filter(|(_, (_, to))| to.contains(&cx.me))
         .filter_map(|it| id_at(&cx.records, group, it.0));
     let inherited = spare_keys::all(&cx.records, group).into_iter().filter(|it| it.to == cx.me);
-    inherited.map(|it| it.of).chain(own).collect()
+    let mut all = Vec::from_iter(inherited.map(|it| it.of).chain(own));
+    all.dedup();
+    all
 }
 
 /// A handover with a key for this node: its own, or a spare one.
@@ -157,6 +159,7 @@ pub fn as_given(
 }
 
 /// A key that this node can give to a replacement who `is_fit`, and whose lost device was given a handover.
+/// Or one for a sharer who has none.
 pub fn spare_key_owed(
     cx: &Context,
     common: &Common,
@@ -166,14 +169,48 @@ pub fn spare_key_owed(
     outdated::handovers(records, group).into_iter().find_map(|(place, (_, mut given))| {
         given.sort();
         let heirs = common.keys.keyring.heirs.with(&given).skip(given.len());
-        heirs.filter(|&it| it != cx.me && is_fit(it)).find_map(|to| {
-            let (of, sender) = (id_at(records, group, place)?, sender_at(records, group, place)?);
-            (!spare_keys::has(records, group, &SpareKey { of, to, key: None })).then_some(())?;
-            let key =
-                quotes::wrap_for(to, &cx.identity, (group, sender), &at(records, group, place)?)?;
-            Some(SpareKey { of, to, key: Some(key) })
-        })
+        let mut heirs = heirs.filter(|&it| it != cx.me && is_fit(it));
+        heirs
+            .find_map(|to| spare_key(cx, group, place, to))
+            .or_else(|| given.contains(&cx.me).then(|| sharers_key(cx, group, place, &is_fit))?)
     })
+}
+
+/// The key of the handover in this place for an heir, if this node has it, and no member is known to have given it.
+pub fn spare_key(cx: &Context, group: GroupId, place: Place, to: PersonId) -> Option<SpareKey> {
+    let records = &cx.records;
+    let (of, sender) = (id_at(records, group, place)?, sender_at(records, group, place)?);
+    (!spare_keys::has(records, group, &SpareKey { of, to, key: None })).then_some(())?;
+    let mut handover = at(records, group, place)?;
+    if let Some(name) = name_of_sharers_key(&handover) {
+        let late =
+            spare_keys::all(records, group).into_iter().find(|it| (it.of, it.to) == (of, name));
+        handover.keys.extend(late.and_then(|it| it.key));
+    }
+    let key = quotes::wrap_for(to, &cx.identity, (group, sender), &handover)?;
+    Some(SpareKey { of, to, key: Some(key) })
+}
+
+/// The same for its sharer, if that `is_fit` and lacks it.
+fn sharers_key(
+    cx: &Context,
+    group: GroupId,
+    place: Place,
+    is_fit: impl Fn(PersonId) -> bool,
+) -> Option<SpareKey> {
+    let records = &cx.records;
+    let sender = sender_at(records, group, place).filter(|&it| is_fit(it))?;
+    let handover = at(records, group, place)?;
+    let (to, of) = (name_of_sharers_key(&handover)?, id_at(records, group, place)?);
+    (!spare_keys::has(records, group, &SpareKey { of, to, key: None })).then_some(())?;
+    let key = quotes::wrap_for(sender, &cx.identity, (group, sender), &handover)?;
+    Some(SpareKey { of, to, key: Some(key) })
+}
+
+/// Release 0.2.0 sealed no key for the sharer. A spare one that named the sharer would make them one of those
+/// whom it is for, so it names the first of those.
+fn name_of_sharers_key(handover: &Handover) -> Option<PersonId> {
+    handover.to.first().copied().filter(|_| handover.keys.len() == handover.to.len())
 }
 
 /// The file that a correction's original has, if that is by the same sender, and who was sent it.
@@ -241,7 +278,7 @@ pub fn id_at(records: &Records, group: GroupId, place: Place) -> Option<MessageI
     Some(body(records, group, place)?.id(group, sender_at(records, group, place)?, place.2))
 }
 
-fn at(records: &Records, group: GroupId, place: Place) -> Option<Handover> {
+pub(super) fn at(records: &Records, group: GroupId, place: Place) -> Option<Handover> {
     let mut all = Extension::read_all(&body(records, group, place)?.extensions).into_iter();
     all.find_map(|it| if let Extension::Handover(it) = it { Some(it) } else { None })
 }

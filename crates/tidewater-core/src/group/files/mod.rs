@@ -10,16 +10,20 @@
 //! | [`reach`] | Which readers have a file, for its roll call |
 //! | [`claims`] | Who has a stake in a file of a deleted group |
 //! | [`handovers`] | The files that handovers quote |
+//! | [`holdovers`] | Keeps those past their own messages' expiry |
+//! | [`bequests`] | A handover's key, from a former member to a replacement |
 //! | [`review`] | Goes through all files, since no duty is stored |
 //!
 //! It uses the network only through the seam. In a group without files it says nothing, draws no
 //! randomness and has no deadline.
 
 pub(crate) mod audits;
+pub(super) mod bequests;
 mod canvass;
 mod claims;
 mod fetches;
 pub(crate) mod handovers;
+mod holdovers;
 pub(super) mod ranks;
 pub(super) mod reach;
 mod rest;
@@ -35,7 +39,7 @@ use serving::Debts;
 
 use super::{accounts, common::Common};
 use crate::{
-    api::{Error, File, FileProgress, FileState},
+    api::{Error, File, FileProgress, FileState, WrappedKey},
     context::Context,
     files::{
         BLOCK_BYTES, FileTalk, Holding, Label, Piece,
@@ -135,6 +139,19 @@ impl Files {
         let file =
             self.review.as_ref().and_then(|_| catalogue::file_of(&cx.records, group, message));
         file.is_none_or(|id| self.canvasses.on_receipt(cx.now, id, holder))
+    }
+
+    pub fn on_bequest(
+        &mut self,
+        cx: &mut Context,
+        common: &Common,
+        peer: PersonId,
+        key: (MessageId, WrappedKey),
+    ) {
+        if let Some(entry) = bequests::take(cx, common, peer, key) {
+            let is_given = self.given.note(cx, &entry);
+            review::fetch_if_due(cx, common, &mut self.fetches, &entry, (true, is_given));
+        }
     }
 
     pub fn on_up(&mut self, now: Instant) {

@@ -11,7 +11,7 @@ use super::{
     canvass::{Aim, Canvasses},
     fetches::{Fetches, Reason},
     handovers::{self, Given},
-    ranks,
+    holdovers, ranks,
 };
 use crate::{
     age::Age,
@@ -22,7 +22,7 @@ use crate::{
     group::common::Common,
     ids::{FileId, GroupId, PersonId},
     ledger::LedgerDigest,
-    messages::Origin,
+    messages::{Origin, twins::Place},
     records::Records,
     room::Footing,
     time::{Instant, earliest},
@@ -32,7 +32,7 @@ use crate::{
 /// One group's reviews.
 pub struct Review {
     /// What the duties followed from when one was last asked for.
-    seen: Option<(LedgerDigest, Footing)>,
+    seen: Option<(LedgerDigest, Footing, bool, Vec<Place>)>,
     /// Finds what to fetch and to erase. It waits for no network, so erasure is prompt.
     duties: Walk,
     /// Begins canvasses.
@@ -127,8 +127,11 @@ impl Review {
         if fetches.has_room_again(cx) {
             self.duties.ask(cx.now);
         }
-        let state = (common.keys.book.digest(), common.quota.footing());
-        if self.seen.replace(state) != Some(state) || has_erased {
+        let occasions = holdovers::occasions(cx, common);
+        let has_occasion = !occasions.is_empty();
+        let state =
+            (common.keys.book.digest(), common.quota.footing(), common.is_dismissed, occasions);
+        if self.seen.replace(state) != self.seen || has_erased {
             self.duties.ask(cx.now);
             for former in self.members.drain(..).filter(|&it| !common.clears(it)) {
                 audits::forget(&mut cx.records, common.id, former);
@@ -157,7 +160,8 @@ impl Review {
         let entries = self.duties.step(cx, common, tuning::FILES_PER_VISIT);
         let is_relief = !entries.is_empty() && handovers::is_any_for_me(cx, common.id);
         for mut entry in entries {
-            let (id, is_expired) = (entry.label.id(), !entry.prune(&mut cx.records, is_gone));
+            let id = entry.label.id();
+            let is_expired = !holdovers::prune(cx, &mut entry, is_gone, has_occasion);
             if let Some(permit) = copies::may_go(is_expired, [Stake::MayRead]) {
                 cx.vault.erase(id, permit);
                 fetches.forget(id);

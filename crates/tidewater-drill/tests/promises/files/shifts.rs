@@ -198,3 +198,46 @@ fn a_file_whose_caption_was_corrected_is_handed_over() {
     assert_eq!(blobs(&mesh, 6), 2, "it has only the handover");
     sent.open(&mut mesh, 6);
 }
+
+#[test_case::test_matrix([PHOTO, PLAN])]
+fn a_quoted_file_is_kept_for_as_long_as_its_handover_and_no_longer(size: usize) {
+    use crate::expiry::{GONE_S, KEEP_S};
+    let (mut mesh, group) = accepted(4, 3);
+    crate::expiry::keep(&mut mesh, 0, group, Some(KEEP_S));
+    let sent = save(&mut mesh, 0, group, size);
+    mesh.run_for(secs(KEEP_S * 3 / 4));
+    join(&mut mesh, 0, group, &[3]);
+    // Its acceptance has to be on its disk.
+    mesh.run_for(secs(15));
+    mesh.inflict(3, NodeFault::Kill);
+    hand_over(&mut mesh, 0, group, &[3]).unwrap();
+    mesh.run_for(secs(30));
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.run_for(secs(GONE_S - KEEP_S * 3 / 4));
+    assert!(sent.progress(&mesh, 1).is_none(), "its message has expired");
+    (1..3).for_each(|it| mesh.restart(it, NodeFault::Kill));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| sent.is_at(mesh, 3..4));
+    sent.open(&mut mesh, 3);
+    mesh.run_for(secs(GONE_S));
+    assert_eq!([1, 2, 3].map(|it| blobs(&mesh, it)), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "no disk has the quoted file")]
+fn known_issue_a_saved_handover_has_the_file_of_a_message_that_was_never_saved() {
+    let (mut mesh, group) = accepted(4, 1);
+    let sent = send(&mut mesh, 0, group, PHOTO);
+    mesh.run_for(secs(5));
+    join(&mut mesh, 0, group, &[1, 2, 3]);
+    mesh.run_for(secs(15));
+    mesh.inflict(3, NodeFault::Kill);
+    let handover = hand_over(&mut mesh, 0, group, &[3]).unwrap();
+    mesh.run_for(secs(120));
+    let is_saved = mesh.delivery(0, group, handover).state == DeliveryState::Saved;
+    mesh.inflict(0, NodeFault::Destroy);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.run_for(secs(300));
+    assert!(sent.progress(&mesh, 3).is_some());
+    assert!(!is_saved || sent.is_at(&mesh, 3..4), "no disk has the quoted file");
+}
