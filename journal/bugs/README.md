@@ -12,13 +12,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
 | security | [An image can be talked out of listening](bug-an-image-can-be-talked-out-of-listening.md) |
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
-| security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
-| security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
-| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
@@ -26,7 +23,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | wrong answer | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
-| hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -38,7 +34,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
 | lateness | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
-| lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
 | lateness | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
 | lateness | [A split of one large subnet floods it with ARP](bug-a-split-of-one-large-subnet-floods-it-with-arp.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
@@ -70,6 +65,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
 | security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
+| security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
+| security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
+| security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
 | loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
@@ -107,6 +105,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | hang | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
+| hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -116,6 +115,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Along a chain, each member found its neighbour only after the last had](bug-each-hop-of-a-chain-waits.md) |
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
+| lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
 
 ## Fixed
 
@@ -489,6 +489,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
 | hang | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
 | hang | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
+| hang | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | lateness | [A joiner of a very old group fetched nearly the same summary again and again](bug-the-past-came-with-too-many-summaries.md) |
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
@@ -501,6 +502,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The fetch of a ledger's past waited for keys that only it could settle](bug-the-past-waited-for-the-keys-that-waited-for-it.md) |
 | lateness | [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
+| lateness | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
@@ -561,7 +563,6 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 | loss | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
 | loss | [Two lying members can make a message saved that they do not hold](bug-false-receipts.md) |
 | hang | [A group stays two if one side removes everyone while the other chooses admins](bug-admins-chosen-while-one-removes-all.md) |
-| hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md) |
 
 ## By ID
@@ -936,3 +937,4 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I9 | fixed | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
 | I100 | open | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
+| I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |

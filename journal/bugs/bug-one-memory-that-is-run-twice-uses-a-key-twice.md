@@ -14,11 +14,13 @@ The datagrams are the worse half. A sealed message goes only to those who may re
 
 ## Why it is left
 
-No fix was built; this is by reasoning.
+By reasoning, a resumed node need not be able to tell: its clocks come back with it, and the fresh randomness that it mixes in at each wake looks the same in a first run and a second. So it could avoid twins only by drawing each message's number, and order, receipts and tallies all rest on counting.
 
-A resumed node need not be able to tell: its clocks come back with it, and the fresh randomness that it mixes in at each wake looks the same in a first run and a second. So it could avoid twins only by drawing each message's number, and order, receipts and tallies all rest on counting.
+## What was tried
 
-The key streams can be fixed, by a cipher that bears a repeated nonce, such as AES-GCM-SIV. For datagrams that costs no byte, and changes only the wire, but it leaves the Noise standard. For messages it needs a new stored form, and the 16 bytes that a brief saves. The datagrams should come first.
+[A patch](../datagrams-with-synthetic-nonces.patch) makes each datagram's nonce a keyed hash of its number and contents, which is also its tag. It costs no byte. With it the second test's demand holds, and the attack tests of `recording`, `outsider`, `frames` and `nuisance` pass.
+
+It is not in the product. It puts a construction of our own in place of Noise's on every datagram, and nobody has reviewed it. Its cost in time was not measured, and the fuzzer's raw links would have to follow. For messages the same would need a new stored form, and the 16 bytes that a brief saves.
 
 ## Tests
 

@@ -133,6 +133,12 @@ impl Ledger {
             || self.seats.standing().is_empty() && self.waiting(me).iter().any(|it| it.0 == me)
     }
 
+    /// Those who wait, if nobody stands. They may then let each other in.
+    pub fn left_waiting(&self, me: PersonId) -> impl Iterator<Item = PersonId> {
+        let waiting = self.seats.standing().is_empty().then(|| self.waiting(me));
+        waiting.into_iter().flatten().map(|it| it.0)
+    }
+
     /// Whether this person has been removed for cause, and has not been let in since.
     pub fn is_distrusted(&self, person: PersonId) -> bool {
         self.seats.unanswered_cause(person) == Some(Cause::Distrust) || self.is_revoked(person)
