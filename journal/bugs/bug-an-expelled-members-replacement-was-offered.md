@@ -18,7 +18,7 @@ Now a removal says whether it is for a reported loss, in its `Terms`. One that n
 
 ## Cost
 
-Two more values of a removal's last byte. If a lost device was removed with `group remove`, or by an earlier release, its replacement is offered only once a witness has dated that. Without one it can be added, and be handed the history.
+Two more values of a removal's last byte. If a lost device was removed with `group remove`, or by an earlier release, its replacement is offered only once a witness has dated that. Without one it takes [a member's word](bug-nobody-could-date-a-lost-devices-removal.md).
 
 ## Tests
 

@@ -117,6 +117,8 @@ pub struct Reckoning {
     pub victims: BTreeSet<PersonId>,
     /// The lost keys that a member removed after their loss, as one does who hears of it before an officer.
     pub forestalled: BTreeSet<PersonId>,
+    /// Those that were removed for a cause that only a user can tell from an expulsion.
+    pub unexplained: BTreeSet<PersonId>,
     /// The name, time to keep and admins to put back.
     pub undoings: Vec<Undoing>,
     /// The lost key behind it, if the admins are a thief's choice, or are all thieves and puppets.
@@ -346,6 +348,8 @@ impl Reckoning {
             timing => timing > Timing::Unknown,
         };
         self.forestalled = alleged.dismissed.iter().filter(counts).map(|it| it.0).collect();
+        let undated = alleged.dismissed.iter().filter(|it| timings[it.1] == Timing::Unknown);
+        self.unexplained = undated.map(|it| it.0).collect();
     }
 
     /// Any other member may be a witness. With none, only the user can tell a victim from the rightly removed.

@@ -323,7 +323,13 @@ pub enum GroupCommand {
         people: Vec<String>,
     },
     /// Confirm that a lost device's replacement is that person's. It gets their history
-    Confirm { group: String, lost: String },
+    Confirm {
+        group: String,
+        lost: String,
+        /// For one that is not on offer: you know that the device was removed because it was lost
+        #[arg(long)]
+        removed_as_lost: bool,
+    },
     /// List your latest updates, and what became of each
     Updates { group: String },
     /// List the recent epochs, forks included

@@ -86,8 +86,9 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             let returned = client.post(&update(&group, "/returns")?, Returns { people })?;
             out.show(returned, describe_return)
         }
-        GroupCommand::Confirm { group, lost } => {
-            let new = organisation::replacement(client, &path(&group, "")?, &lost)?;
+        GroupCommand::Confirm { group, lost, removed_as_lost } => {
+            let new =
+                organisation::replacement(client, &path(&group, "")?, &lost, removed_as_lost)?;
             started(client.put(&update(&group, &format!("/replacements/{new}"))?, ())?)
         }
         GroupCommand::Updates { group } => {

@@ -216,16 +216,24 @@ pub fn returning(client: &Client, group_path: &str, named: &[String]) -> Result<
 
 /// The new key that `group confirm` means. If two officers have named two devices in place of one,
 /// only the new key says which.
-pub fn replacement(client: &Client, group_path: &str, typed: &str) -> Result<PersonId> {
+pub fn replacement(
+    client: &Client,
+    group_path: &str,
+    typed: &str,
+    removed_as_lost: bool,
+) -> Result<PersonId> {
     let person = lookup::person(client, typed)?;
+    let offer = |key| client.post::<Done>(&format!("{group_path}/replacements/{key}/offer"), ());
+    if removed_as_lost {
+        offer(person)?;
+    }
     let Group { mut replacements, declined_replacements, .. } = client.get(group_path)?;
     // To confirm one that was declined in the app is to think again.
     for declined in declined_replacements {
         if declined.new == person
             || declined.old == person && replacements.iter().all(|it| it.old != person)
         {
-            client
-                .post::<Done>(&format!("{group_path}/replacements/{}/offer", declined.new), ())?;
+            offer(declined.new)?;
             replacements.push(declined);
         }
     }

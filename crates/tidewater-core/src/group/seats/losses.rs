@@ -279,6 +279,7 @@ impl Losses {
         let seats = ledger.seats();
         cx.organisation.replacements().filter(move |&(notice, new)| {
             let old = notice.lost;
+            let declined = || cx.records.get(&declined_key(ledger, notice));
             let is_ours = ledger.organisation() == cx.organisation.id();
             // Where it can bring no history, a replacement is only a join.
             let is_only_a_join = !is_ours || notice.signer == cx.me;
@@ -294,14 +295,15 @@ impl Losses {
                 && seats.clears(new.person)
                 && unproven::get(&cx.records, ledger.group(), new.person) == Some(Heir::InQuestion);
             let needs_seat = seats.stands(cx.me)
-                && self.would_stand(&cx.records, ledger, old)
+                && (self.would_stand(&cx.records, ledger, old)
+                    || self.reckoning.unexplained.contains(&old) && declined() == Some(false))
                 && (ledger.is_revoked(old) || !is_ours)
                 && !is_done
                 && !self.has_expelled_heir(cx, ledger, old, new.person);
             (needs_seat || is_unproven)
                 && new.person != cx.me
                 && is_mine_to_confirm
-                && cx.records.has(&declined_key(ledger, notice)) == is_declined
+                && (declined() == Some(true)) == is_declined
         })
     }
 }
@@ -708,12 +710,18 @@ pub fn decline(cx: &mut Context, common: &Common, new: PersonId) -> Result<(), E
     Ok(())
 }
 
-/// Undoes that.
-pub fn offer_again(cx: &mut Context, common: &Common, new: PersonId) -> Result<(), Error> {
-    let book = &common.keys.book;
-    let found = common.losses.replacements(cx, book, true).find(|it| it.1.person == new);
-    let key = declined_key(book, found.ok_or(Error::NothingToConfirm)?.0);
-    cx.records.delete(&key);
+/// Undoes that. Or it is the user's word that an undated removal was for the loss, and may name the lost key.
+pub fn offer_again(cx: &mut Context, common: &Common, key: PersonId) -> Result<(), Error> {
+    let (book, losses) = (&common.keys.book, &common.losses);
+    let declined = losses.replacements(cx, book, true).find(|it| it.1.person == key);
+    let unexplained = || {
+        cx.organisation.replacements().find(|(notice, new)| {
+            [notice.lost, new.person].contains(&key)
+                && losses.reckoning.unexplained.contains(&notice.lost)
+        })
+    };
+    let row = declined_key(book, declined.or_else(unexplained).ok_or(Error::NothingToConfirm)?.0);
+    cx.records.put(&row, &false);
     Ok(())
 }
 

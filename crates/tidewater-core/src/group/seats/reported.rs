@@ -67,8 +67,10 @@ pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Rep
         let is_back = |&person: &PersonId| {
             let ended =
                 book.seats().standing_seat(person).and_then(|it| it.generation.checked_sub(1));
-            let is_own =
-                |it| book.all_removals(&cx.records, person, it).any(|it| it.author == cx.me);
+            let is_own = |it| {
+                book.all_removals(&cx.records, person, it)
+                    .any(|it| it.author == cx.me && it.cause().is_some_and(|it| it.is_grave()))
+            };
             !common.is_in_doubt() && ended.is_some_and(is_own)
         };
         let known = Vec::from_iter(reported.iter().copied().filter(is_back));
