@@ -1265,3 +1265,8 @@ These were expected to fail and are plain, with the same demands: `collapses::a_
 - `overlay::known_issue_a_removed_member_cannot_talk_an_image_out_of_waiting_for_a_large_group` never healed its split, so no fix could have passed it. It now heals after the ten seconds that its comment names, and fails as before.
 - `after_losses::an_outsider_who_sees_a_revocation_in_one_group_writes_to_that_device_in_no_other` demanded a question about the device's seat. The device now ends that seat itself, so the same story demands that it is gone. A second one, with the device off, demands the question. In both it must read nothing.
 - `lost::a_revoked_officers_thief_can_still_revoke_others_until_the_organisations_key_rules` asserted K40 in one of its two halves. That half now demands that the victim stays, and is expected to fail. The other is `lost::a_revoked_officers_thief_revokes_nobody_once_the_organisations_key_has_ruled`.
+
+## A bad page in a phone's log
+
+In `own-damage.test.js`, "a bad page in the store's log is announced" spoilt the log after a send. A send now empties the log, so nothing was lost. It now spoils it after a message has come, with the same demands.
+"…costs no confirmed message" was expected to fail, and is plain. Its page is wiped if the log is long enough to have it.

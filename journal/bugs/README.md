@@ -842,7 +842,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | N9 | fixed | [A replacement's receipt saved nothing](bug-a-replacements-receipt-saved-nothing.md) |
 | P1 | fixed | [Back at its box, a phone erased what it had just written](bug-a-phones-time-off-erased-new-messages.md) |
 | P2 | fixed | [With the browser's storage full, a message vanished with no word](bug-full-storage-dropped-a-message.md) |
-| P3 | partly fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
+| P3 | fixed | [One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity](bug-one-bad-page-on-a-phone.md) |
 | P4 | fixed | [One tap dismisses earlier alarms that were not listed](bug-only-50-earlier-alarms-are-listed.md) |
 | P5 | fixed | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |

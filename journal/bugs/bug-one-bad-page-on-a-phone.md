@@ -1,6 +1,6 @@
 # One bad page or bit on a phone undid writes in silence, stopped it for good, or destroyed its identity
 
-**Partly fixed.** P3. Loss. Found by an outside test of the phones.
+**Partly fixed.** K9, P3. Loss. Found by an outside test of the phones.
 
 ## How it showed
 
@@ -16,7 +16,8 @@ SQLite takes a bad frame for its log's end, and a changed name for another name.
 A count of syncs is kept in a file of its own. A store that is behind it is announced, and gets a new mark, so the node doubts itself as a restored one does. So is a store announced that has vanished.
 One that lacks a column is damaged. The identity's log is emptied at each write and start, and no secret is made while there is a store.
 
-A phone's log has one copy, so what follows the bad page is still lost, unless members have it.
+A phone's log has one copy. So it is moved into the database and emptied before a command is answered, and then holds only what members can give again.
+A bad page in the database itself still sets the store aside, as on any device.
 
 Each block of rows and each long value has a checksum, which every read checks (K9). To check the whole store at each start would have needed no new table, but a phone starts many times a day.
 A changed bit in SQLite's own index of blocks can still hide rows until that block is read. The secret is in a second file too, with a checksum, and either copy mends the other.
@@ -24,7 +25,7 @@ Nothing inside the browser's storage can outlast its eviction, and a backup woul
 
 ## Cost
 
-One more page is written after each sync, and is not waited for. Each block that is read or written is hashed.
+One more page is written after each sync, and is not waited for. A command writes its pages twice before it is answered, which was not timed. Each block that is read or written is hashed.
 
 ## Tests
 

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { blankPage, readFiles, writeFiles } from "./harness/inside.js";
-import { knownIssue } from "./harness/known.js";
 import { until } from "./harness/mesh.js";
 import { camp, textsAt } from "./harness/own.js";
 
@@ -38,12 +37,20 @@ async function writeAlone({ phone, group, leave, ana }) {
   await phone.say(group, "Confirmed");
 }
 
+/** The log has only what has come since the user's last command. */
+async function hearAndLeave(scene) {
+  await scene.boat.say(scene.group, "News");
+  await until("it has come", () => has(scene, "News"));
+  await scene.leave();
+  await scene.ana.sees("No camp's box is in reach");
+}
+
+const wipeAPage = (file) => file.subarray(2 * HEAD, 3 * HEAD).fill(0);
 const has = async ({ phone }, text) => (await textsAt(phone).catch(() => [])).includes(text);
 const isTold = async ({ ana }) => /damaged/.test(await ana.page.locator("body").innerText());
 
 test("a bad page in the store's log is announced, and the node doubts itself", async (t) => {
-  const spoil = (it) => it.fill(0, 2 * HEAD, 3 * HEAD);
-  const scene = await reopenAfter(t, "rows.db-wal", spoil, writeAlone);
+  const scene = await reopenAfter(t, "rows.db-wal", wipeAPage, hearAndLeave);
   await until("it is told", () => isTold(scene));
   assert.ok((await scene.phone.api("GET", `/groups/${scene.group}`)).is_in_doubt);
 });
@@ -75,10 +82,8 @@ for (const [what, name, spoil] of [
   });
 }
 
-knownIssue("P3: a bad page in the store's log costs no confirmed message", async (t) => {
-  const spoil = (it) => it.fill(0, 2 * HEAD, 3 * HEAD);
-  const scene = await reopenAfter(t, "rows.db-wal", spoil, writeAlone);
+test("a bad page in the store's log costs no confirmed message", async (t) => {
+  const scene = await reopenAfter(t, "rows.db-wal", wipeAPage, writeAlone);
   await until("it has started", () => has(scene, "Before"));
-  const isKept = await has(scene, "Confirmed");
-  return () => assert.ok(isKept, "the message is gone");
+  assert.ok(await has(scene, "Confirmed"), "the message is gone");
 });

@@ -249,6 +249,10 @@ impl Driver {
         });
         let trouble = outcome.clone().err().map(|it| (it, self.clock.now().instant + HEARTBEAT));
         let was_stopped = std::mem::replace(&mut self.trouble, trouble).is_some();
+        // One bad page hides all that follows it in the log, and no member may have what the user has just done.
+        if outcome.is_ok() && !self.waiting.is_empty() {
+            self.store.wipe_traces().ok();
+        }
         self.waiting.drain(..).for_each(|answer| answer(outcome.clone()));
         if was_stopped != outcome.is_err() {
             self.callers.set_read_only(outcome.is_err());
