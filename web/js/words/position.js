@@ -15,7 +15,7 @@ export const fromDegrees = (lat, lon) => ({
 });
 
 /** One angle: degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction. */
-const ANGLE = String.raw`(-?\d{1,3}(?:\.\d+|(?:[°\s]+\d+(?:['\s]+\d+)?(?:\.\d+)?))?)[°'"\s]*`;
+const ANGLE = String.raw`(-?\d{1,3}(?:[°\s]+\d+(?:['\s]+\d+(?:\.\d+)?['"\s]*|(?:\.\d+)?\s*(?:'\s*)?)|(?:\.\d+)?[°\s]*))`;
 /** The letters go after each angle, or before each, or there are none. Spanish has O for west. */
 const PAIRS = [
   String.raw`^${ANGLE}(?<ns>[NS])[,;\s]*${ANGLE}(?<ew>[EWO])$`,

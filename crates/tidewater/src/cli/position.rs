@@ -94,10 +94,11 @@ fn angle(text: &str) -> Option<f64> {
     text.trim().trim_end_matches('°').replace(',', ".").parse().ok().or_else(|| sexagesimal(text))
 }
 
-/// Degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction.
+/// Degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction, and none has another's sign.
 fn sexagesimal(text: &str) -> Option<f64> {
     let text = text.trim().replace(',', ".");
-    parts(r#"^[-+]?\d{1,3}([° ]+\d+([' ]+\d+)?)?(\.\d+)?[°'" ]*$"#, &text)?;
+    let from_minutes = r#"\d+((\.\d+)? *'?|[' ]+\d+(\.\d+)?['" ]*)"#;
+    parts(&format!(r"^[-+]?\d{{1,3}}((\.\d+)?[° ]*|[° ]+{from_minutes})$"), &text)?;
     let numbers = text.split(|it| !matches!(it, '0'..='9' | '.')).flat_map(str::parse::<f64>);
     numbers.clone().skip(1).all(|it| it < 60.0).then_some(())?;
     let size: f64 = numbers.zip([1.0, 60.0, 3600.0]).map(|(it, per_degree)| it / per_degree).sum();
