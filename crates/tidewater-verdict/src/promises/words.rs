@@ -65,6 +65,7 @@ fn is_applied(case: &Case, update: &UpdateFacts, word: &Word) -> Truth {
             since.any(lists)
                 || named.is_some_and(lists) && ends_listed(case, update.starter, person, ..)
                 || was_made_before(case, update, person, generation)
+                || was_made_beside(case, update, word, person, generation)
         }
         _ => ends_listed(case, update.starter, person, generation..=generation),
     };
@@ -152,6 +153,35 @@ fn was_made_before(case: &Case, update: &UpdateFacts, person: Node, generation: 
     reports.iter().any(is_that_seat)
         && own.clone().all(|own| own.said > update.started)
         && own.any(is_made)
+        && ends_listed(case, update.starter, person, ..)
+}
+
+/// Two joins of one seat need only one epoch, and nobody reports the second. It is applied if its starter gave
+/// that seat without knowing of the first, could then hand it to a member, and the group still lists the joiner.
+fn was_made_beside(
+    case: &Case,
+    update: &UpdateFacts,
+    word: &Word,
+    person: Node,
+    generation: u32,
+) -> bool {
+    let of_seat = || {
+        let reports = case.group.reports_on(person).iter();
+        reports.filter(|it| it.generation == generation && it.said <= word.said)
+    };
+    let (before, after): (Vec<_>, Vec<_>) = of_seat()
+        .filter(|it| it.reporter == update.starter)
+        .partition(|it| it.said < update.started);
+    let stands = |it: &&SeatReport| it.state == SeatState::Standing;
+    let has_met = |member| {
+        let during = update.started.at..word.said.at;
+        case.seats.is_member(member, word.said.at)
+            && case.reach.longest(during, |it| it.may_join(update.starter, member)) > 0
+    };
+    let is_anothers = |it: &&SeatReport| ![it.reporter, it.by].contains(&update.starter);
+    !before.last().is_some_and(stands)
+        && after.iter().any(|it| stands(it) && it.by == update.starter)
+        && of_seat().filter(stands).filter(is_anothers).any(|it| has_met(it.reporter))
         && ends_listed(case, update.starter, person, ..)
 }
 

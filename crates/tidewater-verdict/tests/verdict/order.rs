@@ -443,8 +443,7 @@ fn a_new_life_keeps_order_with_the_messages_that_it_had_got_back_or_that_a_membe
 
 /// Node 3 has heard neither of the first join nor of its own removal.
 #[test]
-#[should_panic(expected = "that epoch lacks the joiner")]
-fn known_issue_a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied() {
+fn a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied() {
     let mut story = Story::new();
     story.join(0, (4, 0), &[1, 2, 4]);
     story.remove(0, 3, &[1, 2, 4]);
@@ -455,4 +454,21 @@ fn known_issue_a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied() {
     story.tell(3, Happening::Standing(Standing::Out));
     story.say(second, UpdateState::Applied);
     story.holds();
+}
+
+#[test]
+fn such_a_join_is_not_applied_if_it_can_have_reached_nobody() {
+    let mut story = Story::new();
+    story.split(&[3], &[0, 1, 2, 4]);
+    story.join(0, (4, 0), &[1, 2, 4]);
+    story.remove(0, 3, &[1, 2, 4]);
+    story.wait(1);
+    let second = story.start(3, Command::Join(4));
+    story.seat(&[3], (4, 0), SeatState::Standing, 3);
+    story.wait(100);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.say(second, UpdateState::Applied);
+    story.wait(100);
+    story.fault(Fault::Heal);
+    story.breaks(&[Clause::UntrueWord]);
 }
