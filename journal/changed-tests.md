@@ -1270,3 +1270,9 @@ These were expected to fail and are plain, with the same demands: `collapses::a_
 
 In `own-damage.test.js`, "a bad page in the store's log is announced" spoilt the log after a send. A send now empties the log, so nothing was lost. It now spoils it after a message has come, with the same demands.
 "…costs no confirmed message" was expected to fail, and is plain. Its page is wiped if the log is long enough to have it.
+
+## A single former holder
+
+`former_holders::a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` demanded that a message be late, in the very story in which K57's test demanded it in the inbox. The sender now waits, so in that test and in `a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder` its user passes the holder over. Their demands are the same. The story without a tap is K57's test, which is plain.
+
+`marks::marked`, a helper, also counts a message that the event `marked` has given again.

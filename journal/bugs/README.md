@@ -19,9 +19,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
-| wrong answer | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -46,7 +46,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [The ten seconds are not shown at full size](bug-the-ten-seconds-are-not-shown-at-full-size.md) |
 | lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
 | other | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
-| other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
 
 ## Partly fixed
@@ -274,6 +273,15 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
+| wrong answer | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
+| wrong answer | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
+| wrong answer | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
+| wrong answer | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
+| wrong answer | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
+| wrong answer | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
+| wrong answer | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
+| wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
@@ -504,6 +512,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
 | lateness | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
+| other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
 | other | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
@@ -545,6 +554,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 | wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
+| late | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
 
 ## Open, and once said to have no fix
 
@@ -721,6 +731,16 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | S11 | fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| I6 | fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| I1 | fixed | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
+| I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
+| I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
+| I11 | fixed | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
+| I12 | fixed | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
+| I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
+| I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
+| I130 | open | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
+| I132 | fixed | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
 | J2 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J4 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
@@ -911,7 +931,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | Y4 | fixed | [An export had messages twice](bug-an-export-had-messages-twice.md) |
 | Y5 | fixed | [Sharing a remainder shared what was withheld](bug-sharing-a-remainder-shared-what-was-withheld.md) |
 | Y6 | fixed | [A forward put back a marker that was taken off](bug-a-forward-put-back-a-marker-that-was-taken-off.md) |
-| Y7 | open | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
+| Y7 | fixed | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
 | J1 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |

@@ -1,6 +1,6 @@
 # A fresh position is called hours old
 
-**Open.** Y7. Wrong answer. Found by an outside test of the fixes to handovers, the app and the map.
+**Fixed.** Y7. Wrong answer. Found by an outside test of the fixes to handovers, the app and the map.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ For 2 s after a stall, a position counts as the oldest that it may be, since [it
 
 ## Fix
 
-None was tried. The stall should end once the socket has been drained, which both drivers would have to tell the core. The rule stays, since an old position that is shown as new is worse.
+The stall ends once the system says that the socket is empty, or a phone has a new line, at which its gate drops what had waited. The 2 s stay if a position has been put aside for lack of its epoch, and on a line that has outlasted a short sleep. The phone's side has no test.
 
 ## Cost
 

@@ -22,3 +22,6 @@ A rival of 3 s was taken for opposed while the ration of work was spent. After 3
 ## What is left
 
 `schisms::known_issue_every_member_says_within_ten_seconds_that_the_group_is_two`.
+
+Of seeds 4 to 69 of that test, 2 had a silent member at 10 s, and none at 30 s. Seed 4 was traced, and work was not the cause. The member had judged five opposed ledgers within 2 s. But its only rival lapsed, the others counted as rivals only from their hellos at 8 s, and it spoke at 10 to 11 s.
+In the other, one of the two silent members was [going out and in](bug-words-flip-while-a-long-split-heals.md), which clears its rivals each time. No further fix was tried.

@@ -23,7 +23,7 @@ An image that nothing gives away may seal for the removed too, so the reader nee
 If nothing of its run is known to the reader, and the clock was set back, it is [shown out of order](bug-order-when-no-holder-is-in-reach.md): the reader then has just what it would have from such an image, whose message is the newer.
 
 To wait for a single holder until the user passes it over was tried, and undone. It mended the case, but a restored node then sent nothing without a tap whenever one person whom it had lately removed was off,
-and `lost_disks::a_restored_sender_that_is_all_alone_seals_nothing_for_someone_whom_it_had_removed` missed its ten seconds. To wait so only for one who has left was not tried, and would leave the case of one who was removed.
+and `lost_disks::a_restored_sender_that_is_all_alone_seals_nothing_for_someone_whom_it_had_removed` missed its ten seconds.
 
 A leave could instead name the messages that its author holds. That would spare the tap in most cases, but needs a new format and up to 500 numbers in each leave.
 
@@ -42,4 +42,8 @@ A tester ran the first case ten times on real processes, and 17 others on who is
 
 ## Narrowed since
 
-A sender who gives up a single former holder now [says so in its envelopes](bug-order-when-no-holder-is-in-reach.md), so the old message is late whatever the clock says, and its test is plain. It is still not in the inbox: `former_holders::known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox`.
+A sender who gives up a single former holder now [says so in its envelopes](bug-order-when-no-holder-is-in-reach.md), so the old message is late whatever the clock says, and its test is plain.
+
+A single one who has *left* is now waited for until the user passes them over, which costs a tap after a lost disk if that person is off: `former_holders::a_message_that_only_a_former_holder_has_enters_the_inbox`.
+One whom the sender had removed is not. The sender has the same inputs as in the test above that allows ten seconds and no tap: one silent person whom its lost life removed.
+`former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox`.

@@ -34,3 +34,8 @@ A second reader tried the argument, and found no way round it.
 It still falls, but nobody writes to its person unasked: a recall by someone who is not cleared is [an allegation](bug-nothing-waits-for-the-question-about-the-other-side.md). That costs each member one answer for a thief's removals.
 Those of a revoked device are exempt, since `thefts::` demands that talk goes on, and so is the removal of its starter's own remover. Only 16 by one starter are recalled, as an attack test demands.
 The test is `out::a_settled_removal_holds_although_its_starter_is_removed_for_cause`.
+
+## Beyond 16
+
+With a starter's last recall, the rest of its fallen removals that the member holds go into one `Allege`. So 17 are asked about: `allegations::each_of_seventeen_fallen_removals_by_one_starter_is_asked_about`. A thief can now cost each member 64 answers, where it was 16.
+A node keeps and sends 64 such removals, so 90 are not: `allegations::known_issue_each_of_ninety_fallen_removals_by_one_starter_is_asked_about`. To raise that to 500 would let one thief cost each of 500 members 500 answers, and was not built.

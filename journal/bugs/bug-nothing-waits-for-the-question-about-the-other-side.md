@@ -23,3 +23,7 @@ Messages wait until one member has answered, also on unattended nodes. A user wh
 ## Tests
 
 `allegations::`, `out::a_member_who_is_asked_about_the_other_side_writes_nothing_to_those_whom_it_removed`.
+
+## Why one holder is not enough
+
+That was run again: without the condition K32's test passes, and `reunions::one_yes_takes_what_the_question_named_and_answers_for_all_members` fails. A lone starter who had not heard of its own removal signs the same bytes as one who has, and no other node has seen when. So to wait for the first is to let anyone who was ever removed stop every member's messages.

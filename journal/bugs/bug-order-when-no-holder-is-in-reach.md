@@ -33,3 +33,5 @@ A sender who has gone on without holders says so in its envelopes. A reader that
 One of a higher epoch, or of the same after the clock was set back, is still shown, since a later image would write just the same.
 
 `order::what_a_restored_sender_has_gone_on_without_is_late_and_what_follows_is_not`.
+
+A run that such a message names had ended. So the rest of it is now late whatever its date and epoch, as after a backup from the same run: `order::the_rest_of_a_run_that_a_restored_sender_has_ended_is_late_whatever_its_clock_and_epoch`. If the old device is in fact still running, all that it writes is late until it restarts.

@@ -21,3 +21,8 @@ If the dead side lists nobody of the other, the node keeps to it until it is inv
 ## Tests
 
 `camps::someone_who_is_out_does_not_keep_to_the_ledger_of_a_side_that_is_gone`, a plain test again.
+
+## What was tried
+
+Without the condition that the peer stands in its own ledger, `camps::known_issue_someone_who_is_out_gives_up_a_dead_side_that_lists_nobody_of_the_other` passes, and no other test of `camps`, `reunions`, `out` or `allegations` changes. It was not kept. By reasoning, a node has the same inputs when its group is only out of reach and the peer is a thief whom that group has removed for cause.
+It would then drop that removal, and with it updates of which it may be the only other holder. As it is, someone who is out sees an old list of members.

@@ -1,6 +1,6 @@
 # The verdict blamed a second join of one seat
 
-**Open.** A false alarm. Found by the swarm, at seed 51200075.
+**Fixed.** A false alarm. Found by the swarm, at seed 51200075.
 
 ## How it showed
 
@@ -17,7 +17,11 @@ A second reader found that looser: an unrelated update then excuses a join that 
 
 A later update of the same starter would prove it, since whoever takes that has the earlier ones. But in this seed the only one that others report was begun two seconds before the tap.
 
-## Test
+## Fix
 
-`order::known_issue_a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied` is expected to fail. Its story will need that record too.
-`tidewater-drill swarm --from 51200075 --seeds 1` showed it at eaf4b825.
+`words::was_made_beside` accepts it if the starter gave that very seat without knowing of the first join, the network let it reach a member who had the seat between the call and the word, and the group lists the joiner in the end.
+That does not show that the member took it. But what its user asked for holds, and a starter who was cut off throughout is still blamed.
+
+## Tests
+
+`order::a_second_join_of_one_seat_by_a_starter_who_is_out_is_applied`, and `order::such_a_join_is_not_applied_if_it_can_have_reached_nobody`.

@@ -12,7 +12,19 @@ By reading, a node goes over to each ledger in turn as it hears it.
 
 Simulated, it showed in 12 of 80 splits. In one that was traced, a node had a seat on one side only. It took the other's updates, stood in no ledger, took the first side's invitation anew, and so on for 13 s.
 
-No fix has been tried. It could refuse updates that it has dropped once, but must still take them when its own side does.
+Five more were traced. In four, a peer who stands in the node's ledger under the same join offers one that puts it out, and another member then seats it again under the join that it had lost. In the fifth it lost two different seats, once each.
+
+## What was tried
+
+On seeds 3 to 39 of the test's story, of which 5 show it:
+
+| change | result |
+|---|---|
+| A member refuses what it has dropped before and would put it out, unless the peer stands | The same 5 |
+| The same from any peer | None flips. But in 3, members still differ after 30 s and some say nothing of it, which is worse |
+| A join that the node has lost is no invitation for lack of a witness alone | The same 5, with 4 flips at most for 6 |
+
+None was kept. Not tried: to stay out for as long as the peer who put it out stands, and is in reach.
 
 ## Test
 

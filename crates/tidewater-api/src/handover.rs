@@ -309,12 +309,12 @@ async fn quotes(
         let markers = all
             .pick(group, told, some, tidewater_core::api::Message::changes_map)
             .map(|it| it.message);
-        (markers.collect(), all.check(group, told, earlier..end))
+        (markers.collect(), all.check(group, told, earlier..end), all.lives())
     };
-    let (markers, page) = shared::open(&api, group, &message, check).await?;
+    let (markers, page, lives) = shared::open(&api, group, &message, check).await?;
     let take = move |node: &mut tidewater_core::Node, now| {
-        node.take_quotes(now, (group, id), markers)?;
-        node.take_quotes(now, (group, id), page)
+        node.take_quotes(now, (group, id), (markers, &lives))?;
+        node.take_quotes(now, (group, id), (page, &lives))
     };
     let quotes = api.node.inquire(take).await?;
     Ok(Json(QuotePage { refused: end - earlier - quotes.len(), quotes, earlier }))

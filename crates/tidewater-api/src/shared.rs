@@ -62,15 +62,16 @@ pub(crate) async fn find(
         let is_wanted = is_wanted.clone();
         let picked = open(api, group, &message, move |all, told| {
             let picked = all.pick(group, told, 0..all.quotes.len(), is_wanted);
-            Vec::from_iter(picked.rev().take(most).map(|it| it.message))
+            (Vec::from_iter(picked.rev().take(most).map(|it| it.message)), all.lives())
         });
-        let mut picked = if_here(picked.await)?.unwrap_or_default();
+        let (mut picked, lives) = if_here(picked.await)?.unwrap_or_default();
         picked.retain(|it| seen.insert(it.id));
         picked.reverse();
         for page in picked.chunks(PAGE) {
-            let page = page.to_vec();
-            let quotes =
-                api.node.inquire(move |node, now| node.take_quotes(now, (group, handover), page));
+            let (page, lives) = (page.to_vec(), lives.clone());
+            let quotes = api
+                .node
+                .inquire(move |node, now| node.take_quotes(now, (group, handover), (page, &lives)));
             let shared =
                 |quote| SharedMessage { group, handover, shared_by: message.sender, quote };
             all.extend(quotes.await?.into_iter().map(shared));

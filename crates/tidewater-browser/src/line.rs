@@ -68,6 +68,8 @@ pub fn on_text(frame: &str) {
             // A new line, perhaps at another camp.
             CROWD.take();
             driver::with(|it| it.clock.compare(run, steady_s));
+            // The gate has dropped what came during a sleep.
+            driver::with(|it| it.input(|node, now| node.on_drained(now)));
         }
         ToGuest::Lease(lent) => {
             said = replace(|it| it.lent = lent);

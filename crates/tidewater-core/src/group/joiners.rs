@@ -84,7 +84,8 @@ impl Turn {
             // To write would accept a request.
             let is_touched = common.quota.footing() == Footing::Touched;
             self.due_at = is_touched.then_some(cx.now + tuning::PASSING_TURN);
-            if is_abreast(common, is_listening) && common.mesh.wants().next().is_none() {
+            if is_abreast(common, is_listening) && !common.mesh.wants().any(|it| common.seats(it.0))
+            {
                 pass_on(cx, common, owed);
             }
         } else {
@@ -139,12 +140,13 @@ impl Turn {
 }
 
 /// Whether a message would go to all members at once. A node that is catching up may lack what has replaced it.
+/// But someone who is out may never answer.
 fn is_abreast(common: &Common, is_listening: bool) -> bool {
     let lists = |&it: &PersonId| common.keys.head.epoch().is_some_and(|head| head.roster.lists(it));
     post::wait_reason(common, is_listening).is_none()
         && common.keys.book.seats().standing().iter().all(lists)
         && !common.mail.outbox.is_waiting()
-        && !common.mesh.wants().any(|it| matches!(it.1, Want::Messages(_)))
+        && !common.mesh.wants().any(|it| common.seats(it.0) && matches!(it.1, Want::Messages(_)))
         && common.quota.footing() == Footing::Touched
 }
 
@@ -234,7 +236,7 @@ impl Group {
         &mut self,
         cx: &mut Context,
         handover: MessageId,
-        message: Message,
+        (message, life_s): (Message, u32),
     ) -> Quoted {
         let (group, version) = (self.id(), message.version(self.id()));
         if let Some(entry) = Entry::of_message(&cx.records, group, handover)
@@ -242,10 +244,16 @@ impl Group {
         {
             handovers::take(cx, &mut self.common, place, &message);
             let is_believed = |it| orders::is_believed(cx, &self.common, it);
+            // A sharer who knew of the author's removal has quoted only what counts in spite of that.
+            let was_out = || {
+                let epoch = keyring::load(&cx.records, group, place.0);
+                epoch.is_some_and(|it| !it.0.roster.lists(message.sender))
+            };
             if message.changes_map()
-                && [message.sender, entry.label.sender].into_iter().all(is_believed)
+                && is_believed(entry.label.sender)
+                && (is_believed(message.sender) || was_out())
             {
-                markers::note_quoted(&mut cx.records, group, &message, place);
+                markers::note_quoted(&mut cx.records, group, (&message, life_s), place);
             }
         }
         let is_outdated = self.is_void(cx, &message)

@@ -68,7 +68,7 @@ impl Afterwords {
             if book.seats().clears(it.seat.0)
                 && (book.is_distrusted(it.author) || !book.seats().has_ended(it.seat.0, it.seat.1))
             {
-                it.marked.iter().for_each(|&place| _ = appeals::uphold(desk, place));
+                it.marked.iter().for_each(|&place| _ = appeals::uphold(desk, place, Word::Aware));
                 desk.records.delete(&all.clone().and(it.removal.0));
                 inbox.has_extended = true;
             }
@@ -124,13 +124,14 @@ pub(super) fn review(
 
 /// The messages that a removal disputes, and that came here after its date. The order of events outweighs
 /// the clocks: what came before one that it has seen, or well before word of its author's join, was in time.
+/// Nor does its time of coming say anything of one that has been cleared on another's word.
 fn came_too_late(
     Desk { records, keys, .. }: &mut Desk,
     removal: &SignedUpdate,
     seat: (PersonId, u32),
 ) -> Option<Vec<(Place, Pointer)>> {
     let (book, until) = (&keys.book, removal.trusts_until()?);
-    let (mut late, unix_s) = (BTreeMap::new(), records.unix_s);
+    let (mut late, mut upheld, unix_s) = (BTreeMap::new(), BTreeSet::new(), records.unix_s);
     search::visit(records, book.group(), Pick::Period(until..u64::MAX), |records, event| {
         let at = event.at_unix_s.filter(|&it| it >= until)?;
         if let Happening::Seat(it) = &event.what
@@ -139,19 +140,21 @@ fn came_too_late(
         {
             late.clear();
         }
-        event.what.message().filter(|it| it.sender == seat.0)?;
+        event.what.latest_message().filter(|it| it.sender == seat.0)?;
         (event.cursor > log::deleted_up_to(records, book.group())).then_some(())?;
         let Logged::Message(pointer) = records.logged(event.cursor)? else { return None };
         let (epoch, quote) = log::Reader::new(records).quote(event.cursor)?;
         let envelope = Some(quote.sealed.envelope).filter(|it| it.generation == seat.1)?;
-        if removal.has_seen(envelope.number) {
+        if pointer.told == Told::Cleared {
+            upheld.insert(envelope.place());
+        } else if removal.has_seen(envelope.number) {
             late.clear();
         } else if book.disputes(removal, (seat.0, seat.1, envelope.number), &epoch.roster) {
             late.insert(envelope.place(), (event.cursor, pointer));
         }
         Some(())
     });
-    let mut late = Vec::from_iter(late);
+    let mut late = Vec::from_iter(late.into_iter().filter(|it| !upheld.contains(&it.0)));
     late.sort_by_key(|it| it.1.0);
     Some(late.into_iter().map(|(place, (_, pointer))| (place, pointer)).collect())
 }

@@ -5,22 +5,21 @@
 //! word is judged as it would have been had that member brought it first. A node that is back asks
 //! likewise about the last that it wrote in its earlier seat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    afterwords,
-    archive::{self, Archive},
+    afterwords, archive,
     inbox::{Desk, Letter},
     marked,
     sealed::{Body, Envelope, Sealed},
-    tally::Held,
+    search,
     twins::Place,
 };
 use crate::{
+    api::{Happening, Pick, SeatState},
     epochs::{header::EpochTag, keyring},
     ids::{GroupId, PersonId, UpdateId},
     ledger::book::{Book, Word},
-    ranges::Ranges,
     records::{Key, Records, Table},
     tuning,
 };
@@ -41,6 +40,10 @@ pub struct Appeals {
     /// The members who have been asked about the first since the last was noted, and about them all.
     begun: BTreeSet<PersonId>,
     heard: BTreeSet<PersonId>,
+    /// Those of them who could read any.
+    answered: BTreeSet<PersonId>,
+    /// The last member to give one with a word that was not enough. Nobody else in reach may have it.
+    pub giver: Option<PersonId>,
     /// Whether one has been noted since this was last taken.
     pub has_new: bool,
 }
@@ -53,6 +56,8 @@ impl Appeals {
             may_have_any,
             begun: BTreeSet::new(),
             heard: BTreeSet::new(),
+            answered: BTreeSet::new(),
+            giver: None,
             has_new: false,
         }
     }
@@ -89,14 +94,71 @@ impl Appeals {
     fn add(&mut self, records: &mut Records, place: Place, row: Row) {
         records.put(&key(self.group, place), &row);
         (self.may_have_any, self.has_new) = (true, true);
-        (self.begun, self.heard) = Default::default();
+        (self.begun, self.heard, self.answered) = Default::default();
+    }
+
+    /// How many readers have said all that they know.
+    pub fn answers(&self) -> usize {
+        self.answered.intersection(&self.heard).count()
     }
 
     /// Whether to ask this member.
     pub fn awaits(&self, member: PersonId) -> bool {
         self.may_have_any
-            && self.heard.len() < tuning::MOST_APPEALED_TO
+            && self.answers() < tuning::MOST_APPEALED_TO
             && !self.heard.contains(&member)
+    }
+
+    /// Has a member who has named some messages asked again, however many have been, if any of those is one. Says whether.
+    pub fn reopen(&mut self, records: &Records, member: PersonId, named: &BTreeSet<Place>) -> bool {
+        let has_any =
+            self.may_have_any && named.iter().any(|&it| records.has(&key(self.group, it)));
+        if has_any {
+            self.begun.remove(&member);
+            self.heard.remove(&member);
+            while !self.awaits(member) && self.answered.pop_first().is_some() {}
+        }
+        has_any
+    }
+
+    /// Clears what the end of its sender's seat had seen, if no member is left who could say that it was in time.
+    ///
+    /// A tampered leaver can name numbers that it has yet to use. So while other readers are members, all must have been
+    /// asked, another must have gone, and it must have come here along with word of that end.
+    pub fn clear_unwitnessed(&self, desk: &mut Desk, me: PersonId) -> Vec<Place> {
+        let (mut after, mut cleared, mut ended) = (None, Vec::new(), BTreeMap::new());
+        while self.may_have_any
+            && let page = self.page(desk.records, after)
+            && let Some(&last) = page.last()
+        {
+            after = Some(last);
+            let Some((epoch, _)) = keyring::load(desk.records, self.group, last.0) else {
+                continue;
+            };
+            let others = epoch.roster.iter().copied().filter(|&it| it != me);
+            let (members, gone): (Vec<_>, Vec<_>) =
+                others.partition(|&it| desk.keys.book.seats().stands(it));
+            for place in page {
+                let sender = epoch.roster[usize::from(place.1)];
+                let witnesses = || members.iter().filter(|&&it| it != sender);
+                let mut came_with_end = || {
+                    let (cursor, _): Row = desk.records.get(&key(self.group, place))?;
+                    let came_at = desk.records.logged_at(cursor)?.0?;
+                    let end = ended
+                        .entry(sender)
+                        .or_insert_with(|| unseated_at(desk.records, self.group, sender));
+                    Some(came_at <= (*end)? + tuning::GATHERING_LIMIT.as_secs())
+                };
+                let is_due = witnesses().next().is_none()
+                    || witnesses().all(|it| self.heard.contains(it))
+                        && gone.iter().any(|&it| it != sender)
+                        && came_with_end() == Some(true);
+                if is_due && sender != me && !desk.keys.book.is_distrusted(sender) {
+                    cleared.extend(uphold(desk, place, Word::Impossible).map(|()| place));
+                }
+            }
+        }
+        cleared
     }
 
     /// This member is asked from the first on.
@@ -114,7 +176,7 @@ impl Appeals {
     pub fn page(&self, records: &Records, after: Option<Place>) -> Vec<Place> {
         let all = all_key(self.group);
         let first = after.map_or(all.clone(), |it| key(self.group, it).past());
-        let rows = records.scan_named::<Row>(&all, &first, tuning::APPEALS_AT_ONCE);
+        let rows = records.scan_named::<Row>(&all, &first, tuning::RECENT_MESSAGES);
         let mut page = Vec::from_iter(rows.filter_map(|(name, _)| archive::place_of(&name)));
         let shelf = page.first().map(|it| it.0);
         page.retain(|it| Some(it.0) == shelf);
@@ -122,15 +184,16 @@ impl Appeals {
     }
 
     /// Takes in a member's copies. One with the word of another than its sender is unmarked. One of this node's own that
-    /// comes without stops counting here, until it comes with that. Says whether anything has changed.
+    /// comes without stops counting here, until it comes with that. Returns those that have lost the mark.
     pub fn on_copies(
-        &self,
+        &mut self,
         desk: &mut Desk,
         me: PersonId,
         giver: PersonId,
         copies: &[Sealed],
-    ) -> bool {
-        let (mut has_cleared, mut lost) = (false, Vec::new());
+    ) -> Vec<Place> {
+        self.answered.insert(giver);
+        let (mut cleared, mut lost) = (Vec::new(), Vec::new());
         for copy in copies {
             let place = copy.envelope.place();
             let letter = desk.records.has(&key(self.group, place)).then(|| desk.fetch(place));
@@ -139,13 +202,13 @@ impl Appeals {
                 continue;
             }
             if letter.sender() != me {
-                has_cleared |= copy.is_in_time && uphold(desk, place).is_some();
+                let is_cleared = copy.is_in_time && uphold(desk, place, Word::Aware).is_some();
+                cleared.extend(is_cleared.then_some(place));
             } else if let Some((_, message)) = archive::message_at(desk.records, self.group, place)
             {
                 if copy.is_in_time {
                     forget(desk.records, self.group, place);
                     super::heed(desk.records, self.group, &message, place);
-                    has_cleared = true;
                 } else if !is_lost(desk.records, self.group, place) {
                     desk.records.put::<Row>(&key(self.group, place), &LOST);
                     lost.push((place, message));
@@ -153,16 +216,26 @@ impl Appeals {
             }
         }
         afterwords::undo(desk.records, &desk.keys.book, me, &lost);
-        has_cleared || !lost.is_empty()
+        cleared
     }
 }
 
-/// Takes the mark off one, if the word of a member who knows of its sender's removals is enough.
-pub(super) fn uphold(desk: &mut Desk, place: Place) -> Option<()> {
+/// When this node last heard that someone's seat had ended.
+fn unseated_at(records: &mut Records, group: GroupId, person: PersonId) -> Option<u64> {
+    let (mut at, since) = (None, records.unix_s?.saturating_sub(tuning::UNWITNESSED_SPAN_S));
+    search::visit(records, group, Pick::Period(since..u64::MAX), |_, event| {
+        let Happening::Seat(it) = &event.what else { return None };
+        (it.person == person && it.state != SeatState::Standing).then(|| at = event.at_unix_s)
+    });
+    at
+}
+
+/// Takes the mark off one, if this word is enough.
+pub(super) fn uphold(desk: &mut Desk, place: Place, word: Word) -> Option<()> {
     let group = desk.keys.book.group();
     let (cursor, generation): Row = desk.records.get(&key(group, place))?;
     let mut letter = desk.fetch(place)?;
-    let (sender, word) = (letter.sender(), (Word::Aware, &letter.known.epoch.roster[..]));
+    let (sender, word) = (letter.sender(), (word, &letter.known.epoch.roster[..]));
     marked::judge(desk.records, &desk.keys.book, (sender, generation), word, cursor)?;
     marked::forget(desk.records, group, (sender, place.0), cursor);
     // One that was offered ahead has yet to be shown, and others may fetch it from here.
@@ -186,29 +259,9 @@ pub fn removals(records: &Records, book: &Book, page: &[Place]) -> Vec<Removal> 
         let generation = book.seats().get(person).map_or(0, |it| it.generation.min(generation));
         let removals = book.all_removals(records, person, generation);
         let dated = removals.filter(|it| it.trusts_until().is_some() && it.suspects(number));
-        all.extend(dated.map(|it| (person, generation, it.id())).take(tuning::APPEALS_AT_ONCE));
+        all.extend(dated.map(|it| (person, generation, it.id())).take(tuning::RECENT_MESSAGES));
     }
-    all.into_iter().take(tuning::APPEALS_AT_ONCE).collect()
-}
-
-/// What is on a page's shelf, but for that page.
-pub fn held_beside(
-    archive: &Archive,
-    records: &Records,
-    epoch: EpochTag,
-    page: &[Place],
-) -> Vec<Held> {
-    let mut held = archive.held(records, epoch);
-    for Held { sender, run, counts } in &mut held {
-        let (mut asked, mut rest) = (Ranges::default(), Ranges::default());
-        let of_run = page.iter().filter(|it| (it.1, it.2.run) == (*sender, *run));
-        of_run.for_each(|it| _ = asked.insert(it.2.count));
-        if asked.pieces() > 0 {
-            counts.without(&asked).for_each(|count| _ = rest.insert(count));
-            *counts = rest;
-        }
-    }
-    held
+    all.into_iter().take(tuning::RECENT_MESSAGES).collect()
 }
 
 /// Whether one of this node's own has stopped counting.

@@ -69,7 +69,14 @@ pub struct Resumption {
 impl Resumption {
     /// The first message of a run has been shown.
     pub fn on_new_run(group: GroupId, records: &mut Records, letter: &Letter) {
-        let (key, envelope) = (key(group, letter).and("resumed"), &letter.sealed.envelope);
+        let envelope = &letter.sealed.envelope;
+        if envelope.clocks().is_some() && !envelope.is_leftover {
+            let key = key(group, letter).and("ended");
+            let named = envelope.earlier().map(|it| it.run).filter(|&it| it != envelope.number.run);
+            let ended = named.chain(records.get::<Vec<Run>>(&key).unwrap_or_default());
+            records.put(&key, &Vec::from_iter(ended.take(tuning::MOST_RUNS_SEEN)));
+        }
+        let key = key(group, letter).and("resumed");
         let begun = || {
             Some(Resumption { date: envelope.clocks().and(Date::of(letter))?, runs: Vec::new() })
         };
@@ -81,14 +88,22 @@ impl Resumption {
         }
     }
 
-    /// Whether a message is of the life that was lost: no chain leads to it from there, and it is of an earlier
-    /// epoch, or of an earlier time in one as high.
+    /// Whether a message is of the life that was lost: no chain leads to it from there, and it is of a run that had
+    /// ended by then, or of an earlier epoch, or of an earlier time in one as high.
     pub fn has_passed(group: GroupId, records: &Records, letter: &Letter) -> bool {
         let known = records.get::<Resumption>(&key(group, letter).and("resumed"));
+        let has_ended = || {
+            let (ended, it) = (
+                records.get::<Vec<Run>>(&key(group, letter).and("ended")),
+                &letter.sealed.envelope,
+            );
+            !it.is_leftover && ended.is_some_and(|all| all.contains(&it.number.run))
+        };
         known.zip(Date::of(letter)).is_some_and(|(it, date)| {
             letter.sealed.envelope.clocks().is_none()
                 && !it.leads_to(letter)
-                && (date.height, date.steady_unix_s) <= (it.date.height, it.date.steady_unix_s)
+                && ((date.height, date.steady_unix_s) <= (it.date.height, it.date.steady_unix_s)
+                    || has_ended())
         })
     }
 

@@ -32,12 +32,18 @@ pub fn note_marked(records: &mut Records, group: GroupId, message: &Message) {
     message.unmarks().inspect(|&it| records.put(&cleared_key(group, it).and("perhaps"), &()));
 }
 
-/// Takes in a checked message of the handover that lies at this place.
-pub fn note_quoted(records: &mut Records, group: GroupId, message: &Message, handover: Place) {
+/// Takes in a checked message of the handover that lies at this place. Its first readers keep it for `life_s`.
+pub fn note_quoted(
+    records: &mut Records,
+    group: GroupId,
+    (message, life_s): (&Message, u32),
+    handover: Place,
+) {
     let this = message.version(group);
     message.unmarks().inspect(|&original| records.put(&cleared_key(group, original), &()));
     if let Some(marker) = MarkedPlace::of(message).filter(|_| stands(records, this)) {
-        let row = key(quoted(group), this);
+        let (row, life) = (key(quoted(group), this), lives(group, handover).and(this.original.0));
+        records.put(&life, &life_s.max(records.get(&life).unwrap_or(0)));
         if records.get::<Quoted>(&row).is_none_or(|it| it.0 < handover) {
             records.replace_secret(&row, Some(&(handover, marker)));
         }
@@ -49,6 +55,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     hide(records, group, message);
     message.unmarks().inspect(|&it| records.erase_all(&cleared_key(group, it)));
     if message.handover().is_some() {
+        records.erase_all(&lives(group, place));
         let rows: Vec<Quoted> = records.scan(&quoted(group), usize::MAX);
         for (_, marker) in rows.iter().filter(|it| it.0 == place) {
             records.erase_all(&key(quoted(group), marker.version(group)));
@@ -83,7 +90,8 @@ pub fn is_taken_off(records: &Records, group: GroupId, original: MessageId) -> b
 pub fn life_s(records: &Records, group: GroupId, original: MessageId) -> Option<u32> {
     let handover = || Some(records.scan::<Quoted>(&quoted(group).and(original.0), 1).pop()?.0);
     let place = records.scan(&all(group).and(original.0), 1).pop().or_else(handover)?;
-    Some(archive::message_at(records, group, place)?.0.header.keep_s.unwrap_or(u32::MAX))
+    let here = archive::message_at(records, group, place)?.0.header.keep_s.unwrap_or(u32::MAX);
+    Some(here.max(records.get(&lives(group, place).and(original.0)).unwrap_or(0)))
 }
 
 /// Whether this node is to add no more.
@@ -126,6 +134,10 @@ fn all(group: GroupId) -> Key {
 
 fn quoted(group: GroupId) -> Key {
     Key::of(Table::Marker, group).and("quoted")
+}
+
+fn lives(group: GroupId, handover: Place) -> Key {
+    archive::name_under(Key::of(Table::Marker, group).and("life"), handover)
 }
 
 fn key(list: Key, Version { sender, original, id, .. }: Version) -> Key {

@@ -74,10 +74,10 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
         }
     }
     if message.outdated().is_none() {
-        records.put(&name_under(since(group, message.steady_unix_s), place), &row);
+        records.put(&name_under(since(group, date_of(message)), place), &row);
         let mut shared: Vec<Shared> =
             records.scan(&key(group, "shared"), tuning::HANDOVERS_FOLLOWED);
-        shared.retain(|it| it.0 <= message.steady_unix_s);
+        shared.retain(|it| it.0 <= date_of(message));
         owe(records, group, &row, shared.into_iter().flat_map(|it| it.1).collect());
     }
 }
@@ -98,7 +98,9 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
 pub fn forget_marks(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let marks = marks_of(message);
     if !marks.is_empty() {
-        for list in [key(group, "end"), key(group, "fresh"), since(group, message.steady_unix_s)] {
+        // Earlier releases listed each by its own date.
+        let dated = [message.steady_unix_s, date_of(message)].map(|it| since(group, it));
+        for list in [key(group, "end"), key(group, "fresh")].into_iter().chain(dated) {
             records.erase_all(&name_under(list, place));
         }
     }
@@ -258,6 +260,11 @@ fn marks_of(message: &Message) -> Vec<MessageId> {
     }
     marks.extend(message.unmarks().map(taken_off));
     marks
+}
+
+/// No less than the date of what it ends. Anyone may take a marker off, so that one's clock says nothing of the marker's.
+fn date_of(end: &Message) -> u64 {
+    if end.unmarks().is_some() { u64::MAX } else { end.steady_unix_s }
 }
 
 fn corrections(records: &Records, group: GroupId, since_unix_s: u64) -> Vec<Corrected> {

@@ -92,6 +92,9 @@ impl HandedFiles {
     }
 }
 
+/// For how many seconds the messages of some epochs are kept. The highest number means for good.
+pub type Lives = BTreeMap<EpochTag, u32>;
+
 /// What a handover holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Quotes {
@@ -187,6 +190,11 @@ impl Quotes {
         };
         let is_as_told = |it: &Quotes| it.quotes.len() == handover.messages as usize;
         open().filter(is_as_told).ok_or(Error::FileUnreadable)
+    }
+
+    /// For how long their first readers keep them, which may be longer than the handover is kept.
+    pub fn lives(&self) -> Lives {
+        self.headers.iter().map(|it| (it.id().into(), it.keep_s.unwrap_or(u32::MAX))).collect()
     }
 
     /// Those of some that their authors signed in this group, and in the hours that the group was told.

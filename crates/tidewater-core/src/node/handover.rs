@@ -140,10 +140,12 @@ impl Node {
         &mut self,
         now: Now,
         (group, handover): (GroupId, MessageId),
-        messages: Vec<Message>,
+        (messages, lives): (Vec<Message>, &crate::messages::quotes::Lives),
     ) -> Result<Vec<Quoted>, Error> {
         self.command(now, group, |group, cx| {
-            Ok(messages.into_iter().map(|it| group.take_quote(cx, handover, it)).collect())
+            let life_s = |it: &Message| it.epoch.and_then(|it| lives.get(&it.into()).copied());
+            let all = messages.into_iter().map(|it| (life_s(&it).unwrap_or(0), it));
+            Ok(all.map(|(life_s, it)| group.take_quote(cx, handover, (it, life_s))).collect())
         })
     }
 }

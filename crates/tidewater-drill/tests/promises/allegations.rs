@@ -102,17 +102,28 @@ fn known_issue_a_removal_that_only_its_removed_starter_holds_is_waited_for() {
 }
 
 #[test]
+fn each_of_seventeen_fallen_removals_by_one_starter_is_asked_about() {
+    check_each_fallen_removal_is_asked_about(17);
+}
+
+#[test]
 #[should_panic(expected = "some are not asked about")]
-fn known_issue_each_of_seventeen_fallen_removals_by_one_starter_is_asked_about() {
-    let (mut mesh, group) = settled(20, 20);
-    mesh.partition([0..18, 18..20]);
-    (18..20).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
-    (1..18).for_each(|whom| _ = mesh.remove(18, group, whom));
+fn known_issue_each_of_ninety_fallen_removals_by_one_starter_is_asked_about() {
+    check_each_fallen_removal_is_asked_about(90);
+}
+
+fn check_each_fallen_removal_is_asked_about(count: NodeIndex) {
+    let (starter, nodes) = (count + 1, count + 3);
+    let (mut mesh, group) = settled(nodes, nodes);
+    mesh.partition([0..starter, starter..nodes]);
+    (starter..nodes).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
+    (1..starter).for_each(|whom| _ = mesh.remove(starter, group, whom));
     mesh.run_for(secs(5));
     mesh.heal();
     mesh.run_for(secs(30));
     assert!(questions(&mesh, 0, group).iter().count() >= 16);
-    assert_eq!(questions(&mesh, 0, group), (1..18).into(), "some are not asked about");
+    assert_eq!(questions(&mesh, 0, group), (1..starter).into(), "some are not asked about");
+    assert_eq!(questions(&mesh, 1, group), (2..starter).into());
 }
 
 /// Node 4 removes a member, who may be its own remover. Node 5 has joined on both sides, and node 1 is off at the heal.

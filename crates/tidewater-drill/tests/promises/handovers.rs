@@ -113,7 +113,7 @@ fn open(
 pub fn read(mesh: &mut Script, at: NodeIndex, group: GroupId, id: MessageId) -> Vec<Quoted> {
     let (all, handover) = open(mesh, at, group, id).unwrap();
     let checked = all.check(group, &handover, 0..all.quotes.len());
-    mesh.command(at, |node, now| node.take_quotes(now, (group, id), checked))
+    mesh.command(at, |node, now| node.take_quotes(now, (group, id), (checked, &all.lives())))
 }
 
 fn texts(quotes: &[Quoted]) -> Vec<(&str, bool)> {

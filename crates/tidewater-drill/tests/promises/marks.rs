@@ -503,3 +503,60 @@ fn a_deleted_message_does_not_come_back_when_its_mark_is_taken_off() {
     assert!(mesh.agree(group, [0, 3]));
     assert!(!mesh.events(3, group).iter().any(|it| matches!(it, Happening::Cleared(_))));
 }
+
+/// Nodes 0 and 1 write and leave, while the rest of their shift is off. Two others have joined.
+#[test]
+fn after_a_change_of_shift_those_who_were_off_mark_nothing_of_the_old_one() {
+    for (absent, fault) in [(1, NodeFault::Kill), (1, NodeFault::Wipe), (3, NodeFault::Kill)] {
+        let shift = 2 + absent;
+        let (mut mesh, group) = settled_on(Script::start(shift + 2), shift);
+        (2..shift).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        (0..2).for_each(|by| _ = mesh.send(by, group, "old"));
+        mesh.run_for(secs(5));
+        (shift..shift + 2).for_each(|it| _ = mesh.add(0, group, it));
+        for leaver in 0..2 {
+            mesh.run_for(secs(10));
+            mesh.remove(leaver, group, leaver);
+        }
+        mesh.run_for(secs(1000));
+        (2..shift).for_each(|it| mesh.restart(it, fault));
+        mesh.run_for(secs(180));
+        for at in 2..shift {
+            assert_eq!(
+                (shown(&mesh, at, group, "old").len(), marked(&mesh, at, group).len()),
+                (2, 0)
+            );
+        }
+    }
+}
+
+/// The last of sixty writes after a restart, in reach of one other, and is removed before that or afterwards.
+#[test]
+fn one_members_word_reaches_all_of_sixty_and_a_mark_that_stays_costs_them_little() {
+    for is_in_time in [true, false] {
+        let (mut mesh, group) = settled_on(Script::start(60), 60);
+        save(&mut mesh, 59, group, "first");
+        mesh.restart(59, NodeFault::Kill);
+        mesh.run_for(secs(30));
+        mesh.partition([0..58, 58..60]);
+        for removes in [!is_in_time, is_in_time] {
+            match removes {
+                true => _ = mesh.remove(0, group, 59),
+                false => _ = mesh.send(59, group, "last"),
+            }
+            mesh.run_for(secs(5));
+        }
+        let taps = Vec::from_iter((0..59).map(|it| crate::tap(&mut mesh, it)));
+        mesh.heal();
+        mesh.run_for(secs(120));
+        assert!((0..59).all(|at| has(&mesh, at, group, "last")));
+        let marking = (0..59).filter(|&at| !marked(&mesh, at, group).is_empty()).count();
+        assert_eq!(marking, if is_in_time { 0 } else { 59 });
+        let frames = taps.iter().flat_map(|it| it.try_iter());
+        let asks = frames
+            .filter(|it| ["ask word", "ask messages"].iter().any(|kind| crate::is_frame(it, kind)));
+        let bytes: usize = asks.map(|it| it.len()).sum();
+        eprintln!("BYTES {bytes}");
+        assert!(bytes < 59 * 1200, "{bytes} bytes of requests");
+    }
+}

@@ -513,3 +513,29 @@ fn a_joiner_gives_a_restored_senders_message_the_clocks_that_the_others_do() {
     });
     assert!(old_hand == joiner && joiner.1 > 20, "{old_hand:?} and {joiner:?}");
 }
+
+#[test]
+fn the_rest_of_a_run_that_a_restored_sender_has_ended_is_late_whatever_its_clock_and_epoch() {
+    for commits in [0, 5] {
+        let (mut mesh, group) = settled(3, 3);
+        save(&mut mesh, 0, group, "zero");
+        mesh.inflict(0, NodeFault::Backup);
+        mesh.partition([0..2, 2..3]);
+        mesh.commit(0, group, commits);
+        mesh.run_for(secs(5));
+        mesh.send(0, group, "first");
+        mesh.run_for(secs(5));
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.inflict(0, NodeFault::Clock(-3600.0));
+        mesh.restart(0, NodeFault::Restore);
+        mesh.heal();
+        mesh.send(0, group, "second");
+        pass_over(&mut mesh, 0, group, &[1]);
+        mesh.run_for(secs(30));
+        mesh.inflict(1, NodeFault::Start);
+        mesh.run_for(secs(60));
+        save(&mut mesh, 0, group, "third");
+        assert_eq!(mesh.inbox(2, group), ["zero", "second", "third"]);
+        assert_eq!(crate::late(&mesh, 2, group), ["first"]);
+    }
+}

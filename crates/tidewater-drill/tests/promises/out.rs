@@ -384,10 +384,8 @@ fn a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_do
     assert_eq!(word(&mesh), (UpdateState::Applied, true));
 }
 
-/// It can't tell members who are out of reach from none being left, and has to give a last word.
 #[test]
-#[should_panic(expected = "it was called refused")]
-fn known_issue_a_leavers_last_update_that_is_called_refused_is_not_applied_later() {
+fn a_leavers_last_update_that_is_called_refused_is_not_applied_later() {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..1, 1..4]);
     let [removal, _] = [3, 0].map(|whom| mesh.remove(0, group, whom));
@@ -668,4 +666,27 @@ fn a_fallen_removal_is_not_called_applied_before_the_past_has_come() {
     let (mesh, group, removal) = a_starter_comes_back_at_a_summary();
     assert!(mesh.roster(2, group).contains(4));
     assert_ne!(mesh.update(2, group, removal), UpdateState::Applied, "it is called applied");
+}
+
+/// It can't tell members who are out of reach from none being left, and has to give a last word.
+#[test]
+#[should_panic(expected = "it was called refused")]
+fn known_issue_a_removed_starters_update_that_is_called_refused_is_not_applied_later() {
+    let (mut mesh, group) = settled(4, 3);
+    (2..4).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    for node in 0..2 {
+        mesh.restart(node, NodeFault::Wipe);
+        mesh.wait_for(secs(30), |mesh| mesh.standing(node, group) == Some(Standing::Joining));
+    }
+    let join = mesh.add(0, group, 3);
+    mesh.run_for(secs(1) / 2);
+    mesh.remove(1, group, 0);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    let first = mesh.update(0, group, join);
+    (1..4).for_each(|node| mesh.inflict(node, NodeFault::Start));
+    mesh.run_for(secs(120));
+    let is_in = mesh.roster(2, group).contains(3);
+    assert!(first != LOST_SEAT || !is_in, "it was called refused");
 }

@@ -236,14 +236,9 @@ impl Fetch {
             Want::Word { after, until } => {
                 let page = common.mail.inbox.appeals.page(&cx.records, *after);
                 *until = page.last().copied();
-                let epoch = page.first()?.0;
-                let held = appeals::held_beside(&common.mail.archive, &cx.records, epoch, &page);
+                until.as_ref()?;
                 let removals = appeals::removals(&cx.records, &keys.book, &page);
-                Request::Word(
-                    vec![Wanted { epoch, held }],
-                    keys.asker(&mut cx.local(), false),
-                    removals,
-                )
+                Request::Word(Names(page.into_iter().collect()).encode(), removals)
             }
             Want::Names { .. } => Request::Names(keys.asker(&mut cx.local(), true)),
         })
@@ -440,6 +435,7 @@ fn ask_by_name(cx: &mut Context, keys: &mut Keys, names: &Names, is_explicit: bo
 /// A member has named some messages. Those that are not here are wanted.
 pub fn on_tip(cx: &mut Context, common: &mut Common, peer: PersonId, names: &[Wanted]) {
     let mut names = Names::decode(names);
+    unvouched::on_tip(cx, common, peer, &names);
     if names.keep_lacking(common.shared(cx, peer)) {
         common.emit(cx, GroupOutput::Fetch(peer, Want::Named(names)));
     }

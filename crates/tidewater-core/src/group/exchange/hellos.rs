@@ -199,6 +199,9 @@ impl Hellos {
             super::deletions::on_word(cx, common, peer, (generation, false));
         }
         self.hearing.on_erased(cx.now, common, peer, echo);
+        if seat.is_some() {
+            common.emit(cx, GroupOutput::Erased(peer));
+        }
     }
 
     /// What this node says of itself to a peer, in answer to the hello that has `asked` if there is one.

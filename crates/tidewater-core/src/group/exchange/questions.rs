@@ -65,6 +65,18 @@ pub fn answer(
     cx.emit(Output::Say(peer, class, common.id, Talk::Answer(id, answer)));
 }
 
+/// Of these messages, those that count here, and the peer's own, which it has to know of either way.
+fn word(cx: &Context, common: &Common, peer: PersonId, names: &[Wanted]) -> Batch {
+    let (mut names, archive) = (Names::decode(names), &common.mail.archive);
+    let shelf = names.0.first().and_then(|it| archive.shelf(&cx.records, it.0));
+    let own = shelf.and_then(|it| it.roster(&cx.records, &common.keys.keyring)?.position(peer));
+    names.0.retain(|&it| {
+        Some(it.1) == own || archive.at(&cx.records, it).is_some_and(|it| it.is_in_time)
+    });
+    let (messages, finished) = names.serve(common.shared(cx, peer));
+    Batch { proofs: Vec::new(), messages, finished }
+}
+
 /// Whether this node has held against its messages all the removals that a request names.
 fn is_informed(cx: &mut Context, common: &mut Common, peer: PersonId, request: &Request) -> bool {
     let Request::Word(.., removals) = request else { return true };
@@ -110,14 +122,13 @@ fn reply(
                 .take(count.min(tuning::SHELF_PAGES.1).into());
             Answer::Shelves(common.mail.archive.total_for(peer), page.collect())
         }
-        Request::Messages(wanted, asker)
-        | Request::Own(wanted, asker)
-        | Request::Word(wanted, asker, _) => {
+        Request::Messages(wanted, asker) | Request::Own(wanted, asker) => {
             let only_its_own = matches!(request, Request::Own(..));
             let found = common.shared(cx, peer).lacking(wanted, only_its_own);
             let is_new = |epoch| wanted.iter().any(|it| it.epoch == epoch && it.held.is_empty());
             Answer::Messages(batch(cx, common, (peer, asker), (wanted, found), is_new))
         }
+        Request::Word(names, _) => Answer::Messages(word(cx, common, peer, names)),
         Request::Named(names, asker) => {
             let (messages, finished) = Names::decode(names).serve(common.shared(cx, peer));
             Answer::Messages(match asker {

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
 use crate::{
     api::MAX_MEMBERS,
@@ -15,10 +15,11 @@ use crate::{
     epochs::keyring::Known,
     group::common::Common,
     ids::PersonId,
+    ledger::LedgerDigest,
     messages::{Arrival, sealed::Sealed, twins::Place},
     rations::Source,
     seam::{GroupOutput, GroupView, Reach, View},
-    sync::{Topic, Want},
+    sync::{Topic, Want, named::Names},
     time::{Instant, earliest},
     tuning,
     wire::Batch,
@@ -35,6 +36,8 @@ pub struct Unvouched {
     /// When to ask some members about new marks, and when that was last done.
     appeal_at: Option<Instant>,
     appealed_at: Option<Instant>,
+    /// The ledger, and how many had answered, when it was last looked whether anyone is left to ask.
+    looked: Option<(LedgerDigest, u32, usize)>,
 }
 
 impl Unvouched {
@@ -86,17 +89,33 @@ impl Unvouched {
             let rested_at = self.appealed_at.map_or(cx.now, |at| at + most);
             self.appeal_at.get_or_insert(rested_at.max(cx.now + least));
         }
-        if self.appeal_at.take_if(|at| *at <= cx.now).is_none() {
+        let is_due = self.appeal_at.take_if(|at| *at <= cx.now).is_some();
+        let book = &common.keys.book;
+        let state = Some((book.digest(), book.origin(), common.mail.inbox.appeals.answers()));
+        if (std::mem::replace(&mut self.looked, state) != state || is_due) && common.seats(cx.me) {
+            judge(cx, common, None);
+        }
+        if !is_due {
             return;
         }
         self.appealed_at = Some(cx.now);
+        let appeals = &common.mail.inbox.appeals;
+        let Some(&(epoch, ..)) = appeals.page(&cx.records, None).first() else { return };
+        let shelf = common.mail.archive.shelf(&cx.records, epoch);
+        let readers =
+            shelf.and_then(|it| it.roster(&cx.records, &common.keys.keyring)).unwrap_or_default();
+        // Hundreds mark the same message at once, and each would dial across a thin link.
+        let is_few = common.is_small();
         let is_to_ask = |&it: &PersonId| {
             common.clears(it)
-                && common.mail.inbox.appeals.awaits(it)
+                && appeals.awaits(it)
                 && cx.view().reach(it) != Reach::Down
+                && (is_few || appeals.giver == Some(it) || common.mesh.are_together(cx.me, it))
         };
-        let members = Vec::from_iter(common.mesh.others().iter().copied().filter(is_to_ask));
-        for member in members.into_iter().sample(&mut cx.rng, tuning::MOST_APPEALED_TO / 2) {
+        let mut members = Vec::from_iter(common.mesh.others().iter().copied().filter(is_to_ask));
+        members.shuffle(&mut cx.rng);
+        members.sort_by_key(|&it| (appeals.giver != Some(it), !readers.lists(it)));
+        for member in members.into_iter().take(tuning::MOST_APPEALED_TO / 2) {
             common.emit(cx, GroupOutput::Fetch(member, Want::Word { after: None, until: None }));
         }
     }
@@ -156,9 +175,23 @@ pub fn on_copies(
 ) -> Option<Place> {
     let page = common.mail.inbox.appeals.page(&cx.records, after);
     if common.clears(peer) {
-        let Common { keys, mail, .. } = common;
-        mail.on_copies(&mut cx.records, cx.now, keys, (peer, &batch.messages));
+        judge(cx, common, Some((peer, &batch.messages)));
     }
     let mut places = batch.messages.iter().rev().map(|it| it.envelope.place());
     places.find(|it| batch.finished == 0 && page.contains(it)).or(until)
+}
+
+/// A member has named these. If one is marked here, that member may since have had word of it.
+pub fn on_tip(cx: &mut Context, common: &mut Common, peer: PersonId, names: &Names) {
+    if common.clears(peer) && common.mail.inbox.appeals.reopen(&cx.records, peer, &names.0) {
+        common.emit(cx, GroupOutput::Fetch(peer, Want::Word { after: None, until: None }));
+    }
+}
+
+/// Takes marks off, and passes word of that on.
+fn judge(cx: &mut Context, common: &mut Common, answer: Option<(PersonId, &[Sealed])>) {
+    let cleared = common.mail.on_copies(&mut cx.records, cx.now, &mut common.keys, answer);
+    if !cleared.is_empty() {
+        common.emit(cx, GroupOutput::Cleared(answer.map_or(cx.me, |it| it.0), cleared));
+    }
 }

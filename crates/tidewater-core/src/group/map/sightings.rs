@@ -157,6 +157,7 @@ pub fn sweep(cx: &mut Context, common: &mut Common) {
 pub fn on_fix(cx: &mut Context, common: &mut Common, fix: &Fix) -> Result<Taken, Need> {
     let known =
         common.keys.keyring.recent(fix.epoch).and_then(|it| Some((&it.epoch, it.own_key()?)));
+    cx.has_backlog_aside |= known.is_none();
     let (epoch, key) = known.ok_or(Need::Epoch(Which::Tag(fix.epoch)))?;
     let Some((author, word)) = fix.open(epoch, key).filter(|it| common.clears(it.0)) else {
         return Ok(None);

@@ -175,6 +175,11 @@ impl<W: Topical> Asker<W> {
         }
     }
 
+    /// Drops all leads to a peer.
+    pub fn forget(&mut self, peer: PersonId) {
+        self.leads.retain(|lead| lead.peer != peer);
+    }
+
     /// Drops the leads that are not being asked, and that `is_needed` has no use for.
     pub fn retain(&mut self, mut is_needed: impl FnMut(&Lead<W>) -> bool) {
         self.leads.retain(|lead| lead.is_asked() || is_needed(lead));

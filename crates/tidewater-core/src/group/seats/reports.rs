@@ -467,8 +467,9 @@ impl Reports {
                 // A member who holds it may be in no epoch, so it goes on asking even once it is settled.
                 None => {
                     self.is_in_doubt = true;
-                    // A leave has done its work here, and only has yet to be settled.
-                    let is_leave = row.report.kind == UpdateKind::Remove(cx.me);
+                    // A leave has done its work here, and only has yet to be settled. So has what it follows.
+                    let is_leave = row.report.kind == UpdateKind::Remove(cx.me)
+                        || precedes_leave(&keys.book, cx.me, row.carrier);
                     let unheard = if is_leave { UpdateState::Applied } else { LOST_SEAT };
                     let has_hope = witness.is_some() || said != unheard && cx.now < hopes_until;
                     self.hopes_until = self.hopes_until.or(has_hope.then_some(hopes_until));
@@ -514,6 +515,15 @@ fn judge(records: &Records, keys: &Keys, row: &Row) -> Option<UpdateState> {
         (_, Some(Fate::Undone | Fate::Held) | None) => false,
     };
     Some(if is_applied { UpdateState::Applied } else { UpdateState::Pending })
+}
+
+/// Whether only its own leave has ended this node's seat, so that whoever takes that takes this update too.
+fn precedes_leave(book: &Book, me: PersonId, carrier: Carrier) -> bool {
+    let (Carrier::Ledger { id, .. }, Some(seat)) = (carrier, book.seats().get(me)) else {
+        return false;
+    };
+    let mut ends = book.removals(me, seat.generation).peekable();
+    ends.peek().is_some() && ends.all(|it| it.author == me && book.follows(it.id(), id))
 }
 
 /// What a ledger makes of a join or a removal.

@@ -17,6 +17,7 @@ use crate::{
         update::{Action, Alleged, Cause, SignedUpdate},
     },
     records::{Key, Records, Table},
+    tuning,
 };
 
 /// One group's.
@@ -162,9 +163,33 @@ impl Book {
                 _ => {}
             }
         }
+        self.allege_unrecalled(&mut all, new);
         self.close_answered(records, &mut all);
         others.iter().for_each(|it| _ = self.to_allege.remove(it));
         self.set_allegations(records, all);
+    }
+
+    /// A starter has only so many recalls. With the last, the rest of its fallen removals that are here are told in one update.
+    fn allege_unrecalled(&mut self, all: &mut Allegations, new: &[SignedUpdate]) {
+        let has_had_last = |starter| {
+            self.recalled_by.get(&starter).is_some_and(|&it| it >= tuning::MOST_RECALLS)
+                && new
+                    .iter()
+                    .any(|it| matches!(it.action, Action::Recall { by, .. } if by == starter))
+        };
+        let rest = self.aside.untold.iter().filter_map(|it| {
+            let ((person, generation), by) = (it.ends()?, it.author);
+            (has_had_last(by)
+                && !self.may_remove(by)
+                && !self.is_removed_by(by, person)
+                && self.seats.standing_seat(person)?.generation == generation
+                && !self.recalled.contains_key(&(person, generation)))
+            .then(|| Alleged { person, generation, by, shown_by: (it.id(), person) })
+        });
+        for it in Vec::from_iter(rest) {
+            self.allege(all, (it.person, it.by), Some(it.shown_by));
+            self.to_allege.insert(it.person, (it, false));
+        }
     }
 
     fn close_answered(&self, records: &Records, all: &mut Allegations) {

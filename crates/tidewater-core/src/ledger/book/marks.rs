@@ -13,6 +13,8 @@ use crate::{
 pub enum Word {
     /// Nothing.
     None,
+    /// Nothing, and no member is left who could.
+    Impossible,
     /// That it came in time.
     Unaware,
     /// That too, having held it against the dates of its sender's removals.
@@ -31,7 +33,7 @@ impl Book {
         (sender, generation, number): (PersonId, u32, Number),
         (word, readers): (Word, &[PersonId]),
     ) -> bool {
-        let is_in_time = word != Word::None;
+        let is_in_time = matches!(word, Word::Unaware | Word::Aware);
         let has_seen = |removal: &SignedUpdate| removal.has_seen(number);
         let is_vouched_for = |generation| {
             let (by_members, by_others): (Vec<_>, Vec<_>) = self
@@ -42,7 +44,8 @@ impl Book {
                 self.disputes(it, (sender, generation, number), readers)
                     && (word != Word::Aware || it.trusts_until().is_none())
             });
-            let has_witness = is_in_time || self.has_handed_on_alone(sender, readers);
+            let has_witness =
+                is_in_time || word == Word::Impossible || self.has_handed_on_alone(sender, readers);
             by_members.iter().any(has_seen)
                 || is_in_time && !is_gainsaid
                 || has_witness && by_members.is_empty() && by_others.iter().any(has_seen)

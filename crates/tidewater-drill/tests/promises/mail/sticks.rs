@@ -343,3 +343,23 @@ fn an_officers_return_after_a_theft_crosses_by_mail() {
     }
     mesh.converge(group, [0, 1, 2, 4]);
 }
+
+#[test]
+#[should_panic(expected = "the camps differ")]
+fn known_issue_what_a_restarted_member_wrote_before_its_removal_counts_in_a_camp_that_has_only_mail()
+ {
+    let (mut mesh, group) = team(start(6), 6);
+    crate::save(&mut mesh, 5, group, "cross");
+    mesh.run_for(secs(2));
+    mesh.partition([0..3, 3..6]);
+    mesh.restart(5, NodeFault::Kill);
+    mesh.send(5, group, "do not");
+    mesh.run_for(secs(60));
+    mesh.remove(0, group, 5);
+    for _ in 0..3 {
+        cross(&mut mesh, 3, 0);
+        cross(&mut mesh, 0, 3);
+    }
+    let [west, east] = [0, 3].map(|at| crate::marks::marked(&mesh, at, group));
+    assert_eq!(west, east, "the camps differ");
+}

@@ -92,6 +92,13 @@ impl Socket {
         self.inner.ready(Interest::READABLE | Interest::ERROR).await.ok();
     }
 
+    /// Whether the system itself says that no datagram is waiting.
+    pub fn is_empty(&self) -> bool {
+        SockRef::from(&self.inner)
+            .peek_sender()
+            .is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+    }
+
     /// Hands over one batch of the datagrams that have arrived, and says whether more are waiting.
     pub fn receive_batch(&mut self, mut take: impl FnMut(Arrival, &[u8])) -> bool {
         let socket = SockRef::from(&self.inner);
