@@ -14,15 +14,17 @@ One bound covered all handshakes.
 
 An opening that has come another way already gets at most half of them, and is the first to be forgotten.
 
-Anyone with a card can make different ones. So the same holds for all but the first four in a second from one host, or through one neighbour, whether or not they turn out to be sound.
+Anyone with a card can make different ones. So when the 1,000 are spent, 100 more are kept for the first four in a second from each host, or through each neighbour.
+
+At first a busy host was held to half of the 1,000. That turned away honest crowds behind one address, and `greed::callers_without_number_leave_a_bounded_table_and_chat_goes_on` failed.
 
 ## What is left
 
-A flood from hundreds of forged addresses. An opening hides its author until the costly step, so before that step its address is all that tells it from an honest one. A cookie would prove the address, for one more round trip, but on one radio link the flooder hears the cookie too. That is by reasoning; none was built.
+A flood from dozens of forged addresses. An opening hides its author until the costly step, so before that step its address is all that tells it from an honest one. A cookie would prove the address, for one more round trip, but on one radio link the flooder hears the cookie too. That is by reasoning; none was built.
 
 ## Cost
 
-Many nodes behind one address get 500 answers a second from a node, and not 1,000.
+A flood can draw 1,100 answers a second, and not 1,000.
 
 ## Tests
 

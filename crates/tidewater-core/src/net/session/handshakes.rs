@@ -36,8 +36,9 @@ pub struct Proven {
 struct Answered {
     unproven: Proven,
     opening: [u8; 16],
-    /// Whether that had come by another way too, or from a source that is pushing.
-    is_suspect: bool,
+    /// Whether that had come by another way too, and whether its source had sent many.
+    is_repeat: bool,
+    is_of_many: bool,
     answer: Vec<u8>,
     until: Instant,
 }
@@ -49,8 +50,10 @@ pub struct Handshakes {
     /// Newest first.
     answered: VecDeque<Answered>,
     answers: Allowance,
-    /// The part of that for suspect openings, so that replays and floods leave room for others.
-    suspects: Allowance,
+    /// The part of that for openings that come again by other ways, so that replays leave room for new ones.
+    repeats: Allowance,
+    /// What sources that send few get beyond that, so that another's flood does not keep them out.
+    reserve: Allowance,
     sources: Sources,
 }
 
@@ -69,7 +72,8 @@ impl Handshakes {
             rng,
             answered: VecDeque::new(),
             answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
-            suspects: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
+            repeats: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
+            reserve: Allowance::per_second(tuning::HANDSHAKES_PER_S / 10),
             sources: Sources::default(),
         }
     }
@@ -96,20 +100,22 @@ impl Handshakes {
         if let Some(known) = earlier.find(is_same) {
             return Some(known.answer.clone());
         }
-        let is_suspect = self.afford(now, way, is_repeat)?;
+        let is_of_many = self.afford(now, way, is_repeat)?;
         let index = self.free_index(is_taken);
         let own = Greeting { seen_at: way.address(), ..self.greeting };
         let (greeting, session, answer) =
             noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
         way.may_end_at(greeting.person).then_some(())?;
         if self.answered.len() == tuning::MOST_ANSWERED {
-            let suspect = self.answered.iter().rposition(|it| it.is_suspect);
+            let repeat = self.answered.iter().rposition(|it| it.is_repeat);
+            let suspect = repeat.or_else(|| self.answered.iter().rposition(|it| it.is_of_many));
             self.answered.remove(suspect.unwrap_or(tuning::MOST_ANSWERED - 1));
         }
         self.answered.push_front(Answered {
             unproven: Proven { session, greeting, way: way.clone() },
             opening,
-            is_suspect,
+            is_repeat,
+            is_of_many,
             answer: answer.clone(),
             until: now + tuning::OPENING_LIFE,
         });
@@ -142,7 +148,7 @@ impl Handshakes {
         while self.answered.pop_back_if(|oldest| oldest.until <= now).is_some() {}
     }
 
-    /// Pays for reading an opening, if there is enough left for one of its kind. Says whether it is suspect.
+    /// Pays for reading an opening, if there is enough left for one of its kind. Says whether its source has sent many.
     fn afford(&mut self, now: Instant, way: &Way, is_repeat: bool) -> Option<bool> {
         if self.sources.until <= now {
             self.sources = Sources { until: now + Duration::from_secs(1), ..Sources::default() };
@@ -150,10 +156,12 @@ impl Handshakes {
         let source =
             (way.address().map(|it| it.ip()), way.hops().and_then(|it| it.first().copied()));
         let count = self.sources.counts.get(&source).copied().unwrap_or(0);
-        let is_suspect = is_repeat || count >= tuning::HANDSHAKES_PER_SOURCE;
-        ((!is_suspect || self.suspects.take(now)) && self.answers.take(now)).then_some(())?;
+        let is_of_many = count >= tuning::HANDSHAKES_PER_SOURCE;
+        (!is_repeat || self.repeats.take(now)).then_some(())?;
+        (self.answers.take(now) || !(is_of_many || is_repeat) && self.reserve.take(now))
+            .then_some(())?;
         self.sources.counts.insert(source, count + 1);
-        Some(is_suspect)
+        Some(is_of_many)
     }
 
     fn position(&self, index: Index) -> Option<usize> {
