@@ -834,14 +834,14 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | A24 | fixed | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
 | A25 | fixed | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
 | A26 | fixed | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
-| L1 | partly fixed | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
+| L1 | fixed | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | Q2 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
-| Q3 | open | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
-| U1 | partly fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
+| Q3 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
+| U1 | fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
 | U2 | fixed | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
 | U3 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
 | U4 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
-| U5 | partly fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
+| U5 | fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | U6 | partly fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
 | U7 | fixed | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
 | U8 | fixed | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |

@@ -1,6 +1,6 @@
 # Photos kept other groups' texts out of the box
 
-**Partly fixed.** U1. Loss. Found by an outside test of clients and connectors.
+**Fixed.** U1. Loss. Found by an outside test of clients and connectors.
 
 ## How it showed
 
@@ -17,13 +17,14 @@ Progress is noted after each bundle: readers are taken to ask for the files that
 
 ## Cost
 
-An inventory goes before the files, and again after them. Messages are still left again after a restart. A visit still fetches files before it writes; that resumes where it stopped.
+An inventory goes before the files, and again after them. A visit still fetches files before it writes; that resumes where it stopped.
 To fetch them last was not tried: the inventory before would ask for them, and have them all left again.
 
 ## Tests
 
 Four in `mail::photos`, and the cases `mail/old_photos_starve_other_groups_mail` and `mail/sleeps_restart_the_hand_in`.
 
-## What is left
+## Texts after a restart
 
-Which texts have been left is still only in memory, so a restart leaves them again. No fix has been tried. The test is `photos::known_issue_texts_that_lie_in_the_box_are_not_left_again_after_a_restart`.
+Which texts had been left was still only in memory. The last consignment's inventory and readers are now a row, in `group/mail/left_texts.rs`. It counts only while the box has that very inventory, so an old disk or an emptied box has all written again.
+That costs one inventory on the disk for each group and box. The test is `photos::texts_that_lie_in_the_box_are_not_left_again_after_a_restart`.

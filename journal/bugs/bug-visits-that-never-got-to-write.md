@@ -1,6 +1,6 @@
 # Visits stalled on jitter, or were too short to write
 
-**Partly fixed.** Q2 is fixed, and Q3 is open. Stuck. Found by an outside test of the core.
+**Fixed.** Q2, Q3. Stuck. Found by an outside test of the core.
 
 ## How it showed
 
@@ -18,9 +18,13 @@ Requests are odd and even by turns, and so are their subjects. The whole ID woul
 
 After a visit that did not finish reading, groups with unsaved messages were each read and written for first. That handed in mail before a revocation in another group's had been read, and [used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md). It was taken back.
 
-To go on reading where the last wake stopped would miss what has come since. One request that lists all labels would shorten the reading, and has not been tried.
+To go on reading where the last wake stopped would miss what has come since.
+
+## Fix of Q3
+
+[One request lists all labels](bug-early-writes-used-up-the-wait-for-the-box.md#the-second-fix), so a quiet box is read in two round trips. Groups with unsaved messages are written for first, and then those that have waited longest.
 
 ## Tests
 
 Q2: `wakes::a_request_that_overtakes_the_acknowledgement_of_the_last_answer_stalls_no_visit`, and the case `mail/jitter_stalls_a_visit`.
-Q3: `wakes::known_issue_a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group`, and the case `mail/sleeper_never_gets_to_write`.
+Q3: `wakes::a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group`, and the case `mail/sleeper_never_gets_to_write`.

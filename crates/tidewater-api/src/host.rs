@@ -20,6 +20,8 @@ pub trait Host: Send + Sync {
     fn is_findable(&self) -> bool;
     /// Switches that. An error says that a restart will undo it.
     fn set_findable(&self, is_findable: bool) -> Result<(), String>;
+    /// Keeps beside the store whether the node carries mail, if there is such a place.
+    fn remember_carrying(&self, _is_carrying: bool) {}
     /// The card that those nearby are shown is out of date.
     fn card_changed(&self);
     /// Gives others this address from now on.

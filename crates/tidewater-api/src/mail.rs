@@ -35,7 +35,9 @@ async fn mail(api: Api) -> Reply<Mail> {
 #[utoipa::path(put, path = "/v1/mail/bag", tag = "mail", request_body = Switch,
     responses((status = OK, body = Mail)))]
 async fn carry_mail(api: Api, Json(Switch { enabled }): Json<Switch>) -> Reply<Mail> {
-    change(&api, move |node, now| node.set_carrying(now, enabled)).await
+    let mail = change(&api, move |node, now| node.set_carrying(now, enabled)).await?;
+    api.host.remember_carrying(enabled);
+    Ok(mail)
 }
 
 /// Leaves and fetches mail with the owner of this card. A colleague who carries mail is used unasked.

@@ -71,6 +71,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
     let node = driver.handle();
+    tokio::spawn(resume_carrying(node.clone(), folder.clone()));
     let is_findable = !settings.no_discovery && !folder.is_hidden();
     let discovery =
         Discovery::spawn(node.clone(), interfaces.subscribe(), listen.port(), is_findable);
@@ -143,6 +144,17 @@ fn print_link(endpoint: &Endpoint) {
     }
     // Nobody may be reading, and that is no reason to stop.
     writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
+}
+
+/// A store that has been set aside takes with it that the node carries mail.
+async fn resume_carrying(node: NodeHandle, folder: Folder) {
+    if folder.is_carrying()
+        && let Err(error) = node.command(|node, now| node.resume_carrying(now)).await
+    {
+        tracing::warn!("this node carries no mail for now: {error}");
+    } else if let Ok(is_carrying) = node.read(|node, now| Ok(node.mail(now).bag.is_some())).await {
+        folder.remember_carrying(is_carrying);
+    }
 }
 
 /// Keeps the files beside the store in step with what the node finds out about its disk.

@@ -45,6 +45,7 @@ impl MailTalk {
         match self {
             MailTalk::Offer(_) => "mail offer",
             MailTalk::Ask(..) => "mail errand",
+            MailTalk::Answer(_, Reply::Pieces(_)) => "mail pieces",
             MailTalk::Answer(..) => "mail reply",
         }
     }
@@ -53,12 +54,23 @@ impl MailTalk {
 /// What can be asked of a carrier.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Errand {
-    /// A page of the bundles under a label that come after this one.
-    List(Label, Order),
-    /// A piece of one of them, from this offset on.
-    Get(Label, Order, u32),
+    /// For each label, the bundles that come after this one.
+    List(Vec<(Label, Order)>),
+    /// Some bytes of some of them.
+    Get(Vec<Span>),
     /// "Carry this."
     Put(Piece),
+}
+
+/// A part of a bundle in a bag.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Span {
+    /// The bundle.
+    pub of: (Label, Order),
+    /// Where it begins.
+    pub offset: u32,
+    /// How long it is.
+    pub bytes: u32,
 }
 
 /// A piece of a bundle on its way into a bag.
@@ -83,14 +95,14 @@ pub struct Piece {
 pub enum Reply {
     /// "I carry no mail."
     Closed,
-    /// "That bundle is gone", or "I have no room."
+    /// "I have no room."
     Refused,
     /// "Ask again soon."
     Busy,
-    /// A page.
-    Listing(Listing),
-    /// A piece.
-    Piece(Bytes),
+    /// One for each of the first labels, as many as fit in a page.
+    Listings(Vec<Listing>),
+    /// One for each of the first spans. An empty one says that its bundle is gone.
+    Pieces(Vec<Bytes>),
     /// "Go on", or the number that the whole bundle has been given.
     Taken(Option<Order>),
 }
@@ -106,4 +118,6 @@ pub struct Listing {
     pub yours: Option<Order>,
     /// Oldest first, each with its length.
     pub bundles: Vec<(Order, u32, Cover)>,
+    /// Whether none comes after those.
+    pub is_whole: bool,
 }

@@ -18,6 +18,14 @@ pub const HANDED_IN_BYTES: usize = 16 << 20;
 pub const MOST_OFFERS: usize = 512;
 /// A bundle counts as this much of a listing's page at least, since each takes a read of the disk.
 pub const LEAST_LISTED_PRICE: usize = 256;
+/// The labels, or the bundles, that one request is about: as many reads as a page takes.
+pub const MOST_ASKED: usize = 128;
+/// A visit asks for this much at first, and then for as much again as it has fetched. So a short wake gains something.
+pub const FIRST_FETCH_BYTES: usize = 4 << 10;
+/// The unanswered requests for bundles whose answers are still taken. Each wake may leave one.
+pub const FETCHES_REMEMBERED: usize = 8;
+/// The bundles of files that a visitor leaves until it has read the rest: all that a bag can hold of photos.
+pub const MOST_FILES_PUT_OFF: usize = 4096;
 
 /// A bundle is closed once it has this much. That is nine times the slots and the roster of the
 /// largest group, and takes some tens of milliseconds to make.
@@ -78,7 +86,7 @@ pub const MOST_INVITATIONS: usize = 64;
 pub const MAIL_LOOK: Duration = s(1);
 /// One that has missed its looks for so long has slept.
 pub const MAIL_SLEEP: Duration = s(10);
-/// It then seals nothing until it has read the mail in reach, or one group's has taken this long.
+/// It then seals nothing until it has read the mail of each carrier who answers within this time.
 pub const WAKING_READ: Duration = s(4);
 /// Meanwhile it calls a carrier who has yet to answer this often, since its own radio may be slow to come up.
 pub const WAKING_CALL: Duration = ms(500);

@@ -160,20 +160,7 @@ impl Gate {
         if let Err(error) = gate.resume() {
             tracing::warn!("phones are not served as before: {error}");
         }
-        gate.resume_mail();
         gate
-    }
-
-    /// A store that has been set aside takes with it that this node carries mail, though its gate stays open.
-    fn resume_mail(&self) {
-        if self.status().gate.is_some() && !self.folder.stores_set_aside().is_empty() {
-            let node = self.camp.node.clone();
-            tokio::spawn(async move {
-                if let Err(error) = node.command(|node, now| node.resume_carrying(now)).await {
-                    tracing::warn!("the gate carries no mail: {error}");
-                }
-            });
-        }
     }
 
     fn resume(self: &Arc<Gate>) -> Result<(), Problem> {
@@ -317,7 +304,9 @@ impl Gate {
 
     /// Phones sleep, so a box is of little use to them unless it holds their mail.
     async fn hold_mail(&self) -> Result<(), Problem> {
-        Ok(self.camp.node.command(|node, now| node.set_carrying(now, true)).await?)
+        self.camp.node.command(|node, now| node.set_carrying(now, true)).await?;
+        self.folder.remember_carrying(true);
+        Ok(())
     }
 
     fn change(

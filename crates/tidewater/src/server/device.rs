@@ -51,6 +51,10 @@ impl Host for Device {
         self.folder.remember_hidden(!is_findable).map_err(|error| error.to_string())
     }
 
+    fn remember_carrying(&self, is_carrying: bool) {
+        self.folder.remember_carrying(is_carrying);
+    }
+
     fn card_changed(&self) {
         self.discovery.card_changed();
     }

@@ -101,8 +101,7 @@ fn a_gate_whose_store_is_set_aside_carries_mail_and_one_that_was_told_not_to_doe
 }
 
 #[test]
-#[should_panic(expected = "it has stopped carrying")]
-fn known_issue_a_box_with_no_gate_carries_mail_after_its_store_is_set_aside() {
+fn a_box_with_no_gate_carries_mail_after_its_store_is_set_aside() {
     let mut camp = Node::start();
     camp.cli(&["mail", "carry", "on"]);
     camp.stop();

@@ -1,6 +1,6 @@
 //! The files that this node has left in one bag for one group, and for whom.
 //!
-//! Messages are written again after a restart. Files would take a phone longer than it is awake, so this is on the disk.
+//! To leave them again would take a phone longer than it is awake, so this is on the disk.
 
 use std::collections::BTreeMap;
 

@@ -7,6 +7,7 @@
 //! | [`plan`] | Who is written to, and what each lacks |
 //! | [`left_files`] | Which files lie in a bag already |
 //! | [`bag_files`] | Keeps that on the disk, with the files that were passed over there |
+//! | [`left_texts`] | Keeps on the disk what else lies there |
 //! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
 //! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
 //! | [`refusals`] | Has a lone member drop what the others have said that they refuse |
@@ -16,6 +17,7 @@
 mod bag_files;
 pub(crate) mod correspondents;
 mod left_files;
+pub(crate) mod left_texts;
 mod plan;
 mod reading;
 pub(crate) mod refusals;
@@ -95,10 +97,15 @@ impl Group {
         if sleeps(&self.common, cx.me) {
             let is_heard =
                 |it| cx.view().heard_at(it).is_some_and(|at| cx.now - at < tuning::MAIL_SLEEP);
-            return self.common.mail.outbox.has_unsaved()
+            return self.has_unsaved()
                 || !self.others(cx).any(|it| is_heard(it) && !sleeps(&self.common, it));
         }
         self.others(cx).filter(|&it| cx.view().reach(it) == Reach::Up).nth(1).is_none()
+    }
+
+    /// Whether a message of this node's has yet to be saved.
+    pub fn has_unsaved(&self) -> bool {
+        self.common.mail.outbox.has_unsaved()
     }
 
     /// Whether [`Group::consign_to_bag`] would have anything.

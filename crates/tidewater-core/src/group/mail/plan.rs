@@ -35,11 +35,13 @@ use crate::{
     tuning::{self, Postage},
 };
 
-/// What lies in one bag for one group, as far as this run knows.
+/// What lies in one bag for one group.
 #[derive(Clone, Default)]
 pub struct Left {
     /// By reader: what was known of them then, and what this node had when it last wrote for them.
-    readers: BTreeMap<PersonId, (Print, Arc<Inventory>)>,
+    pub(super) readers: BTreeMap<PersonId, (Print, Arc<Inventory>)>,
+    /// The latest of those inventories.
+    pub(super) latest: Option<Arc<Inventory>>,
     /// What this node's inventory there was written for.
     occasion: Option<Print>,
     /// The messages that someone else has just been seen to have left there for all who are away.
@@ -57,7 +59,7 @@ impl Left {
             let asking = Arc::new(Inventory { files, ..Inventory::clone(own) });
             let served = left.readers.values_mut().filter(|it| Arc::ptr_eq(&it.1, own));
             served.for_each(|it| it.1 = asking.clone());
-            left.occasion = None;
+            (left.latest, left.occasion) = (Some(asking), None);
         }
         left
     }
@@ -155,8 +157,9 @@ pub fn consign(
             tail: tail(cx, common, &head, &own),
             ..goods(cx, common, classes, (&shelves, postage), lying)
         },
-        inventory: (!members.is_empty() && occasion != left.occasion).then_some((members, own)),
-        left: Left { readers, occasion, lying: BTreeSet::new(), files },
+        inventory: (!members.is_empty() && occasion != left.occasion)
+            .then_some((members, own.clone())),
+        left: Left { readers, latest: Some(own), occasion, lying: BTreeSet::new(), files },
     })
 }
 

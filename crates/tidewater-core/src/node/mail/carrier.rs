@@ -7,14 +7,15 @@ use std::{
 
 use super::say;
 use crate::{
-    api, codec,
+    api,
+    codec::{self, Bytes},
     context::Context,
     identity::{Profile, Signed},
     ids::{PersonId, Subnet},
     mail::{
         bag::{Bag, Origin, Share},
         bundle::{Label, MAX_BUNDLE_BYTES},
-        talk::{Errand, Listing, MailTalk, Order, Piece, Reply},
+        talk::{Errand, Listing, MailTalk, Order, Piece, Reply, Span},
     },
     seam::{Demand, View},
     time::{Instant, Now},
@@ -93,17 +94,11 @@ impl Carrier {
         is_colleague: impl Fn(&Context, Option<&Signed<Profile>>) -> bool,
     ) -> Reply {
         match errand {
-            Errand::List(label, after) => Reply::Listing(self.list(cx, user, label, after)),
+            Errand::List(labels) => Reply::Listings(self.list(cx, user, &labels)),
             Errand::Get(..) if !cx.view().has_room(Demand::Pieces(user)) => Reply::Busy,
-            Errand::Get(label, order, offset) => {
+            Errand::Get(spans) => {
                 self.used_at = Some(cx.now);
-                let piece = self.bag.get(
-                    &cx.organisation,
-                    (label, order),
-                    offset as usize,
-                    tuning::MAIL_PIECE_BYTES,
-                );
-                piece.map_or(Reply::Refused, |it| Reply::Piece(it.into()))
+                Reply::Pieces(self.get(cx, &spans))
             }
             Errand::Put(piece) => {
                 if let Some((_, reply)) = self.taken.iter().find(|it| it.0 == (user, id)) {
@@ -121,18 +116,35 @@ impl Carrier {
         }
     }
 
-    fn list(&self, cx: &Context, user: PersonId, label: Label, after: Order) -> Listing {
-        let mut bytes = 0;
-        let fits = |it: &_| {
-            bytes += codec::encode(it).len().max(tuning::LEAST_LISTED_PRICE);
-            bytes <= tuning::PAGE_BYTES
-        };
-        Listing {
-            card: cx.own.profile().card,
-            last: self.bag.last(),
-            yours: self.bag.standing(user, label),
-            bundles: self.bag.list(label, after).take_while(fits).collect(),
+    /// A page in all.
+    fn list(&self, cx: &Context, user: PersonId, labels: &[(Label, Order)]) -> Vec<Listing> {
+        let (mut listings, mut bytes) = (Vec::new(), 0);
+        for &(label, after) in labels.iter().take(tuning::MOST_ASKED) {
+            let fits = |it: &_| {
+                bytes += codec::encode(it).len().max(tuning::LEAST_LISTED_PRICE);
+                bytes <= tuning::PAGE_BYTES
+            };
+            let bundles = self.bag.list(label, after).take_while(fits).collect();
+            let (card, last) = (cx.own.profile().card, self.bag.last());
+            let (yours, is_whole) = (self.bag.standing(user, label), bytes <= tuning::PAGE_BYTES);
+            let listing = Listing { card, last, yours, bundles, is_whole };
+            listings.extend((is_whole || !listing.bundles.is_empty()).then_some(listing));
+            if !is_whole {
+                break;
+            }
         }
+        listings
+    }
+
+    /// A piece's length in all.
+    fn get(&self, cx: &Context, spans: &[Span]) -> Vec<Bytes> {
+        let mut room = tuning::MAIL_PIECE_BYTES;
+        let read = |&Span { of, offset, bytes }: &Span| {
+            room = room.checked_sub(bytes as usize).filter(|_| bytes > 0)?;
+            let piece = self.bag.get(&cx.organisation, of, offset as usize, bytes as usize);
+            Some(piece.unwrap_or_default().into())
+        };
+        spans.iter().take(tuning::MOST_ASKED).map_while(read).collect()
     }
 
     /// Takes a piece, and gives the bundle's number if that was the last.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`carrier`] | Serves this node's bag, if it is a box or a courier |
 //! | [`visitor`] | Says when to go to another's, and a [`visit`] reads and writes there |
+//! | [`fetching`] | Is the reading, for all groups together |
 //! | [`desk`] | Finds the group that a bundle is for, and has it read |
 //! | [`stick`] | Does the same with a file |
 //! | [`circular`] | Puts the organisation's notices in that |
@@ -13,6 +14,7 @@
 mod carrier;
 mod circular;
 mod desk;
+mod fetching;
 mod stick;
 mod visit;
 mod visitor;
@@ -237,7 +239,7 @@ impl Node {
 /// Bundles go behind all that is live.
 fn say(cx: &mut Context, peer: PersonId, talk: MailTalk) {
     let class = match &talk {
-        MailTalk::Ask(_, Errand::Put(_)) | MailTalk::Answer(_, Reply::Piece(_)) => Class::Bulk,
+        MailTalk::Ask(_, Errand::Put(_)) | MailTalk::Answer(_, Reply::Pieces(_)) => Class::Bulk,
         _ => Class::Backlog,
     };
     cx.emit(Output::SayNow(peer, class, &Frame::Mail(talk)));

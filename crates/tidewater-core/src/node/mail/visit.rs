@@ -3,51 +3,64 @@
 //!
 //! **No file is handed in while any group has anything else to leave.**
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use rand::RngExt;
 
-use super::{desk::Desk, say};
+use super::{
+    desk::Desk,
+    fetching::{Fetching, Marks},
+    say,
+};
 use crate::{
-    api::{CarrierState, Loaded},
+    api::CarrierState,
     context::Context,
     disk::SyncMark,
     group::{
         Group,
-        mail::{BagFiles, Charge, Consignment, Left, Reading, Written},
+        mail::{BagFiles, Charge, Consignment, Left, Written, left_texts},
     },
-    identity::CardTag,
     ids::{GroupId, PersonId},
     mail::{
-        bundle::{Addressee, MAX_BUNDLE_BYTES},
+        bundle::Addressee,
         inventory::Print,
-        talk::{Errand, Listing, MailTalk, Order, Piece, Reply},
+        talk::{Errand, MailTalk, Order, Piece, Reply},
     },
-    records::{Key, Table},
     seam::{Output, View},
     time::Instant,
     tuning,
 };
 
-/// The last bundle under one label that has been read, by the numbers of one of a carrier's disks.
-pub type Cursor = (CardTag, Order);
-
 /// What outlasts a visit.
 #[derive(Default)]
 pub struct Dealings {
-    /// How far each label has been read, and whether nothing before that is to be read again. Only
-    /// then is the cursor kept on the disk.
-    cursors: BTreeMap<Addressee, (Cursor, bool)>,
+    pub marks: Marks,
     /// What lies there, and the number of this node's inventory. That comes last, so it speaks for the rest.
-    left: BTreeMap<GroupId, (Left, Option<Order>)>,
+    pub left: BTreeMap<GroupId, (Left, Option<Order>)>,
     /// The [turn](MailTalk::turn) of the last request.
     turn: u32,
 }
 
 impl Dealings {
-    /// Goes back to the first bundles for which room or a ration was short.
-    pub fn read_again(&mut self) {
-        self.cursors.retain(|_, (_, is_clean)| *is_clean);
+    /// The carrier has said which inventory of this node's it has. What was left counts only if that is the
+    /// last, whose number is then returned.
+    pub fn on_standing(
+        &mut self,
+        cx: &mut Context,
+        of: (GroupId, PersonId),
+        yours: Option<Order>,
+    ) -> Option<Order> {
+        let mut files = BagFiles::load(&cx.records, of);
+        if yours < files.standing {
+            (files.left, files.standing) = Default::default();
+            files.save(&mut cx.records, of);
+        }
+        let left = self.left.entry(of.0).or_insert_with(|| left_texts::load(&cx.records, of));
+        if left.1.is_some() && left.1 != yours {
+            *left = Default::default();
+            left_texts::forget(&mut cx.records, of);
+        }
+        left.1
     }
 
     /// Whether a group has something to leave there.
@@ -65,8 +78,7 @@ pub struct Visit {
     /// Whether that is so, or the carrier has answered.
     pub is_shown: bool,
     stage: Stage,
-    /// The groups that have yet to be read for, once those are known; and to be written for.
-    unread: Option<Vec<GroupId>>,
+    /// The groups that have yet to be written for. The next is last.
     unwritten: Vec<GroupId>,
     /// The consignments of which only files are left, and each group's state before any was planned.
     files: Vec<(GroupId, Consignment)>,
@@ -85,14 +97,16 @@ struct Asked {
 }
 
 enum Stage {
-    Arriving,
+    /// Its answer is short, and so soon shows that the carrier is there.
+    Invitations(Box<Fetching>),
+    Texts(Box<Fetching>),
+    Files(Box<Fetching>),
     Between,
-    Fetching(Box<Fetching>),
     Leaving(Box<Leaving>),
 }
 
 /// What a stage does next.
-enum Step {
+pub enum Step {
     Ask(Errand),
     Wait(std::time::Duration),
     /// All but its files has been left.
@@ -104,22 +118,24 @@ enum Step {
 }
 
 impl Visit {
-    pub fn new(now: Instant, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
-        let (unread, unwritten, files, states, asked, reply) = Default::default();
-        let stage = Stage::Arriving;
+    pub fn new(cx: &Context, carrier: PersonId, least: Charge, is_for_all: bool) -> Visit {
+        let (unwritten, files, states, asked, reply) = Default::default();
+        let stage = Stage::Invitations(Box::new(Fetching::new(
+            carrier,
+            [Addressee::Newcomer(cx.me)].into(),
+        )));
         Visit {
             carrier,
             least,
             is_for_all,
             is_shown: is_for_all,
             stage,
-            unread,
             unwritten,
             files,
             states,
             asked,
             reply,
-            go_on_at: now,
+            go_on_at: cx.now,
         }
     }
 
@@ -127,19 +143,18 @@ impl Visit {
         self.asked.is_none().then_some(self.go_on_at)
     }
 
-    pub fn is_reading(&self) -> bool {
-        !matches!(self.stage, Stage::Leaving(_))
+    /// Whether it has read all but the files, for every group.
+    pub fn has_read(&self) -> bool {
+        !matches!(self.stage, Stage::Invitations(_) | Stage::Texts(_))
     }
 
-    /// How many groups it has yet to begin reading for, once that is known.
-    pub fn unread(&self) -> Option<usize> {
-        self.unread.as_ref().map(Vec::len)
-    }
-
-    pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
-        if self.asked.take_if(|it| it.id == id).is_some() {
+    /// Says whether that was the answer to its open request.
+    pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) -> bool {
+        let is_awaited = self.asked.take_if(|it| it.id == id).is_some();
+        if is_awaited {
             (self.reply, self.go_on_at, self.is_shown) = (Some(reply.clone()), now, true);
         }
+        is_awaited
     }
 
     /// Repeats the open request, whatever the network has come to think of the carrier.
@@ -169,15 +184,20 @@ impl Visit {
             let step = match (&mut self.stage, self.reply.take()) {
                 (_, Some(Reply::Closed)) => Step::End(CarrierState::Closed),
                 (_, Some(Reply::Busy)) => Step::Wait(tuning::MAIL_RETRY),
-                (Stage::Arriving | Stage::Between, _) => Step::Done,
-                (Stage::Fetching(it), reply) => it.step(desk, dealings, reply),
+                (Stage::Between, _) => Step::Done,
+                (Stage::Invitations(it) | Stage::Texts(it) | Stage::Files(it), reply) => {
+                    it.step(desk, dealings, reply)
+                }
                 (Stage::Leaving(it), reply) => it.step(desk, (self.carrier, dealings), reply),
             };
             match step {
                 Step::Ask(errand) => {
-                    debug_assert!(!matches!(errand, Errand::Put(_)) || self.unread() == Some(0));
+                    debug_assert!(!matches!(errand, Errand::Put(_)) || self.has_read());
                     dealings.turn ^= 1;
                     let id = desk.cx.rng.random::<u32>() & !1 | dealings.turn;
+                    if let Errand::Get(spans) = &errand {
+                        dealings.marks.on_asked(id, spans);
+                    }
                     self.asked = Some(Asked { id, errand: errand.clone(), at: (now, now) });
                     say(desk.cx, carrier, MailTalk::Ask(id, errand));
                 }
@@ -190,9 +210,7 @@ impl Visit {
                 }
                 Step::FilesLeft if self.states == Some(states(desk)) => {}
                 // It begins anew. The other files are still due, and so are planned again.
-                Step::FilesLeft => {
-                    (self.stage, self.unread, self.states) = (Stage::Between, None, None)
-                }
+                Step::FilesLeft => self.stage = self.read_for_all(desk, dealings),
                 Step::Done => match self.next_stage(desk, dealings) {
                     Some(stage) => self.stage = stage,
                     None => return Some(CarrierState::Visited),
@@ -202,29 +220,38 @@ impl Visit {
         None
     }
 
-    fn next_stage(&mut self, desk: &mut Desk, dealings: &mut Dealings) -> Option<Stage> {
-        let fetch =
-            |addressee| Some(Stage::Fetching(Box::new(Fetching::new(self.carrier, addressee))));
-        if matches!(self.stage, Stage::Arriving) {
-            return fetch(Addressee::Newcomer(desk.cx.me));
-        }
-        let unread = self.unread.get_or_insert_with(|| {
-            let mut all = desk.groups();
-            dealings.left.retain(|id, _| all.contains(id));
-            dealings
-                .cursors
-                .retain(|it, _| !matches!(it, Addressee::Group(id) if !all.contains(id)));
-            all.retain(|&id| {
-                desk.groups.get(id).ok().is_none_or(|it| it.charge(desk.cx) >= self.least)
-            });
-            all
+    fn read_for_all(&mut self, desk: &Desk, dealings: &mut Dealings) -> Stage {
+        let mut all = desk.groups();
+        dealings.left.retain(|id, _| all.contains(id));
+        dealings.marks.keep_only(&all);
+        all.retain(|&id| {
+            desk.groups.get(id).ok().is_none_or(|it| it.charge(desk.cx) >= self.least)
         });
-        if let Some(id) = unread.pop() {
-            self.unwritten.push(id);
-            return fetch(Addressee::Group(id));
+        let labels = all.iter().map(|&it| Addressee::Group(it)).collect();
+        (self.unwritten, self.states) = (all, None);
+        Stage::Texts(Box::new(Fetching::new(self.carrier, labels)))
+    }
+
+    fn next_stage(&mut self, desk: &mut Desk, dealings: &mut Dealings) -> Option<Stage> {
+        match self.stage {
+            Stage::Invitations(_) => return Some(self.read_for_all(desk, dealings)),
+            Stage::Texts(_) => {
+                // What has waited for the reading is sealed meanwhile.
+                self.go_on_at = desk.cx.now + tuning::MAIL_PAUSE;
+                return Some(Stage::Files(Box::new(Fetching::of_files(
+                    self.carrier,
+                    &dealings.marks,
+                ))));
+            }
+            _ => {}
         }
         if self.states.is_none() {
             (self.states, self.files) = (Some(states(desk)), Vec::new());
+            // A wake may be too short for all. Unsaved messages go first, and then whichever has waited longest.
+            self.unwritten.sort_by_cached_key(|id| {
+                let has_unsaved = desk.groups.get(*id).is_ok_and(Group::has_unsaved);
+                (has_unsaved, Reverse(dealings.left.get(id).and_then(|it| it.1)))
+            });
         }
         while let Some(group) = self.unwritten.pop() {
             if let Some(consignment) =
@@ -266,118 +293,6 @@ fn states(desk: &Desk) -> Vec<Print> {
     desk.groups.iter().map(|it| it.mail_state(desk.cx)).collect()
 }
 
-/// Reading what is new under one label.
-struct Fetching {
-    carrier: PersonId,
-    addressee: Addressee,
-    /// The carrier's last number when this began. What comes later waits, so that a flood does not
-    /// keep this node from writing.
-    until: Option<Order>,
-    /// The rest of a page, each with its length if it is for this node.
-    listed: VecDeque<(Order, Option<usize>)>,
-    /// Of the first of those.
-    bytes: Vec<u8>,
-    reading: Option<Reading>,
-}
-
-impl Fetching {
-    fn new(carrier: PersonId, addressee: Addressee) -> Fetching {
-        let (until, listed, bytes, reading) = Default::default();
-        Fetching { carrier, addressee, until, listed, bytes, reading }
-    }
-
-    fn step(&mut self, desk: &mut Desk, dealings: &mut Dealings, reply: Option<Reply>) -> Step {
-        let (label, uncounted) = (self.addressee.label(), &mut Loaded::default());
-        match (reply, self.listed.front()) {
-            (None, _) => {}
-            (Some(Reply::Listing(listing)), None) => self.on_listing(desk, dealings, listing),
-            (Some(Reply::Piece(piece)), Some(&(_, Some(length)))) if !piece.is_empty() => {
-                self.bytes.extend_from_slice(&piece);
-                if self.bytes.len() >= length {
-                    self.reading = desk.open(&std::mem::take(&mut self.bytes), uncounted);
-                    self.listed[0].1 = None;
-                }
-            }
-            (Some(Reply::Refused), Some(_)) => (self.bytes, self.listed[0].1) = (Vec::new(), None),
-            (Some(_), _) => return Step::End(CarrierState::OutOfReach),
-        }
-        if let Some(wait) = self.reading.as_mut().and_then(|it| desk.read_on(it, uncounted)) {
-            return Step::Wait(wait);
-        }
-        let read = self.reading.take();
-        if let Some(read) = &read
-            && let Ok(group) = desk.groups.get(read.group())
-        {
-            group.note_lying(desk.cx, read, &mut dealings.left.entry(read.group()).or_default().0);
-            if let Some(&(order, _)) = self.listed.front() {
-                BagFiles::on_read(desk.cx, group, (self.carrier, order), &read.enclosed);
-            }
-        }
-        let key = self.cursor_key(desk);
-        let kept =
-            || (key.as_ref().and_then(|it| desk.cx.records.get(it)).unwrap_or_default(), true);
-        let (cursor, is_clean) = dealings.cursors.entry(self.addressee).or_insert_with(kept);
-        *is_clean &= read.is_none_or(|it| !it.was_short);
-        let before = cursor.1;
-        if let (None, Addressee::Group(id)) = (self.until, self.addressee)
-            && let Ok(group) = desk.groups.get(id)
-            && let Some(order) = BagFiles::take_wanted(desk.cx, group, self.carrier)
-        {
-            cursor.1 = cursor.1.min(order.saturating_sub(1));
-        }
-        while let Some((order, _)) = self.listed.pop_front_if(|it| it.1.is_none()) {
-            cursor.1 = order;
-        }
-        key.filter(|_| *is_clean && cursor.1 != before)
-            .inspect(|it| desk.cx.records.put(it, cursor));
-        match self.listed.front() {
-            Some(&(order, _)) => Step::Ask(Errand::Get(label, order, self.bytes.len() as u32)),
-            None if self.until.is_some_and(|until| until <= cursor.1) => Step::Done,
-            None => Step::Ask(Errand::List(label, cursor.1)),
-        }
-    }
-
-    fn on_listing(&mut self, desk: &mut Desk, dealings: &mut Dealings, listing: Listing) {
-        if let Addressee::Group(id) = self.addressee
-            && let mut files = BagFiles::load(&desk.cx.records, (id, self.carrier))
-            && listing.yours < files.standing
-        {
-            (files.left, files.standing) = Default::default();
-            files.save(&mut desk.cx.records, (id, self.carrier));
-        }
-        if let Addressee::Group(id) = self.addressee
-            && dealings.left.get(&id).is_some_and(|it| it.1.is_some() && it.1 != listing.yours)
-        {
-            dealings.left.remove(&id);
-        }
-        let ((card, after), _) = dealings.cursors.entry(self.addressee).or_default();
-        let is_another_disk =
-            std::mem::replace(card, listing.card) != listing.card || listing.last < *after;
-        if is_another_disk && std::mem::take(after) > 0 {
-            return;
-        }
-        let until = *self.until.get_or_insert(listing.last);
-        for (order, length, cover) in listing.bundles {
-            let is_own = matches!(self.addressee, Addressee::Group(id) if dealings.left.get(&id).is_some_and(|it| it.1 == Some(order)));
-            let is_wanted = !is_own
-                && length as usize <= MAX_BUNDLE_BYTES
-                && desk.has_slot_in(self.addressee, &cover);
-            if self.listed.back().map_or(*after, |it| it.0) < order && order <= until {
-                self.listed.push_back((order, is_wanted.then_some(length as usize)));
-            }
-        }
-        if self.listed.is_empty() {
-            self.until = Some(0);
-        }
-    }
-
-    /// It goes with its group's other rows.
-    fn cursor_key(&self, desk: &Desk) -> Option<Key> {
-        let Addressee::Group(id) = self.addressee else { return None };
-        desk.groups.get(id).is_ok().then(|| Key::of(Table::Mail, id).and(self.carrier.0))
-    }
-}
-
 /// Leaving one group's consignment.
 struct Leaving {
     group: GroupId,
@@ -398,6 +313,7 @@ impl Leaving {
         let mut files = BagFiles::load(&cx.records, (self.group, carrier));
         (files.left, files.standing) = (std::mem::take(&mut left.files), *standing);
         files.save(&mut cx.records, (self.group, carrier));
+        left_texts::save(&mut cx.records, (self.group, carrier), left, *standing);
     }
 
     fn step(

@@ -35,14 +35,14 @@ pub struct Visitor {
     is_insisted_on: bool,
     /// Whether the node has slept since it last read there,
     has_slept: bool,
-    /// and until when its messages wait for that.
+    /// and until when its messages wait for the first answer.
     awaited_until: Option<Instant>,
     /// When the carrier is next called in that time, unless it has answered.
     call_at: Option<Instant>,
-    /// What the wait becomes once the carrier answers.
-    read_by: Instant,
-    /// Whether it begins anew with each group. Not if a message has waited through a wake, or that might never leave.
-    is_renewed: bool,
+    /// Whether the visit that followed the sleep is still reading,
+    is_unread: bool,
+    /// and has had an answer. Messages then wait for the rest, however long that takes.
+    has_answered: bool,
     /// Whether a message has been held back by that wait,
     has_held_back: bool,
     /// and how many such waits in a row a sleep has cut short.
@@ -65,8 +65,8 @@ impl Visitor {
             has_slept: false,
             awaited_until: None,
             call_at: None,
-            read_by: cx.now,
-            is_renewed: false,
+            is_unread: false,
+            has_answered: false,
             has_held_back: false,
             cut_short: 0,
             was_silent: false,
@@ -111,8 +111,7 @@ impl Visitor {
 
     /// Whether nothing is to be sealed until its mail has been read.
     pub fn is_awaited(&self, now: Instant) -> bool {
-        self.awaited_until.is_some_and(|until| now < until)
-            && self.visit.as_ref().is_some_and(Visit::is_reading)
+        self.is_unread && (self.has_answered || self.awaited_until.is_some_and(|until| now < until))
     }
 
     /// It seems to be in reach.
@@ -135,9 +134,16 @@ impl Visitor {
     }
 
     pub fn on_answer(&mut self, now: Instant, id: u32, reply: &Reply) {
-        (self.awaited_until, self.cut_short) = (self.awaited_until.and(Some(self.read_by)), 0);
-        (self.was_silent, self.call_at) = (false, None);
-        self.visit.iter_mut().for_each(|it| it.on_answer(now, id, reply));
+        let has_pieces =
+            matches!(reply, Reply::Pieces(it) if self.dealings.marks.on_pieces(id, it));
+        if self.visit.as_mut().is_some_and(|it| it.on_answer(now, id, reply)) {
+            self.has_answered = true;
+            (self.awaited_until, self.call_at) = (None, None);
+        } else if has_pieces {
+            // The link has dropped any answer of that kind while this one was on its way.
+            self.call_at = Some(now);
+        }
+        (self.was_silent, self.cut_short) = (false, 0);
     }
 
     pub fn poll(&mut self, desk: &mut Desk) {
@@ -152,19 +158,13 @@ impl Visitor {
         if let Some(visit) =
             self.visit.as_ref().filter(|_| self.call_at.is_some_and(|at| at <= cx.now))
         {
-            self.call_at = Some(cx.now + tuning::WAKING_CALL);
+            self.call_at = self.awaited_until.map(|_| cx.now + tuning::WAKING_CALL);
             visit.call_again(cx);
         }
         let Some(visit) = &mut self.visit else { return };
-        let (unread, now) = (visit.unread(), desk.cx.now);
-        let Some(state) = visit.go_on(desk, &mut self.dealings) else {
-            self.is_renewed &= visit.is_reading();
-            if self.is_renewed && visit.unread() != unread {
-                self.read_by = now + tuning::WAKING_READ;
-                self.awaited_until = self.awaited_until.and(Some(self.read_by));
-            }
-            return;
-        };
+        let (now, end) = (desk.cx.now, visit.go_on(desk, &mut self.dealings));
+        self.is_unread &= end.is_none() && !visit.has_read();
+        let Some(state) = end else { return };
         (self.visit, self.last, self.awaited_until) = (None, Some((state, now)), None);
         if self.is_near() {
             self.visited_at =
@@ -210,14 +210,14 @@ impl Visitor {
         }
         if is_thorough {
             self.seldom_due_at = cx.now + tuning::SELDOM_VISIT_INTERVAL;
-            self.dealings.read_again();
+            self.dealings.marks.read_again();
         }
         // It may have been carried anywhere in its sleep, so it waits even if the last visit failed.
         let is_awaited = std::mem::take(&mut self.has_slept);
         self.awaited_until = is_awaited.then(|| cx.now + self.patience());
         self.call_at = is_awaited.then(|| cx.now + tuning::WAKING_CALL);
-        (self.read_by, self.is_renewed) = (cx.now + tuning::WAKING_READ, self.cut_short == 0);
+        (self.is_unread, self.has_answered) = (is_awaited, false);
         cx.emit(Output::Profile(&self.known.profile));
-        Some(Visit::new(cx.now, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
+        Some(Visit::new(cx, self.person(), least, std::mem::take(&mut self.is_insisted_on)))
     }
 }

@@ -90,8 +90,7 @@ fn photos_that_lie_in_the_box_are_not_left_again_after_a_sleep_or_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "they are left again")]
-fn known_issue_texts_that_lie_in_the_box_are_not_left_again_after_a_restart() {
+fn texts_that_lie_in_the_box_are_not_left_again_after_a_restart() {
     let (mut mesh, [group, _]) = apart();
     for count in 0..100 {
         mesh.send(0, group, &crate::numbered(count, 1500));

@@ -313,6 +313,18 @@ fn known_issue_a_lone_member_whose_removal_admins_refuse_comes_to_agree_by_mail(
 }
 
 #[test]
+fn a_lone_member_comes_to_agree_by_mail_once_an_admin_repeats_its_removal() {
+    let (mut mesh, group) = alone_with_a_removal();
+    mesh.remove_for_cause(0, group, 5);
+    for _ in 0..5 {
+        cross(&mut mesh, 0, 3);
+        assert!(!mesh.roster(3, group).contains(5));
+        cross(&mut mesh, 3, 0);
+    }
+    assert!(mesh.agree(group, 0..4));
+}
+
+#[test]
 fn a_lone_member_learns_by_mail_that_admins_refuse_its_join() {
     let (mut mesh, group) = team(start(4), 3);
     mesh.partition([0..2, 2..4]);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use test_case::test_matrix;
-use tidewater_core::{GroupId, api::DeliveryState, forensics};
+use tidewater_core::{GroupId, MessageId, api::DeliveryState, forensics};
 use tidewater_drill::{
-    scenario::{LinkKeys, NodeFault},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
@@ -99,8 +99,7 @@ fn nothing_is_sealed_before_the_box_has_been_read_for_every_group(groups: usize)
 }
 
 #[test]
-#[should_panic(expected = "it is sealed for the removed")]
-fn known_issue_a_message_that_has_waited_through_a_wake_still_waits_for_all_of_the_box() {
+fn a_message_that_has_waited_through_a_wake_still_waits_for_all_of_the_box() {
     let (mut mesh, group) = woken_with_mail_to_leave(20);
     mesh.send(1, group, "secret");
     sleep_after(&mut mesh, secs(2));
@@ -131,8 +130,7 @@ fn a_message_is_sealed_though_no_wake_is_long_enough_to_read_for_every_group() {
 }
 
 #[test]
-#[should_panic(expected = "it has not been left")]
-fn known_issue_a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group() {
+fn a_message_is_left_though_no_wake_is_long_enough_to_read_for_every_group() {
     let mut mesh = start(3);
     let groups = [(); 40].map(|()| mesh.create_group(0..2));
     groups.iter().for_each(|&it| mesh.command(1, |node, now| node.accept(now, it)));
@@ -165,4 +163,48 @@ fn a_request_that_overtakes_the_acknowledgement_of_the_last_answer_stalls_no_vis
     wake(&mut mesh, 1);
     mesh.run_for(secs(30));
     assert_eq!(mesh.inbox(1, group).len(), 200);
+}
+
+/// Member 1 wakes beside the box on a link of 64 kbit/s, and writes. The removal of member 2 lies behind 300 KB.
+fn woken_to_a_long_read() -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = asleep();
+    mesh.partition([vec![0], vec![1, 2], vec![3]].map(NodeSet::from_iter));
+    for count in 0..200 {
+        mesh.send(0, group, &crate::numbered(count, 1500));
+        mesh.run_for(ms(200));
+    }
+    mesh.partition([[0, 3], [1, 2]]);
+    mesh.run_for(secs(90));
+    mesh.remove_for_cause(0, group, 2);
+    mesh.run_for(secs(90));
+    mesh.set_link(LinkKeys { node_kbit_s: Some(64.0), ..slow_link() });
+    mesh.partition([[0, 2], [1, 3]]);
+    mesh.inflict(1, NodeFault::Resume);
+    let id = mesh.send(1, group, "secret");
+    (mesh, group, id)
+}
+
+#[test_matrix([6, 200])]
+fn mail_that_takes_long_is_read_before_anything_is_sealed_however_short_the_wakes(awake_s: u64) {
+    let (mut mesh, group, id) = woken_to_a_long_read();
+    let is_sent = |mesh: &mut Script| mesh.delivery(1, group, id).state == DeliveryState::Sent;
+    for second in 1..200 {
+        match second % awake_s {
+            0 => sleep_after(&mut mesh, secs(1)),
+            _ => mesh.run_for(secs(1)),
+        }
+        assert!(!is_sent(&mut mesh) || !mesh.roster(1, group).contains(2), "at {second} s");
+    }
+    assert!(is_sent(&mut mesh));
+}
+
+#[test]
+fn a_user_who_gives_up_a_slow_box_waits_for_it_no_longer() {
+    let (mut mesh, group, id) = woken_to_a_long_read();
+    mesh.run_for(secs(8));
+    assert_ne!(mesh.delivery(1, group, id).state, DeliveryState::Sent);
+    let carrier = mesh.person(3);
+    mesh.call(1, |node, _| node.forget_carrier(carrier));
+    mesh.run_for(secs(2));
+    assert_eq!(mesh.delivery(1, group, id).state, DeliveryState::Sent);
 }
