@@ -28,3 +28,8 @@ L6. Found by an outside test of it. With his one colleague off, a member gave up
 No removal is given up by mail now, so a member who really is alone with one still needs a link. A join that is given up while a colleague is off can still turn from refused into applied, as over a link.
 
 The tests are `sticks::no_removal_is_given_up_by_mail_while_a_colleague_is_off`, and the known issue after it.
+
+## Why the rest takes a person
+
+Both tests run one story, so to agree either the member gives up the removal, which is L6, or the admins take it unasked. But with nobody to vouch for it, it is the very update that a tampered member could sign after hearing of the admins, on older heads. Any member could then remove anyone. That is reasoning.
+What was run: once an admin removes that person too, the camps agree by mail, and the person is never back. See `sticks::a_lone_member_comes_to_agree_by_mail_once_an_admin_repeats_its_removal`.

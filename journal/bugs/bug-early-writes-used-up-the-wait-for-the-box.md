@@ -24,7 +24,7 @@ Once the box has answered, the wait has no limit of its own. It ends when the re
 
 - One request lists up to 128 groups, and one fetches from as many bundles.
 - What has come of a bundle outlasts a sleep. A visit asks for 4 KB first, and doubles that, so each wake gains something.
-- An answer that a sleep has cut off is taken when it comes. Without that, 33 wakes of 6 s at 64 kbit/s did not fetch 300 KB.
+- An answer that a sleep has cut off is taken when it comes. On a thin link that is [all that a short wake gains](bug-short-wakes-read-a-box-slowly.md).
 - Bundles of files are fetched after the wait. The disk's cursor stays before them.
 - Only what lay there at the first listing is waited for.
 
@@ -37,4 +37,4 @@ A limit that only a member's news renews was weighed, and not built: the removed
 ## Tests
 
 `wakes::nothing_is_sealed_before_the_box_has_been_read_for_every_group`, `wakes::nothing_is_handed_in_before_the_box_has_been_read_for_every_group`, and the case `mail/early_write_uses_up_the_wait`.
-For the second fix, `wakes::a_message_that_has_waited_through_a_wake_still_waits_for_all_of_the_box`, and the last two in `wakes`.
+For the second fix, `wakes::a_message_that_has_waited_through_a_wake_still_waits_for_all_of_the_box`, and the last two plain ones in `wakes`.
