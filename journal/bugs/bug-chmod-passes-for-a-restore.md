@@ -18,10 +18,12 @@ After a kill there is no such note. A journal whose mode was set then looks just
 
 At first the note was also written if the times had changed while the store was open, which mended the case. An outside test then copied a backup over a running node: it passed for the true store, and a removed member read on (L4). So that was taken back.
 
+It is written again now, but only if no fold has found another journal or another fold's database among the files, the last fold is the engine's own, and all rows match its digest.
+
 ## Cost
 
-One more file in the store, written at each stop.
+One more file in the store, written at each stop. A stop after a `chmod` reads the whole store.
 
 ## Tests
 
-`copies::the_mark_outlasts_a_change_of_modes_after_a_stop`, `copies::a_backup_that_is_written_over_an_open_store…`, and the case `restores/restore_over_running_node`. What is left is `restores/chmod_passes_for_a_restore`.
+`copies::the_mark_outlasts_a_change_of_modes_before_or_after_a_stop`, `copies::a_backup_that_is_written_over_an_open_store…`, and the cases `restores/restore_over_running_node` and `restores/chmod_passes_for_a_restore`. What is left is `restores/chmod_and_a_kill_pass_for_a_restore`.

@@ -72,7 +72,7 @@ fn the_mark_outlasts_folds_stops_kills_and_a_new_name_for_the_folder() {
 }
 
 #[test]
-fn the_mark_outlasts_a_change_of_modes_after_a_stop() {
+fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
     let dir = TempDir::new().unwrap();
     let set_modes = || {
         std::thread::sleep(Duration::from_millis(100));
@@ -83,6 +83,7 @@ fn the_mark_outlasts_a_change_of_modes_after_a_stop() {
     let store = open(&dir);
     let mark = store.mark();
     write(&store, 0, 10);
+    set_modes();
     drop(store);
     set_modes();
     for _ in 0..2 {
