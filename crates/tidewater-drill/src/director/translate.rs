@@ -1,7 +1,7 @@
 //! From the API's and the scenario's terms into the history's, which share no types with them.
 
 use anyhow::{Result, bail};
-use tidewater_core::api;
+use tidewater_core::{PersonId, api};
 use tidewater_verdict::history::{self, Fault, Happening, Id, Text};
 
 use super::directory::Directory;
@@ -45,7 +45,12 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
                 api::SeatState::Removed => history::SeatState::Removed,
                 api::SeatState::Overturned => history::SeatState::Overturned,
             },
-            by: people.node(change.by)?,
+            by: match change.state {
+                api::SeatState::Removed if change.by == PersonId::default() => {
+                    history::UNKNOWN_REMOVER
+                }
+                _ => people.node(change.by)?,
+            },
         },
         api::Happening::Standing(place) => Happening::Standing(standing(*place)),
         api::Happening::Named(_)
@@ -211,4 +216,32 @@ fn list(nodes: &NodeSet) -> Vec<NodeIndex> {
 /// The kinds keep the names that the API gives them.
 pub(super) fn traffic(sent: &api::Traffic) -> Result<history::Traffic> {
     Ok(serde_json::from_value(serde_json::to_value(sent)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_removal_can_be_by_someone_unknown() {
+        let (mut people, person, by) = (Directory::new(1), PersonId([1; 32]), PersonId::default());
+        people.note(0, person, "");
+        let read = |state| {
+            let change = api::SeatChange {
+                person,
+                generation: 0,
+                state,
+                by,
+                is_undone: false,
+                is_without_admin: false,
+            };
+            happening(&people, &api::Happening::Seat(change))
+        };
+        let removal = read(api::SeatState::Removed).unwrap();
+        assert!(matches!(
+            removal,
+            Some(Happening::Seat { person: 0, by: history::UNKNOWN_REMOVER, .. })
+        ));
+        assert!(read(api::SeatState::Standing).is_err());
+    }
 }

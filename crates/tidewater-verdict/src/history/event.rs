@@ -70,7 +70,7 @@ pub enum Happening {
         generation: u32,
         /// What became of it.
         state: SeatState,
-        /// Who invited or removed them.
+        /// Who invited or removed them, or [`UNKNOWN_REMOVER`](super::UNKNOWN_REMOVER).
         by: Node,
     },
     /// The node's own place in the group changed.

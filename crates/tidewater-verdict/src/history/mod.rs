@@ -26,6 +26,9 @@ pub const FORMAT: u32 = 1;
 
 /// A node's number in the scenario. It also stands for the node's person.
 pub type Node = u32;
+
+/// Stands for a remover whom the reporter does not know. Such a report bears out nobody's update.
+pub const UNKNOWN_REMOVER: Node = Node::MAX;
 /// A group's number, which the drill gives out from 0.
 pub type Group = u32;
 /// The drill's own time, in microseconds since set-up began.
