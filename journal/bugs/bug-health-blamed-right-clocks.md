@@ -1,6 +1,6 @@
 # Health marked right clocks as wrong
 
-**Partly fixed.** U6. Wrong answer. Found by an outside test of clients and connectors.
+**Fixed.** U6. Wrong answer. Found by an outside test of clients and connectors.
 
 ## How it showed
 
@@ -13,15 +13,13 @@ The median was of leads against two settings of her clock.
 ## Fix
 
 When the clock is set, this run's reports are dated anew. An earlier run's are, once the node agrees with someone who then had the time of most while it had not.
+Until a member has answered in this run, the node's own clock is not judged: it may have been set while the node was off.
 
 ## Cost
 
-If the clock was set while the node was off, it is still called wrong until one member answers.
+After a restart, a wrong clock of its own is named only once a member answers.
 
 ## Tests
 
 `health::a_looker_who_has_set_their_clock_blames_nobody_after_a_restart`, and the case `clients/health_blames_right_clocks`.
-
-## What is left
-
-A clock that was set while the node was off is blamed until a member answers. Alone, the node can't tell that from time that has passed. No fix has been tried. The test is `health::known_issue_a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers`.
+Also `health::a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers`.

@@ -102,6 +102,7 @@ impl Node {
         for gone in rows.extract_if(.., |it| !members.contains(&it.person)) {
             cx.records.delete(&Row::key(gone.person));
         }
+        let has_heard = rows.iter().any(|it| it.taken.0 == cx.run);
         rows.push(Row {
             person: cx.me,
             report: own_report(cx),
@@ -121,6 +122,10 @@ impl Node {
         reports
             .values_mut()
             .for_each(|it| it.clock_ahead_s = it.clock_ahead_s.saturating_sub(median));
+        // An earlier run's reports say nothing of this node's clock, which may have been set while it was off.
+        if let Some(own) = reports.get_mut(&cx.me).filter(|_| !has_heard) {
+            own.clock_ahead_s = 0;
+        }
         reports
     }
 }

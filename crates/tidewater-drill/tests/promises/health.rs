@@ -113,8 +113,7 @@ fn a_looker_who_has_set_their_clock_blames_nobody_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a right clock is called wrong")]
-fn known_issue_a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers() {
+fn a_clock_that_was_set_while_the_node_was_off_is_not_blamed_though_nobody_answers() {
     let (mut mesh, group) = settled(3, 3);
     (0..3).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
     mesh.inflict(0, NodeFault::Clock(-3600.0));
