@@ -12,12 +12,13 @@ The button posted the hours without the remainder's messages.
 
 ## Fix
 
-It lists the remainder again at the tap, and posts those messages.
+At first it listed the remainder again at the tap, and posted those messages. One that came between the two requests was neither shared nor offered again.
+Now it posts `remainder_of`, and the node lists as it shares.
 
 ## Cost
 
-A message that comes between those two requests is neither shared nor offered again.
+One more field in the request.
 
 ## Tests
 
-The case `clients/share_those_too_shares_what_was_withheld`.
+The cases `clients/share_those_too_shares_what_was_withheld` and `clients/remainder_is_listed_as_it_is_shared`.

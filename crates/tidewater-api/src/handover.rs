@@ -62,6 +62,9 @@ pub struct Sharing {
     /// Those of these that may still be shared are. Without it, all up to this moment are.
     #[serde(default)]
     pub messages: Option<Vec<MessageId>>,
+    /// An earlier handover. Only what has come here since that is shared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remainder_of: Option<MessageId>,
     /// Makes this safe to retry: the same key sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
@@ -109,8 +112,12 @@ async fn remainder(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
         message.handover().ok_or(Error::NotHandedOver)?.clone();
     let members = api.node.read(move |node, now| node.group(now, group)).await?.members;
     to.retain(|&person| members.iter().any(|it| it.id == person));
-    let after = logbook::entry(&api, id).await?.ok_or(Error::NotHandedOver)?.cursor;
+    let after = cursor_of(&api, id).await?;
     Ok(Json(plan(&api, group, to, since_unix_s, after).await?))
+}
+
+async fn cursor_of(api: &Api, handover: MessageId) -> Result<u64, Problem> {
+    Ok(logbook::entry(api, handover).await?.ok_or(Error::NotHandedOver)?.cursor)
 }
 
 async fn plan(
@@ -129,7 +136,7 @@ async fn plan(
             false => gather(api, group, &fit, (since_unix_s, after), |_| true).await?,
         };
     let messages = Some(found.iter().map(|it| it.message.id).collect());
-    let handover = Sharing { to, since_unix_s, messages, retry_key: None };
+    let handover = Sharing { to, since_unix_s, messages, remainder_of: None, retry_key: None };
     Ok(SharingPlan { handover, misdated, unopened, barred })
 }
 
@@ -139,20 +146,25 @@ async fn plan(
 async fn hand_over(
     api: Api,
     Path(group): Path<GroupId>,
-    Json(Sharing { to, since_unix_s, messages, retry_key }): Json<Sharing>,
+    Json(Sharing { to, since_unix_s, messages, remainder_of, retry_key }): Json<Sharing>,
 ) -> Reply<Accepted> {
     let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), messages.map(BTreeSet::from_iter));
-    let request = ("handover", to.clone(), since_unix_s, named.clone().unwrap_or_default());
+    let ids = BTreeSet::from_iter(named.iter().flatten().copied().chain(remainder_of));
+    let request = ("handover", to.clone(), since_unix_s, ids);
     let asked = Derived { to: group, key: retry_key, request };
     if let Earlier::TheSame(id) = asked.clone().look_up(&api).await? {
         return Ok(Json(Accepted { id }));
     }
+    let after = match remainder_of {
+        Some(id) => cursor_of(&api, id).await?,
+        None => 0,
+    };
     for _ in 0..MOST_GATHERINGS {
         let (key, asked, is_all) = (asked.key.clone(), asked.clone(), named.is_none());
         let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
         let is_chosen = |id| named.as_ref().is_none_or(|it| it.contains(&id));
         let Gathered { found, until, .. } =
-            gather(&api, group, &to, (since_unix_s, 0), is_chosen).await?;
+            gather(&api, group, &to, (since_unix_s, after), is_chosen).await?;
         if found.is_empty() {
             let advice = "those hours have no message that can be shared and that they lack; choose more hours";
             return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));

@@ -69,13 +69,14 @@ export function useSharing(group, to, nameAll = (people) => listOf(group, people
 }
 
 /**
- * Shares all that these people lack since a time, or these messages of it. The node lists that only now, once they can read what follows.
- * @type {(group: Group, to: string[], since_unix_s: number, retry_key: string, messages?: string[]) => Promise<void>}
+ * Shares all that these people lack since a time, or what has come of it since a handover. The node lists that only now, once they can read what follows.
+ * @type {(group: Group, to: string[], since_unix_s: number, retry_key: string, remainder_of?: string) => Promise<void>}
  */
-async function shareSince({ id }, to, since_unix_s, retry_key, messages) {
+async function shareSince({ id }, to, since_unix_s, retry_key, remainder_of) {
   await letJoinersIn(id);
   for (let look = 1; ; look++, await sleep(LOOK_MS)) {
-    const sharing = api.post(`/groups/${id}/handovers`, { to, since_unix_s, retry_key, messages });
+    const body = { to, since_unix_s, retry_key, remainder_of };
+    const sharing = api.post(`/groups/${id}/handovers`, body);
     const error = await sharing.then(
       () => null,
       (/** @type {{ code: string }} */ it) => it,
@@ -132,11 +133,7 @@ function Remainder({ group, id }) {
   const text = t.handover.remainder(messages.length, listOf(group, to));
   function Again() {
     const retry_key = useRetryKey();
-    async function command() {
-      // More may have come while the dialog was open, which would not be offered again.
-      const rest = (await api.get(path)).handover.messages;
-      if (rest.length > 0) await shareSince(group, to, since_unix_s, retry_key, rest);
-    }
+    const command = () => shareSince(group, to, since_unix_s, retry_key, id);
     return html`<${CommandDialog}
       title=${t.handover.share}
       verb=${t.handover.verb}
