@@ -666,7 +666,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K63 | open | [An officer's slow clock puts out guests from before the loss](bug-an-officers-slow-clock-puts-out-guests.md) |
 | K64 | partly fixed | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | K65 | open | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
-| K66 | partly fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
+| K66 | fixed | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | K67 | fixed | [The app says that a saved message can't be lost](bug-the-app-says-that-a-saved-message-cant-be-lost.md) |
 | K68 | fixed | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md); [The page on health asked hundreds of absent people before a member who was in reach](bug-health-asked-the-absent-first.md) |
 | K70 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
@@ -842,7 +842,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | U3 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
 | U4 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
 | U5 | fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
-| U6 | partly fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
+| U6 | fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
 | U7 | fixed | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
 | U8 | fixed | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |
 | V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
@@ -939,8 +939,8 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | Z1 | partly fixed | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
 | Z2 | fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
-| Z3 | fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
-| Z4 | fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
+| Z3 | partly fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
+| Z4 | partly fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
 | Z6 | fixed | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | I45 | fixed | [One puppet opened the group of an only admin](bug-a-puppet-opened-a-sole-admins-group.md) |

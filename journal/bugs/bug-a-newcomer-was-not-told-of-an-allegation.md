@@ -1,6 +1,6 @@
 # A newcomer wrote to a member whose removal for cause was alleged
 
-**Fixed.** Z4. Leak. Found by an outside test of the fixes for lost devices and admins.
+**Partly fixed.** Z4. Leak. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ Two new actions. A kill before the `Acquit` is signed costs later joiners a tap.
 ## Tests
 
 The cases `seats/allegation_misses_joiners_and_wiped` and `seats/old_allegation_holds_newcomers`.
+
+## What is left
+
+The ordinary removal is the case `seats/plain_allegation_misses_joiners`.

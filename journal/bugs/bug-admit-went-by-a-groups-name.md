@@ -44,3 +44,12 @@ O2: `group admit` notes what it founds in `founded.csv`, beside the file, so a w
 What is left can't be told from right use by the node alone. A replacement with a copy of the file looks like one whose owner never ran it, which must found the group. A private group of the same name, founder and people looks like the roster's, and to refuse both was the earlier regression.
 
 The tests are the last in `seating`, and the case `tools/admit_after_upgrade_renamed`.
+
+## The fourth fix
+
+O1: a group that is made by hand now has a mark of its own, and no list of people is taken for it.
+O2: a list says when it was made. A replacement founds its group unasked only if the device was lost by then, and the kit's `founded.csv` is beside the file. Otherwise it takes `--found`.
+
+What is left, by reasoning. A private group of 0.2.0 has the very founding and members that a roster's would, so any rule takes both or neither, and to take neither fails `upgrades/admit_guesses_founder`.
+A restored founder who has heard all whom it knows, with an old copy of the kit, has the disk and the file that it had before the first run. Only a question at every founding after any restore would tell.
+The cases are `upgrades/admit_takes_an_old_private_group` and `tools/restored_founder_founds_again`.

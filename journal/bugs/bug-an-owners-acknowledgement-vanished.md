@@ -1,6 +1,6 @@
 # A revocation took back the owner's acknowledgement
 
-**Fixed.** Z3. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
+**Partly fixed.** Z3. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ A thief's answer to an earlier order counts if the sender was off at the loss, a
 ## Tests
 
 The cases `losses/owners_acknowledgement_vanishes` and `losses/thief_answers_an_absent_sender`.
+
+## What is left
+
+Those costs are open, with the case `losses/cut_off_sender_drops_a_true_acknowledgement`. By reasoning, no rule at the sender gets both right: an answer goes to the sender alone, and a thief has its key, so an owner's that was delayed and a thief's that is backdated are the same bytes at the same time.

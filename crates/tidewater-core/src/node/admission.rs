@@ -1,5 +1,7 @@
 //! Whom a tool may give a seat, with nobody looking at the name.
 
+use std::collections::BTreeSet;
+
 use super::Node;
 use crate::{
     api::Error,
@@ -43,7 +45,7 @@ impl Node {
         wary.map(|it| (it.id(), it.seat_of(person).map(|seat| seat.generation))).collect()
     }
 
-    /// Invites those of these people who have never had a seat in the group and whom it
+    /// Invites those of these people who have never had a seat in the group, on any device, and whom it
     /// [may seat](Node::may_seat), and returns them. It is for lists, which nobody reads again before they are used.
     pub fn admit(
         &mut self,
@@ -53,12 +55,26 @@ impl Node {
     ) -> Result<Vec<PersonId>, Error> {
         let mut cards =
             cards.iter().map(|it| Card::from_text(it)).collect::<Result<Vec<_>, _>>()?;
-        cards.retain(|it| self.may_seat(it.profile.person).is_ok());
+        cards.retain(|it| {
+            self.may_seat(it.profile.person).is_ok()
+                && !self.has_sat_before(group, it.profile.person)
+        });
         self.command(now, group, |group, cx| {
             let new = group.admit(cx, &cards)?;
             new.iter().filter(|it| it.router.is_some()).for_each(|it| cx.emit(Output::Card(it)));
             Ok(new.iter().map(|it| it.profile.person).collect())
         })
+    }
+
+    /// Whether a device that this one replaces, in turn, has had a seat there. A member then confirms it, or adds it by hand.
+    fn has_sat_before(&self, group: GroupId, device: PersonId) -> bool {
+        let (mut line, mut next) = (BTreeSet::new(), vec![device]);
+        while let Some(key) = next.pop() {
+            next.extend(
+                self.cx.organisation.forebears(key).into_iter().filter(|&it| line.insert(it)),
+            );
+        }
+        self.groups.get(group).is_ok_and(|group| line.iter().any(|&it| group.seat_of(it).is_some()))
     }
 
     /// Takes back the user's [report](Node::note_lost) of a loss. It gives no seat, and ends no revocation.

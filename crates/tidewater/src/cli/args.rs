@@ -264,6 +264,9 @@ pub enum GroupCommand {
     Admit {
         /// The kit's joins.csv
         file: PathBuf,
+        /// Nobody has founded this group, so do it here. Give it only where the command asks
+        #[arg(long, value_name = "GROUP")]
+        found: Vec<String>,
     },
     /// Remove a member, or someone who waits to be let in
     Remove {
@@ -386,6 +389,9 @@ pub struct ProvisionArgs {
     /// Show what would be made, and write nothing. It needs no passphrase
     #[arg(long)]
     pub preview: bool,
+    /// No new name is that of someone whom the roster no longer lists
+    #[arg(long)]
+    pub not_renamed: bool,
     /// The workbook's sheet [default: the one that has the headings]
     #[arg(long, value_name = "NAME")]
     pub sheet: Option<String>,

@@ -264,8 +264,8 @@ fn recruit(args: EnrolArgs, client: &Client, out: Output) -> Result<Recruit> {
     let read = || client.upload(&format!("/v1/desk/roster?{options}"), &mut File::open(&path)?);
     let Recruits { people, notes } =
         read().with_context(|| format!("can't use {}", path.display()))?;
+    notes.iter().for_each(|it| out.note(it));
     let Some(found) = people.iter().find(|it| key(&it.name) == key(&name)) else {
-        notes.iter().for_each(|it| out.note(it));
         let names = some_of(people.iter().map(|it| &it.name));
         bail!("{name:?} is not among those on the roster who have only a phone: {names}")
     };

@@ -66,7 +66,9 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
         GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
-        GroupCommand::Admit { file } => super::provision::admit::run(&file, client, out),
+        GroupCommand::Admit { file, found } => {
+            super::provision::admit::run(&file, &found, client, out)
+        }
         GroupCommand::Remove { group, person, for_cause } => {
             started(remove(&path(&group, "")?, (&person, for_cause), retry, client)?)
         }

@@ -53,6 +53,9 @@ pub struct Founded {
     /// For a group of an earlier release that has neither ID: its people when a kit first added to it.
     #[serde(default)]
     pub listed: Listing,
+    /// Whether its first people had only phones, so that a desk founds it.
+    #[serde(default, deserialize_with = "any_case")]
+    pub is_a_desks: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

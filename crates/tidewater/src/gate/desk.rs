@@ -4,7 +4,7 @@
 //! Each step is safe to repeat. The desk never has a phone's secret key.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Instant,
 };
 
@@ -21,7 +21,7 @@ use utoipa::ToSchema;
 use super::Gate;
 use crate::{
     driver::unsleeping_now,
-    kit::{self, KitGroup},
+    kit::{self, KitGroup, Taken},
     phones::{
         CODE_LIFETIME,
         pairings::{digest, secret},
@@ -29,7 +29,7 @@ use crate::{
     roster::{
         Roster,
         joins::{Clue, Join, Known, listed_as},
-        key,
+        key, some_of,
     },
 };
 
@@ -116,6 +116,9 @@ pub struct Enrolled {
     pub groups: Vec<Placing>,
     /// Whether it has come back to be added. Until then it has only its name.
     pub is_done: bool,
+    /// Whether the names of its groups are a roster's. Release 0.2.0 did not note that.
+    #[serde(default)]
+    pub is_from_roster: Option<bool>,
 }
 
 /// What a phone sends.
@@ -152,7 +155,14 @@ pub(super) struct Offer {
 
 impl Recruit {
     /// Those on a roster who have only a phone. No kit founds a group that has only such people.
-    pub(crate) fn all_on(roster: &Roster, desk: Option<&str>, known: &Known) -> Vec<Recruit> {
+    ///
+    /// A desk that came from a kit is on the whole roster. One that lacks it may lack a group's other people too.
+    pub(crate) fn all_on(
+        roster: &mut Roster,
+        desk: Option<&str>,
+        known: &Known,
+        taken: Option<&Taken>,
+    ) -> Vec<Recruit> {
         let desk = roster.people.iter().find(|it| Some(key(&it.name)) == desk.map(key));
         let is_shared = |group: &&String| desk.is_some_and(|it| it.groups.contains(*group));
         let mut in_kits = BTreeMap::<_, Vec<_>>::new();
@@ -170,12 +180,24 @@ impl Recruit {
             |id| known.origins.foundings.iter().any(|it| it.group == id && it.is_for_roster);
         let ids = BTreeMap::from_iter(ids.filter(|(group, id)| is_shared(group) || is_marked(*id)));
         let people = roster.people.iter().filter(|it| it.has_only_phone);
+        let is_whole = desk.is_some() || taken.is_none();
+        let may_be_new =
+            |group: &&String| !in_kits.contains_key(group) && taken.is_none_or(|it| !it.has(group));
+        let unsure =
+            BTreeSet::from_iter(people.clone().flat_map(|it| &it.groups).filter(may_be_new));
+        if !is_whole && !unsure.is_empty() {
+            roster.notes.push(format!(
+                "This roster lacks the desk's own row, and so may lack others. To have the desk found \
+                 any of these groups, give it the whole roster: {}.",
+                some_of(unsure)
+            ));
+        }
         Vec::from_iter(people.map(|it| {
             Recruit {
                 name: it.name.clone(),
                 role: it.role.clone(),
                 groups: it.groups.iter().cloned().collect(),
-                founds: it.groups.iter().filter(|it| !in_kits.contains_key(it)).cloned().collect(),
+                founds: it.groups.iter().filter(|it| is_whole && may_be_new(it)).cloned().collect(),
                 shares: it.groups.iter().filter(is_shared).cloned().collect(),
                 ids: it
                     .groups
@@ -222,6 +244,10 @@ impl Gate {
     pub(crate) async fn known(&self) -> Result<Known, Problem> {
         let kit = self.kit()?;
         Ok(self.camp.node.read(move |node, now| Ok(known(node, now, kit))).await?)
+    }
+
+    pub(crate) fn taken(&self) -> Result<Option<Taken>, Problem> {
+        Ok(Taken::load(&self.folder, &self.identity).map_err(super::Refusal::Failed)?)
     }
 
     fn kit(&self) -> Result<Vec<KitGroup>, Problem> {
@@ -295,7 +321,8 @@ impl Gate {
             let (name, groups, mut all) =
                 (offer.recruit.name.clone(), offer.groups.clone(), self.enrolled()?);
             all.retain(|it| it.offer != code);
-            all.push(Enrolled { offer: code, id, name, card, groups, is_done });
+            let is_from_roster = Some(offer.recruit.is_from_roster);
+            all.push(Enrolled { offer: code, id, name, card, groups, is_done, is_from_roster });
             self.write(FILE, |_| &all)?;
         }
         let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
@@ -386,7 +413,10 @@ fn place(
     let known = known(node, now, kit);
     let find = |typed: &String| {
         // The desk may have deleted a group that it founded.
-        let earlier = enrolled.iter().rev().flat_map(|it| &it.groups);
+        let counts = |it: &&Enrolled| {
+            !recruit.is_from_roster || it.is_from_roster.unwrap_or(recruit.founds.contains(typed))
+        };
+        let earlier = enrolled.iter().rev().filter(counts).flat_map(|it| &it.groups);
         let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
         let shared = known.meant(typed, Clue::HasUser).filter(|_| recruit.shares.contains(typed));
         let first_hand = known.meant(typed, Clue::FoundedBy(&[node.id()]));

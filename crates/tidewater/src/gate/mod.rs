@@ -213,8 +213,9 @@ impl Gate {
                 (None, saved) => saved.ok_or(Refusal::NoKey)?,
                 (Some(given), Some(mut saved @ Saved { keys: Some(_), .. })) => {
                     let held = saved.keys.take_if(|it| it.app_name == given.app_name);
+                    let is_from_copy = saved.is_from_copy && given.app.is_none();
                     let keys = Some(given.joined(held.ok_or(Refusal::OtherTeam)?));
-                    Saved { keys, is_from_copy: false, ..saved }
+                    Saved { keys, is_from_copy, ..saved }
                 }
                 (Some(given), _) => Saved::new(everywhere(given.port), Some(given)),
             };

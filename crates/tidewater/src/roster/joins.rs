@@ -30,6 +30,9 @@ pub struct Join {
     /// For a group with neither, in one of its rows: whom rosters had in it before any register knew of it, as a [`Listing`].
     #[serde(default)]
     pub listed: Listing,
+    /// When the list was made, if a kit has it.
+    #[serde(default)]
+    pub made_unix_s: Option<u64>,
 }
 
 /// People, parted by semicolons. Each is the start of an ID, a space and a name, since either can change.
@@ -92,7 +95,7 @@ impl Known {
                 Clue::FoundedBy(devices) => {
                     founding.is_for_roster && devices.contains(&founding.founder)
                 }
-                Clue::Lists(names) => is_of(group, founding.founder, names),
+                Clue::Lists(names) => !founding.is_by_hand && is_of(group, founding.founder, names),
                 Clue::HasUser => is_a_rosters || founding.founder == self.me && begun.len() == 1,
                 Clue::Nothing => is_a_rosters,
             }

@@ -19,7 +19,7 @@ pub struct Looks {
     pub hidden_columns: Vec<Range<u32>>,
     /// The cells that are struck out, wholly or in part, by row and column.
     struck: BTreeSet<(u32, u32)>,
-    /// The rows and columns of those that a condition may strike out.
+    /// The rows and columns of those that are struck out together, or that a condition may strike out.
     struck_areas: Vec<(Range<u32>, Range<u32>)>,
     /// Only for .ods, since the library has the others'.
     pub merged: Vec<Dimensions>,
@@ -167,6 +167,8 @@ fn struck_styles(zip: &mut Zip) -> Result<Vec<bool>> {
 fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
     let (mut sheets, mut rows, mut columns) = (Vec::<Looks>::new(), 0..0, 0..0);
     let (mut style, mut struck) = (String::new(), BTreeSet::new());
+    // A cell with no style of its own has that of its row, or else of its column.
+    let (mut row_style, mut struck_columns) = (String::new(), Vec::<Range<u32>>::new());
     let mut take = |tag: &str, get: Attribute| {
         let count = |name| get(name).parse::<u32>().unwrap_or(1).max(1);
         let is_hidden = || matches!(&*get("visibility"), "collapse" | "filter");
@@ -186,15 +188,19 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
             }
             ("table", _) => {
                 sheets.push(Looks::default());
-                (rows, columns) = (0..0, 0..0);
+                (rows, columns, struck_columns) = (0..0, 0..0, Vec::new());
             }
             ("table-column", Some(looks)) => {
                 columns = span(columns.end, count("number-columns-repeated"));
                 looks.hidden_columns.extend(is_hidden().then(|| columns.clone()));
+                struck_columns.extend(
+                    struck.contains(&get("default-cell-style-name")).then(|| columns.clone()),
+                );
             }
             ("table-row", Some(looks)) => {
                 (rows, columns) = (span(rows.end, count("number-rows-repeated")), 0..0);
                 looks.hidden_rows.extend(is_hidden().then(|| rows.clone()));
+                row_style = get("default-cell-style-name");
             }
             ("table-cell" | "covered-table-cell", Some(looks)) => {
                 columns = span(columns.end, count("number-columns-repeated"));
@@ -203,7 +209,17 @@ fn of_ods(zip: &mut Zip) -> Result<Vec<Looks>> {
                 let end =
                     (last(start.0, "number-rows-spanned"), last(start.1, "number-columns-spanned"));
                 looks.merged.extend((end != start).then_some(Dimensions { start, end }));
-                looks.struck.extend(struck.contains(&get("style-name")).then_some(start));
+                let areas =
+                    match [get("style-name"), row_style.clone()].iter().find(|it| !it.is_empty()) {
+                        Some(own) => Vec::from_iter(struck.contains(own).then(|| columns.clone())),
+                        None => Vec::from_iter(
+                            struck_columns
+                                .iter()
+                                .map(|it| it.start.max(columns.start)..it.end.min(columns.end)),
+                        ),
+                    };
+                let areas = areas.into_iter().filter(|it| !it.is_empty());
+                looks.struck_areas.extend(areas.map(|it| (rows.clone(), it)));
             }
             _ => {}
         }
@@ -228,6 +244,10 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
     /// A formula, two kinds of number, a text and a truth value.
     const CELLS: [u32; 5] = [0x6, 0x203, 0x27e, 0x204, 0x205];
     const ROW: u32 = 0x208;
+    /// The cells of a conditional format, and then each of its rules.
+    const AREAS: u32 = 0x1b0;
+    const RULE: u32 = 0x1b1;
+    let mut areas = Vec::new();
     let mut stream = Vec::new();
     cfb::CompoundFile::open(Cursor::new(bytes))?
         .open_stream("Workbook")?
@@ -253,6 +273,23 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
                 let all = 0..word(at + 2).saturating_sub(6) / 6;
                 let struck = all.filter(|&it| is_in(&styles, field(2 + 3 * it as usize)));
                 looks.struck.extend(struck.map(|it| (field(0), field(1) + it)));
+            }
+            (AREAS, _) => {
+                let area = |at| (field(at)..field(at + 1) + 1, field(at + 2)..field(at + 3) + 1);
+                let count = field(6).min(word(at + 2) / 8) as usize;
+                areas = Vec::from_iter((0..count).map(|it| area(7 + 4 * it)));
+            }
+            (RULE, Some(looks)) => {
+                // Its font, if it has one, follows its format of numbers. See DXFN and DXFFntD, in 2.5.
+                let numbers = match (field(4) & 0x200, field(5) & 1) {
+                    (0, _) => 0,
+                    (_, 0) => 2,
+                    _ => field(6) as usize,
+                };
+                let [is_on, is_left] = [68, 88].map(|it| word(at + 16 + numbers + it) & 0x80 != 0);
+                if field(4) & 0x400 != 0 && is_on && !is_left {
+                    looks.struck_areas.append(&mut areas);
+                }
             }
             (SHEET, _) => sheets.push(((field(0) | field(1) << 16) as usize, Looks::default())),
             // No font has the number 4.

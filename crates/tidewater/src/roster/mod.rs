@@ -73,6 +73,7 @@ impl Roster {
         let (above, rows) = table.rows.split_at(headings.end);
         above.iter().filter(|it| it.has_swallowed).for_each(|it| reader.mistake(it, SWALLOWED));
         rows.iter().for_each(|row| reader.take(row));
+        reader.check_commas();
         reader.finish()
     }
 
@@ -127,6 +128,8 @@ fn choose<'a>(tables: &'a [Table], sheet: Option<&str>) -> Result<(&'a Table, He
 }
 
 struct Reader<'a> {
+    /// The cells that list groups.
+    listings: Vec<(&'a Row, usize)>,
     headings: &'a Headings,
     roster: Roster,
     mistakes: Vec<String>,
@@ -144,6 +147,7 @@ struct Reader<'a> {
 impl<'a> Reader<'a> {
     fn new(headings: &'a Headings) -> Reader<'a> {
         Reader {
+            listings: Vec::new(),
             headings,
             roster: Roster::default(),
             mistakes: Vec::new(),
@@ -214,9 +218,27 @@ impl<'a> Reader<'a> {
             self.mistake(row, format!("row {first} has {address} already"));
         }
         for at in self.lists(row) {
+            self.listings.push((row, at));
             let groups = read_groups(row.cell(at), self.headings.may_name_a_group(at));
             let seated = groups.and_then(|all| all.iter().try_for_each(|it| self.seat(place, it)));
             seated.unwrap_or_else(|mistake| self.mistake_in(row, at, mistake));
+        }
+    }
+
+    /// Where semicolons part groups, a comma may be part of a name. It is none between groups that other cells have.
+    fn check_commas(&mut self) {
+        let listings = std::mem::take(&mut self.listings);
+        let cells = listings.iter().map(|&(row, at)| row.cell(at));
+        if !cells.clone().any(|it| it.contains(';')) {
+            return;
+        }
+        let plain =
+            BTreeSet::from_iter(cells.flat_map(|it| it.split([';', '\n'])).chain([""]).map(key));
+        for &(row, at) in &listings {
+            let cell = row.cell(at);
+            if !cell.contains(';') && cell.split([',', '\n']).any(|it| !plain.contains(&key(it))) {
+                self.mistake_in(row, at, format!("other cells part groups with semicolons, so the comma in {cell:?} may be part of a name; write a semicolon, or leave it out"));
+            }
         }
     }
 

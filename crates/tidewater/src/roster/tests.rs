@@ -253,3 +253,27 @@ fn those_who_have_no_group_yet_do_not_share_one() {
         assert!(refusal(format!("Name,Groups\nAna,{filler}")).contains("filler"), "{filler}");
     }
 }
+
+#[test]
+fn what_a_condition_may_strike_out_in_an_xls_gives_no_seat() {
+    use std::io::{Cursor, Read, Seek, Write};
+    for is_struck in [false, true] {
+        let file = include_bytes!("../../tests/rosters/struck.xls").to_vec();
+        let mut book = cfb::CompoundFile::open(Cursor::new(file)).unwrap();
+        let (mut stream, mut records) = (book.open_stream("Workbook").unwrap(), Vec::new());
+        stream.read_to_end(&mut records).unwrap();
+        // A2:F2, and a rule with a font and no formula, before the sheet's last record.
+        let areas = [0x1b0, 22, 1, 0, 1, 1, 0, 5, 1, 1, 1, 0, 5];
+        let (rule, mut font) = ([0x1b1, 130, 2, 0, 0, 0, 0x400, 0], [0_u16; 59]);
+        font[34] = if is_struck { 0x80 } else { 2 };
+        let end = records.windows(4).rposition(|it| it == [10, 0, 0, 0]).unwrap();
+        records.splice(
+            end..end,
+            [&areas[..], &rule, &font].concat().into_iter().flat_map(u16::to_le_bytes),
+        );
+        stream.rewind().and_then(|()| stream.write_all(&records)).unwrap();
+        drop(stream);
+        let error = refusal(book.into_inner().into_inner());
+        assert_eq!(error.contains("row 2: it is struck out"), is_struck, "{error}");
+    }
+}

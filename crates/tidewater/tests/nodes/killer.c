@@ -1,5 +1,4 @@
-// Kills its process just before the rename, mkdir, unlink or fsync whose number is in KILL_AT. Every file
-// that the operator's tools write has one of those before and after it.
+// Kills its process just before the write, rename, mkdir, unlink or fsync whose number is in KILL_AT.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <signal.h>
@@ -12,13 +11,14 @@ static void count(void) {
     if (++calls == atoi(getenv("KILL_AT"))) raise(SIGKILL);
 }
 
-#define COUNTED(name, parameters, arguments) \
-    int name parameters { \
+#define COUNTED(result, name, parameters, arguments) \
+    result name parameters { \
         count(); \
-        return ((int(*) parameters)dlsym(RTLD_NEXT, #name))arguments; \
+        return ((result(*) parameters)dlsym(RTLD_NEXT, #name))arguments; \
     }
 
-COUNTED(rename, (const char *from, const char *to), (from, to))
-COUNTED(mkdir, (const char *path, mode_t mode), (path, mode))
-COUNTED(unlink, (const char *path), (path))
-COUNTED(fsync, (int file), (file))
+COUNTED(int, rename, (const char *from, const char *to), (from, to))
+COUNTED(int, mkdir, (const char *path, mode_t mode), (path, mode))
+COUNTED(int, unlink, (const char *path), (path))
+COUNTED(ssize_t, write, (int file, const void *bytes, size_t length), (file, bytes, length))
+COUNTED(int, fsync, (int file), (file))

@@ -259,14 +259,12 @@ fn a_founders_replacement_does_not_found_the_group_again() {
 }
 
 #[test]
-#[should_panic(expected = "there are two groups")]
-fn known_issue_a_founders_replacement_does_not_found_the_group_again_from_a_copy_of_the_file() {
+fn a_founders_replacement_does_not_found_the_group_again_from_a_copy_of_the_file() {
     assert!(!is_founded_again(true), "there are two groups");
 }
 
 #[test]
-#[should_panic(expected = "he is in the private group")]
-fn known_issue_a_list_with_no_id_seats_nobody_in_a_private_group_of_the_same_name_and_people() {
+fn a_list_with_no_id_seats_nobody_in_a_private_group_of_the_same_name_and_people() {
     let office = Office::open();
     let (roster, [ana, ben, _base]) = team(&office);
     let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"];
@@ -283,8 +281,7 @@ fn known_issue_a_list_with_no_id_seats_nobody_in_a_private_group_of_the_same_nam
 }
 
 #[test]
-#[should_panic(expected = "she has a second identity")]
-fn known_issue_someone_with_a_wholly_new_name_and_no_address_gets_no_second_identity() {
+fn someone_with_a_wholly_new_name_and_no_address_gets_no_second_identity() {
     let office = Office::open();
     for (name, kit) in [("Ana Ruiz", "kit"), ("Nita Vega", "kit2")] {
         fs::write(office.0.path().join("people.csv"), format!("Name,Groups\nBen,All\n{name},All"))
@@ -302,4 +299,35 @@ fn a_card_that_is_given_twice_counts_once() {
     let (base, card) = (Node::start(), Node::start().me().card);
     create(&base, "River");
     assert_eq!(base.cli(&["group", "add", "River", &card, &card]), "People invited: 1.");
+}
+
+#[test]
+fn a_group_of_phones_that_gains_a_laptop_is_founded_only_on_the_users_word() {
+    let office = Office::open();
+    let (roster, [ana, _ben, base]) = team(&office);
+    for (kit, own) in [("kit2", "All"), ("kit3", "All;Boats")] {
+        let rows = format!("Name,Phone only,Groups\nAna,,{own}\nPia,yes,Boats");
+        fs::write(office.0.path().join("people.csv"), rows).unwrap();
+        roster.made(&chartered(kit));
+    }
+    refuses(&base, &["group", "admit", &roster.joins("kit3")], "none of those groups");
+    for _ in 0..2 {
+        base.cli(&["group", "admit", &roster.joins("kit3"), "--found", "boats"]);
+    }
+    eventually("she is in it", || has_group(&ana, "Boats"));
+    assert_eq!(sizes(&base), [2, 3]);
+}
+
+#[test]
+fn someone_who_comes_as_another_goes_gets_a_folder_on_the_users_word() {
+    let dir = TempDir::new().unwrap();
+    let roster = Roster::in_folder(dir.path());
+    let write = |name| {
+        fs::write(dir.path().join("people.csv"), format!("Name,Groups\nBen,All\n{name},All"))
+    };
+    write("Ana").unwrap();
+    roster.made(&["--out", "kit"]);
+    write("Luis").unwrap();
+    let made = roster.made(&["--out", "kit2", "--earlier", "kit", "--not-renamed"]);
+    assert_eq!(made["people"][0]["name"], "Luis");
 }

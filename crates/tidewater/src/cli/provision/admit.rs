@@ -87,7 +87,11 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             card: people[place].card.clone(),
             founder_id,
             listed: std::mem::take(&mut listed),
+            made_unix_s: jiff::Timestamp::now().as_second().try_into().ok(),
         }));
+    }
+    if joins.iter().any(|it| it.founds) {
+        write_csv::<Founded>(&kit.join(FOUNDED), [])?;
     }
     if joins.is_empty() { Ok(()) } else { write_csv(&kit.join(FILE), joins) }
 }
@@ -101,7 +105,7 @@ fn listed_before(people: &[Entry], group: &str, added: &[PersonId]) -> Listing {
     .join(";")
 }
 
-pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
+pub fn run(file: &Path, to_found: &[String], client: &Client, out: Output) -> Result<()> {
     let file = if file.is_dir() { &file.join(FILE) } else { file };
     let mut by_group = BTreeMap::<_, Vec<_>>::new();
     let read = read_csv::<Join>(file).context("this takes the joins.csv of a later kit")?;
@@ -110,10 +114,17 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
         let id = card.with_context(|| format!("{}, in {}", join.name, file.display()))?.id;
         by_group.entry(join.group.clone()).or_default().push((id, join));
     }
+    for name in to_found {
+        ensure!(by_group.keys().any(|it| key(it) == key(name)), "the file has no group {name:?}");
+    }
     // A file of 0.2.0 lists nobody, but its kit may have the register.
     if let Some(kit) = file.parent().filter(|it| Register::is_in(it)) {
-        let Register { people, .. } = Register::read(kit)?;
-        for (group, joins) in by_group.iter_mut().filter(|it| it.1[0].1.listed.is_empty()) {
+        let Register { people, groups, .. } = Register::read(kit)?;
+        let is_a_desks =
+            |name: &str| groups.iter().any(|it| it.is_a_desks && key(&it.name) == key(name));
+        for (group, joins) in
+            by_group.iter_mut().filter(|it| it.1[0].1.listed.is_empty() && !is_a_desks(it.0))
+        {
             let added = Vec::from_iter(joins.iter().map(|it| it.0));
             joins[0].1.listed = listed_before(&people, group, &added);
         }
@@ -124,7 +135,7 @@ pub fn run(file: &Path, client: &Client, out: Output) -> Result<()> {
         groups: client.get("/v1/groups")?,
         origins: client.get("/v1/roster-groups")?,
     };
-    let here = Here { client, known, founded: file.with_file_name(FOUNDED), out };
+    let here = Here { client, known, founded: file.with_file_name(FOUNDED), to_found, out };
     let admit = |(group, joins): (String, Vec<_>)| {
         let outcome = here.admit(&joins);
         let left = |error| Admitted { left: Some(format!("{error:#}")), ..Admitted::default() };
@@ -141,6 +152,8 @@ struct Here<'a> {
     client: &'a Client,
     known: Known,
     founded: PathBuf,
+    /// The groups of which the user says that nobody has founded them.
+    to_found: &'a [String],
     out: Output,
 }
 
@@ -181,11 +194,23 @@ impl Here<'_> {
     fn without_id(&self, joins: &[(PersonId, Join)]) -> Result<GroupId> {
         let Join { group: name, founder_id, .. } = &joins[0].1;
         let first = joins.iter().find(|it| it.1.founds);
+        let is_told = self.to_found.iter().any(|it| key(it) == key(name));
         let Some(founder) = founder_id.or(first.map(|it| it.0)) else {
             let listed = joins.iter().flat_map(|it| it.1.listed.split_terminator(';'));
             let listed = Vec::from_iter(listed.map(str::to_owned));
             let clue = if listed.is_empty() { Clue::Nothing } else { Clue::Lists(&listed) };
-            return self.known.meant(name, clue).with_context(|| self.doubt(name));
+            let (me, may_be_new) = (self.known.me, listed.is_empty());
+            return match self.known.meant(name, clue) {
+                Some(id) => Ok(id),
+                None if !may_be_new || !self.is_unfounded(name, &[me], true) => {
+                    bail!(self.doubt(name))
+                }
+                None if is_told => self.found(name, me),
+                None => bail!(
+                    "{NOT_IN_IT}. If it is a group of phones that no desk has founded yet, run this \
+                     at the desk with --found {name:?}"
+                ),
+            };
         };
         let founders = self.with_replacements(founder)?;
         let marked = self.known.meant(name, Clue::FoundedBy(&founders));
@@ -202,7 +227,14 @@ impl Here<'_> {
                  group, and write its ID in the file's column group_id",
                 first.name
             ),
-            (None, Some(_)) if self.is_unfounded(name, &founders, founder_id.is_some()) => {
+            (None, Some((_, first)))
+                if self.is_unfounded(name, &founders, founder_id.is_some()) =>
+            {
+                ensure!(
+                    is_told || self.were_lost_before(&founders, first.made_unix_s)?,
+                    "the device that this one replaces may have founded it. Ask its people: if they \
+                     have it, one of them confirms this device; if not, give --found {name:?}"
+                );
                 self.found(name, founder)
             }
             _ => bail!(self.doubt(name)),
@@ -226,6 +258,15 @@ impl Here<'_> {
             begun.filter(|it| founders.contains(&it.founder) && key(&it.name) == key(name));
         begun.all(|it| would_be_marked && !it.is_for_roster)
             && self.known.namesakes(name).is_empty()
+    }
+
+    /// Whether all these devices but this one were lost by the time that the list was made, and so never ran it.
+    fn were_lost_before(&self, devices: &[PersonId], made_unix_s: Option<u64>) -> Result<bool> {
+        let Membership { organisation } = self.client.get("/v1/organisation")?;
+        let mut lost =
+            organisation.iter().flat_map(|it| &it.lost).filter(|it| devices.contains(&it.person));
+        // A loss is often dated early to be safe, so the kit's own note of foundings must be at hand too.
+        Ok(lost.all(|it| Some(it.lost_at_unix_s) <= made_unix_s && self.founded.exists()))
     }
 
     fn founded(&self) -> Result<Vec<Founded>> {
@@ -298,7 +339,10 @@ fn describe(Admitted { group, invited, members, passed_over, left }: &Admitted) 
     let parts = [
         ("invited", invited),
         ("in it already:", members),
-        ("removed or lost, so not added unless by `tidewater group add`:", passed_over),
+        (
+            "removed or lost, so not added unless by `tidewater group add`, or `confirm` for a replacement:",
+            passed_over,
+        ),
     ];
     let parts = parts.iter().filter(|it| !it.1.is_empty());
     let parts = parts.map(|(words, names)| format!("{words} {}", some_of(*names)));

@@ -8,7 +8,7 @@
 //! through the first few who do have one, whose cards they are given as contacts.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     path::Path,
 };
 
@@ -29,7 +29,7 @@ use crate::{
     driver::{Clock, Recipe},
     folder::{Folder, create_private_dir, write_private},
     identity::Secret,
-    kit::{self, KitGroup},
+    kit::{self, KitGroup, Taken},
     roster::{Person, key},
 };
 
@@ -73,6 +73,14 @@ pub fn make(
     }
     let founded = found_groups(plan, &register.people, |place| &recipes[place - first])?;
     register.groups.extend(founded);
+    let of_desk =
+        |name: &String| Founded { name: name.clone(), is_a_desks: true, ..Founded::default() };
+    register.groups.extend(plan.desks.iter().map(of_desk));
+    let desks = BTreeSet::from_iter(
+        register.groups.iter().filter(|it| it.is_a_desks).map(|it| key(&it.name)),
+    );
+    let listed = register.people.iter().flat_map(Entry::groups);
+    let taken = Taken::of(listed.filter(|it| !desks.contains(&key(it))));
 
     let cards = charter::cards(register)?;
     let revocations = signatory.map(|it| charter::revocations(it, register)).transpose()?;
@@ -101,6 +109,7 @@ pub fn make(
                 }));
             }
             kit::save(&Folder::at(&recipe.folder), &recipe.identity, &groups)?;
+            taken.save(&Folder::at(&recipe.folder), &recipe.identity)?;
             with_node(recipe, |node, now| {
                 if let Some(signatory) = signatory {
                     let (entry, place) = (&register.people[first + at], earlier.len() + at);
@@ -184,7 +193,7 @@ fn found_groups<'a>(
                     founder,
                     members: 1 + others.len(),
                     founder_id,
-                    listed: String::new(),
+                    ..Founded::default()
                 })
             };
             groups.into_iter().map(found).collect()

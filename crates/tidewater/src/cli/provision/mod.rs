@@ -63,7 +63,7 @@ struct PlannedGroup {
 pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     let read = || {
         let tables = sheet::read(&fs::read(&args.roster)?, args.encoding)?;
-        Roster::read(&tables, args.sheet.as_deref()).map(Roster::without_phones)
+        Roster::read(&tables, args.sheet.as_deref())
     };
     let roster =
         read().with_context(|| format!("nothing was made from {}", args.roster.display()))?;
@@ -74,7 +74,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     args.map.as_deref().map(crate::tiles::check).transpose()?;
     let Some(into) = args.out.as_deref().filter(|_| !args.preview) else {
         let register = earlier_register(&args)?;
-        return preview(&Plan::of(roster, &register)?, &register, out);
+        return preview(&Plan::of(roster, &register, false)?, &register, out);
     };
     ensure!(
         !Draft::resume(into)?,
@@ -92,16 +92,16 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     let open = |folder| Charter::open(folder, Passphrase(args.passphrase_file.as_deref()));
     let charter = args.charter.as_deref().map(open).transpose()?;
     let register = earlier_register(&args)?;
-    let plan = Plan::of(roster, &register)?;
+    let plan = Plan::of(roster, &register, !args.not_renamed)?;
     let mut made = Outcome::of(&plan, &register, Vec::new(), Vec::new());
-    if !plan.newcomers.is_empty() || !plan.groups.is_empty() {
+    if !plan.newcomers.is_empty() || !plan.groups.is_empty() || !plan.desks.is_empty() {
         let (draft, signatory) = (Draft::begin(into)?, charter.as_ref().map(|it| &it.signatory));
         let outcome = make(&args, &plan, (&draft, into), register, signatory);
         args.charter.as_deref().map_or(Ok(()), Register::settle)?;
         (made.people, made.groups) =
             outcome.inspect_err(|_| _ = fs::remove_dir_all(draft.path()))?;
     }
-    made.show(out, |made| describe_made(made, into))
+    made.show(out, |made| describe_made(made, &plan, into))
 }
 
 fn earlier_register(args: &ProvisionArgs) -> Result<Register> {
@@ -182,9 +182,11 @@ fn preview(plan: &Plan, register: &Register, out: Output) -> Result<()> {
     })
 }
 
-fn describe_made(made: &Outcome<MadePerson, Founded>, into: &Path) -> String {
+fn describe_made(made: &Outcome<MadePerson, Founded>, plan: &Plan, into: &Path) -> String {
     let mut text = match (made.people.len(), made.to_add.len()) {
-        (0, 0) => "Nobody and nothing is new, so nothing was made.".to_owned(),
+        (0, 0) if plan.desks.is_empty() => {
+            "Nobody and nothing is new, so nothing was made.".to_owned()
+        }
         (0, _) => "Nobody is new.".to_owned(),
         (count, _) => {
             format!("Made {count} data folders in {}, listed in people.csv.", into.display())
@@ -195,6 +197,9 @@ fn describe_made(made: &Outcome<MadePerson, Founded>, into: &Path) -> String {
             text,
             "\n  {name}: {members} members, invited once the node of {founder} is in reach"
         );
+    }
+    for name in &plan.desks {
+        _ = write!(text, "\n  {name}: only phones, so the desk founds it");
     }
     text += &made.describe_earlier();
     if !made.to_add.is_empty() {

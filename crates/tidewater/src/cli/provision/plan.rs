@@ -21,6 +21,8 @@ pub struct Plan {
     /// The names of those who have had one.
     pub known: Vec<String>,
     pub groups: BTreeMap<String, Seats>,
+    /// The new groups in which everyone has only a phone.
+    pub desks: BTreeSet<String>,
     pub notes: Vec<String>,
 }
 
@@ -37,16 +39,26 @@ pub struct Seats {
 }
 
 impl Plan {
-    pub fn of(Roster { people, notes }: Roster, register: &Register) -> Result<Plan> {
+    pub fn of(roster: Roster, register: &Register, may_be_renamed: bool) -> Result<Plan> {
+        let mut desks = BTreeSet::from_iter(roster.people.iter().flat_map(|it| it.groups.clone()));
+        let Roster { people, notes } = roster.without_phones();
         let mut places = HashMap::<_, Vec<_>>::new();
         places.extend(register.people.iter().map(|it| (key(&it.name), Vec::new())));
         for (place, entry) in register.in_use() {
             places.entry(key(&entry.name)).or_default().push(place);
         }
         let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
-        let earlier = BTreeSet::from_iter(earlier.into_iter().map(key));
+        let of_desks = register.groups.iter().filter(|it| it.is_a_desks).map(|it| &*it.name);
+        let earlier = BTreeSet::from_iter(earlier.into_iter().chain(of_desks).map(key));
+        // What a lost device had is no gain for its replacement: the person may have been removed since.
+        let mut groups_of = HashMap::<_, BTreeSet<_>>::new();
+        for entry in &register.people {
+            groups_of.entry(key(&entry.name)).or_default().extend(entry.groups().map(key));
+        }
+        people.iter().flat_map(|it| &it.groups).for_each(|it| _ = desks.remove(it));
+        desks.retain(|it| !earlier.contains(&key(it)));
 
-        let mut plan = Plan { notes, ..Plan::default() };
+        let mut plan = Plan { desks, notes, ..Plan::default() };
         for person in people {
             let Some(places) = places.get(&key(&person.name)) else {
                 let place = register.people.len() + plan.newcomers.len();
@@ -59,7 +71,7 @@ impl Plan {
                 continue;
             };
             let entries = Vec::from_iter(places.iter().map(|&it| &register.people[it]));
-            let had = BTreeSet::from_iter(entries.iter().flat_map(|it| it.groups()).map(key));
+            let had = &groups_of[&key(&person.name)];
             let gained = Vec::from_iter(person.groups.iter().filter(|it| !had.contains(&key(it))));
             if let [place] = places[..] {
                 for group in gained {
@@ -68,8 +80,8 @@ impl Plan {
                 plan.notes.extend(changes(&person, entries[0]));
             } else if places.is_empty() {
                 plan.notes.push(format!(
-                    "The device of {} is revoked, and gets no seat. Have a member add their new one, or \
-                     enter that with `tidewater charter DIR certify` and give the roster again.",
+                    "The device of {} is revoked, and gets no seat. Have a member confirm or add their new one. For \
+                     groups that they did not have, enter it with `tidewater charter DIR certify` and give the roster again.",
                     person.name
                 ));
             } else if !gained.is_empty() {
@@ -81,12 +93,12 @@ impl Plan {
             }
             plan.known.push(person.name);
         }
-        plan.check_newcomers(register)?;
+        plan.check_newcomers(register, may_be_renamed)?;
         Ok(plan)
     }
 
     /// Someone whose name has been respelled must not get a second identity unnoticed.
-    fn check_newcomers(&mut self, register: &Register) -> Result<()> {
+    fn check_newcomers(&mut self, register: &Register, may_be_renamed: bool) -> Result<()> {
         let listed = BTreeSet::from_iter(self.known.iter().map(|it| key(it)));
         let absent = register.people.iter().filter(|it| !listed.contains(&key(&it.name)));
         let gone = some_of(absent.clone().filter(|it| it.is_officer).map(|it| &it.name));
@@ -127,6 +139,12 @@ impl Plan {
              For another, list both, or only the new rows"
         );
         if !traces.is_empty() && !self.newcomers.is_empty() {
+            let new = some_of(self.newcomers.iter().map(|it| &it.name));
+            ensure!(
+                !may_be_renamed,
+                "nothing was made, since this roster has new people ({new}) and lacks earlier ones \
+                 ({left_out}). For the same person, spell the name as before. If all are others, give --not-renamed"
+            );
             self.notes.push(format!(
                 "In an earlier kit, and no longer listed: {left_out}. Whoever of them is listed \
                  under another name gets a second identity."
