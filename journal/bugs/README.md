@@ -40,6 +40,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Jitter slows a link far too much](bug-jitter-slows-a-link-far-too-much.md) |
 | lateness | [On a busy host a heal takes 12 to 20 s](bug-on-a-busy-host-a-heal-takes-12-to-20-s.md) |
 | lateness | [On a very lossy link, a joiner entered its epoch seconds after all the others](bug-a-joiner-on-a-lossy-link-enters-late.md) |
+| lateness | [Short wakes read a box slowly](bug-short-wakes-read-a-box-slowly.md) |
 | lateness | [Some fault tests hold only on their own seeds](bug-some-fault-tests-hold-only-on-their-own-seeds.md) |
 | lateness | [Starting 50 of 1,000 nodes on one host misses the ten seconds](bug-starting-50-of-1000-nodes-on-one-host-misses-the-ten-seconds.md) |
 | lateness | [The first message after a start can wait 10 to 20 s](bug-the-first-message-after-a-start-can-wait-10-to-20-s.md) |
@@ -52,6 +53,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
@@ -63,7 +65,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | security | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
 | security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
-| security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
@@ -80,9 +81,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
-| loss | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
@@ -91,7 +92,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
-| wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
 | hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
@@ -101,8 +101,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Thousands kept a thin link full for good, since most of them knew of no crowd](bug-thousands-jam-a-link-that-each-hardly-uses.md) |
 | hang | [Two dozen members on one thin channel with a short queue can jam for minutes](bug-small-groups-jam-on-short-queues.md) |
 | hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
-| hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
-| hang | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
@@ -120,10 +118,15 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A desk took a group that was given by hand for a roster's](bug-a-desk-took-a-group-given-by-hand-for-a-rosters.md) |
+| security | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
+| security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
+| security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
+| security | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
@@ -194,6 +197,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
 | security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
 | security | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
+| security | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
 | security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
@@ -256,6 +260,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [One device's draft replaced another's unseen](bug-one-devices-draft-replaced-anothers.md) |
 | loss | [One failed read threw away a sound store](bug-failed-read-threw-away-a-sound-store.md) |
 | loss | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
+| loss | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
 | loss | [Restarts kept lost keepers from being replaced](bug-restarts-put-off-audits.md) |
 | loss | [Setting the clocks erased saved messages on every node](bug-setting-the-clocks-erased-saved-messages.md) |
 | loss | [Someone who was owed messages was not looked for once 64 more had left](bug-an-old-leaver-was-not-looked-for.md) |
@@ -273,6 +278,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
+| wrong answer | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
 | wrong answer | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
 | wrong answer | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | wrong answer | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
@@ -457,6 +465,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
+| hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
 | hang | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
@@ -493,6 +502,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Strangers' groups took gigabytes, and kept out colleagues' invitations](bug-strangers-groups-escape-their-bounds.md) |
 | hang | [Strangers' pages took a node's time beyond their ration](bug-signatures-were-not-rationed.md) |
 | hang | [Two nodes acknowledged each other's acks for ever](bug-acks-acknowledged-for-ever.md) |
+| hang | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | hang | [With six tabs open, urgent messages and sends took over ten seconds](bug-six-tabs-held-up-the-page.md) |
 | hang | [A deleted group's files filled their sender's share again after a new invitation](bug-a-new-invitation-filled-the-share-again.md) |
 | hang | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
@@ -769,6 +779,16 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | C21 | fixed | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
 | C22 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | C23 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
+| I140 | open | [Short wakes read a box slowly](bug-short-wakes-read-a-box-slowly.md) |
+| I40 | fixed | [A desk took a group that was given by hand for a roster's](bug-a-desk-took-a-group-given-by-hand-for-a-rosters.md) |
+| I41 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| I42 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| I43 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
+| I44 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
+| I50 | fixed | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
+| I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
+| I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
+| I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
 | O1 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |

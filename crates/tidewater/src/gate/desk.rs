@@ -422,7 +422,7 @@ fn place(
         let first_hand = known.meant(typed, Clue::FoundedBy(&[node.id()]));
         let told = recruit.ids.iter().find(|it| it.name == *typed).map(|it| it.id);
         let id = first_hand.or(earlier).or(told).or(shared);
-        let is_new = id.is_none() && recruit.founds.contains(typed);
+        let is_new = id.is_none() && recruit.founds.contains(typed) && known.may_found();
         let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
         let is_meant = |it: &&api::Group| match recruit.is_from_roster {
             true => id == Some(it.id),

@@ -106,6 +106,11 @@ impl Known {
         }
     }
 
+    /// A node that has lost data may have founded a roster's group before.
+    pub fn may_found(&self) -> bool {
+        !self.groups.iter().any(|it| it.is_in_doubt)
+    }
+
     /// The user's groups that have this name now. No other of that name is founded beside them.
     pub fn namesakes(&self, name: &str) -> Vec<&Group> {
         self.own().filter(|it| key(&it.name) == key(name)).collect()

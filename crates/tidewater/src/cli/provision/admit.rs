@@ -184,8 +184,8 @@ impl Here<'_> {
         );
         let groups: Vec<Group> = match self.known.groups.iter().find(|it| it.id == id) {
             Some(group) => return Ok(group.clone()),
-            None if joins.iter().any(|it| it.1.founds) => self.client.get("/v1/groups")?,
-            None => Vec::new(),
+            // It may just have been founded.
+            None => self.client.get("/v1/groups")?,
         };
         groups.into_iter().find(|it| it.id == id).context(NOT_IN_IT)
     }
@@ -275,7 +275,7 @@ impl Here<'_> {
 
     fn found(&self, name: &str, founder: PersonId) -> Result<GroupId> {
         ensure!(
-            !self.known.groups.iter().any(|it| it.is_in_doubt),
+            self.known.may_found(),
             "this node has lost data, and may have founded it before; run this again once its groups \
              wait for nobody"
         );
