@@ -8,7 +8,7 @@ Hidden columns, the hidden rows of an .xls and struck-out rows were read. Ticks 
 
 **Cost.** No group on a roster can be called "X", "N" or "0".
 
-**Later.** Nothing tells a wholly new name, with no address, from a new person. So a roster that gains some people and drops others now takes `--not-renamed`. The conditional formats of an .xls are read too. Their test's records were built from the format's description, and not saved by a spreadsheet.
+**Later.** Nothing tells a wholly new name, with no address, from a new person. So a roster that gains some people and drops others now takes `--not-renamed`. The conditional formats of an .xls are read too. Their test's records are built by the test, and no file that a spreadsheet saved has been tried.
 
 **Tests.** `what_could_be_meant_in_two_ways_is_refused_by_its_cell`, `each_format_is_read_as_its_author_sees_it`, `seating::someone_who_is_renamed_gets_no_second_identity_unnoticed`.
 

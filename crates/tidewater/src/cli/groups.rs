@@ -14,6 +14,7 @@ use super::{
     disk::KeepTime,
     lookup, organisation,
     output::{Output, short},
+    provision::admit,
     reach,
 };
 use crate::{
@@ -66,9 +67,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
         GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
-        GroupCommand::Admit { file, found } => {
-            super::provision::admit::run(&file, &found, client, out)
-        }
+        GroupCommand::Admit { file, found } => admit::run(&file, &found, client, out),
         GroupCommand::Remove { group, person, for_cause } => {
             started(remove(&path(&group, "")?, (&person, for_cause), retry, client)?)
         }

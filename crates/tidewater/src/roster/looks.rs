@@ -279,17 +279,8 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
                 let count = field(6).min(word(at + 2) / 8) as usize;
                 areas = Vec::from_iter((0..count).map(|it| area(7 + 4 * it)));
             }
-            (RULE, Some(looks)) => {
-                // Its font, if it has one, follows its format of numbers. See DXFN and DXFFntD, in 2.5.
-                let numbers = match (field(4) & 0x200, field(5) & 1) {
-                    (0, _) => 0,
-                    (_, 0) => 2,
-                    _ => field(6) as usize,
-                };
-                let [is_on, is_left] = [68, 88].map(|it| word(at + 16 + numbers + it) & 0x80 != 0);
-                if field(4) & 0x400 != 0 && is_on && !is_left {
-                    looks.struck_areas.append(&mut areas);
-                }
+            (RULE, Some(looks)) if is_striking_rule(|it| word(at + 4 + it)) => {
+                looks.struck_areas.append(&mut areas)
             }
             (SHEET, _) => sheets.push(((field(0) | field(1) << 16) as usize, Looks::default())),
             // No font has the number 4.
@@ -311,6 +302,18 @@ fn of_xls(bytes: &[u8]) -> Result<Vec<Looks>> {
         }
     }
     Ok(sheets.into_iter().map(|it| it.1).collect())
+}
+
+/// Whether the rule that has these words, by their offsets, strikes out. See DXFN and DXFFntD in MS-XLS, 2.5.
+fn is_striking_rule(word: impl Fn(usize) -> u32) -> bool {
+    // Its font, if it has one, follows its format of numbers.
+    let font = match (word(8) & 0x200, word(10) & 1) {
+        (0, _) => 12,
+        (_, 0) => 14,
+        _ => 12 + word(12) as usize,
+    };
+    let [is_on, is_left] = [68, 88].map(|it| word(font + it) & 0x80 != 0);
+    word(8) & 0x400 != 0 && is_on && !is_left
 }
 
 /// For each shared text of an .xls, whether any of it is in a font that strikes out. The list runs through these records.

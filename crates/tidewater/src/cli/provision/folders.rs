@@ -73,14 +73,7 @@ pub fn make(
     }
     let founded = found_groups(plan, &register.people, |place| &recipes[place - first])?;
     register.groups.extend(founded);
-    let of_desk =
-        |name: &String| Founded { name: name.clone(), is_a_desks: true, ..Founded::default() };
-    register.groups.extend(plan.desks.iter().map(of_desk));
-    let desks = BTreeSet::from_iter(
-        register.groups.iter().filter(|it| it.is_a_desks).map(|it| key(&it.name)),
-    );
-    let listed = register.people.iter().flat_map(Entry::groups);
-    let taken = Taken::of(listed.filter(|it| !desks.contains(&key(it))));
+    let taken = leave_to_desks(plan, register);
 
     let cards = charter::cards(register)?;
     let revocations = signatory.map(|it| charter::revocations(it, register)).transpose()?;
@@ -128,6 +121,16 @@ pub fn make(
         },
     )?;
     Ok(folders)
+}
+
+/// Enters the new groups that a desk founds, and returns the names of all that none does.
+fn leave_to_desks(plan: &Plan, Register { people, groups, .. }: &mut Register) -> Taken {
+    let of_desk =
+        |name: &String| Founded { name: name.clone(), is_a_desks: true, ..Founded::default() };
+    groups.extend(plan.desks.iter().map(of_desk));
+    let desks =
+        BTreeSet::from_iter(groups.iter().filter(|it| it.is_a_desks).map(|it| key(&it.name)));
+    Taken::of(people.iter().flat_map(Entry::groups).filter(|it| !desks.contains(&key(it))))
 }
 
 /// Writes each one's identity.
