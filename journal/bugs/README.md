@@ -86,6 +86,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| wrong answer | [Small things of typed input](bug-small-things-of-typed-input.md) |
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
@@ -126,7 +127,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
-| security | [Rosters gave seats and offices that the sheet did not](bug-rosters-gave-what-the-sheet-did-not.md) |
 | security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
@@ -204,7 +204,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
 | security | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |
 | security | [A handover gave a file from before its hours](bug-a-handover-gave-a-file-from-before-its-hours.md) |
-| security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
 | security | [Sharing a remainder shared what was withheld](bug-sharing-a-remainder-shared-what-was-withheld.md) |
 | loss | [A burst among fifty on one lossy channel does not drain](bug-a-burst-among-fifty-on-one-lossy-channel-does-not-drain.md) |
@@ -462,7 +461,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An alarm that had waited in a page did not ring](bug-an-alarm-that-had-waited-in-a-page-did-not-ring.md) |
 | wrong answer | [An answer that was given while its order's sender was out never crossed by mail](bug-an-answer-never-crossed-by-mail.md) |
 | wrong answer | [An export had messages twice](bug-an-export-had-messages-twice.md) |
-| wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
 | hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
@@ -553,6 +551,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The check of the promises dated a disk's events by those of a copy](bug-the-check-dated-events-by-a-copy.md) |
 | wrong answer, of the checker | [The check of the promises dates a retried refresh from the retry, and calls a true word untrue](bug-the-check-dates-a-refresh-from-its-retry.md) |
 | wrong answer, of the checker | [The check of the promises took the holders of a later removal for witnesses of a lost one](bug-the-check-took-a-later-removal-for-a-lost-one.md) |
+| wrong answer, of the checker | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
 | wrong answer, of the checker | [The swarm called a seed stuck that ended with a wrong answer](bug-stuck-seed-hides-a-wrong-answer.md) |
 | wrong answer, of the checker | [The verdict blamed a draft that was rightly sealed for someone who had joined again](bug-verdict-blamed-a-draft.md) |
 | wrong answer, of the checker | [The verdict called a true answer false, from a node that was joining again](bug-verdict-holds-a-joiner-to-its-old-epoch.md) |
@@ -789,6 +788,8 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
 | I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| I141 | partly fixed | [Small things of typed input](bug-small-things-of-typed-input.md) |
+| I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
 | O1 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |

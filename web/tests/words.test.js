@@ -155,3 +155,9 @@ test("degrees are read as the command line reads them, and half a position is no
   for (const [typed, place] of table)
     assert.deepEqual(parsePosition(typed), place && { lat_e7: place[0], lon_e7: place[1] }, typed);
 });
+
+test("only a sound is a voice note", async () => {
+  const { secondsOf } = await import("../js/files/words.js");
+  assert.equal(secondsOf({ name: "voice-30s.webm" }), 30);
+  assert.equal(secondsOf({ name: "voice-30s.pdf" }), 0);
+});

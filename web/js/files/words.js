@@ -18,7 +18,7 @@ export const fileOf = ({ extensions = [] }) =>
  */
 export function iconOf({ name }) {
   if (/\.(jpe?g|png|webp)$/i.test(name)) return "picture";
-  return /^voice-\d+s\.|\.(ogg|opus|m4a|mp3|wav)$/i.test(name) ? "mic" : "clip";
+  return /^voice-\d+s\.webm$|\.(ogg|opus|m4a|mp3|wav)$/i.test(name) ? "mic" : "clip";
 }
 
 /**
@@ -29,7 +29,8 @@ export const noteName = (seconds, type) =>
   `voice-${Math.max(1, Math.round(seconds))}s.${/webm|ogg/.exec(type)?.[0] ?? "m4a"}`;
 
 /** @type {(file: { name: string }) => number} */
-export const secondsOf = ({ name }) => Number(/^voice-(\d{1,4})s\./.exec(name)?.[1] ?? 0);
+export const secondsOf = ({ name }) =>
+  Number(/^voice-(\d{1,4})s\.(webm|ogg|m4a)$/.exec(name)?.[1] ?? 0);
 
 /** @type {(seconds: number) => string} */
 export const minutes = (seconds) =>
