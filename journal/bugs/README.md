@@ -665,8 +665,8 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | K53 | open | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | K54 | partly fixed | [Someone who was out kept to a side that was gone](bug-someone-out-kept-to-a-side-that-was-gone.md) |
 | K55 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
-| K56 | open | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
-| K57 | open | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
+| K56 | partly fixed | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
+| K57 | partly fixed | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | K58 | open | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | K59 | fixed | [A retry can be shown twice](bug-a-retry-can-be-shown-twice.md) |
 | K60 | fixed | [An old "unable" beat a later acknowledgement](bug-an-old-unable-beat-a-later-acknowledgement.md) |

@@ -27,7 +27,7 @@ Such a leave can wait for an absent member, or a tap. Someone who declines an ol
 ## Tests
 
 `early_updates::a_leave_from_an_old_disk_puts_out_none_of_its_guests`, `a_leave_from_an_empty_disk_puts_out_none_of_its_guests`. `declining_a_group_on_an_empty_disk_puts_out_none_of_its_guests` was the known issue, and `a_declined_group_is_left_though_a_member_is_gone_and_at_once_if_the_seat_is_new` shows that the wait ends.
-What is left: `early_updates::known_issue_nor_if_it_lasts_for_over_an_hour`.
+What is left: `early_updates::known_issue_declining_in_a_split_of_over_an_hour_puts_out_no_guest`.
 
 ## Attempts to break it
 

@@ -39,7 +39,7 @@ def last_looks(judge: "Judge", kind: str) -> Iterator[tuple["Life", Json]]:
 def marked(judge: "Judge") -> set[str]:
     """The messages that any reader has set apart as `after_removal`. Nodes need not act on those."""
     return {x["id"] for life in judge.all_lives for _, _, _, kind, x, _ in life.events
-            if kind in MESSAGES and x.get("marked")}
+            if kind == "marked" or kind in MESSAGES and x.get("marked")}
 
 
 def is_with_a_member(judge: "Judge", name: str) -> bool:
