@@ -1276,3 +1276,5 @@ In `own-damage.test.js`, "a bad page in the store's log is announced" spoilt the
 `former_holders::a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` demanded that a message be late, in the very story in which K57's test demanded it in the inbox. The sender now waits, so in that test and in `a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder` its user passes the holder over. Their demands are the same. The story without a tap is K57's test, which is plain.
 
 `marks::marked`, a helper, also counts a message that the event `marked` has given again. So does `marked` in the outside check's `duty_clauses.py`.
+## A quoted file in the swarm of shifts
+Its judge let a quoted file go with its own message. It now demands it for as long as the handover is kept.

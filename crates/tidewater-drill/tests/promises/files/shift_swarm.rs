@@ -221,7 +221,9 @@ impl Day {
             });
             let until = self.expiry(by).min(self.after(keep_s));
             for thing in quoted {
-                let until = until.min(self.expiries[&thing]);
+                // A quoted file lasts as long as its handover. One that may have expired may not have been quoted.
+                let own = self.expiries[&thing];
+                let until = if own > self.after(Some(0)) { until } else { own };
                 self.saved.get_mut(&thing).unwrap().extend(new.iter().map(|&it| (it, until)));
             }
             self.follow(by, id, &before, until);
