@@ -104,6 +104,11 @@ impl<T: Clone> Net<T> {
         ways.is_calm(now, place) || ways.rested_at(now, place, Class::Request) <= now
     }
 
+    /// Pays for one that nothing else paces, while some way is jammed.
+    pub fn spend_guess(&mut self, now: Instant) -> bool {
+        self.table.shared.ways.spend_guess(now)
+    }
+
     /// Pays for one at a peer's place. Hundreds may miss the same few people at once.
     pub fn admits_knock(&mut self, now: Instant, person: PersonId) -> bool {
         let place = self.lane(person);
@@ -133,12 +138,13 @@ impl<T: Clone> Net<T> {
 
     /// Whether a sounding waits for the budget, which the next answer may restore.
     pub fn lacks_budget(&mut self, now: Instant) -> bool {
-        !self.table.shared.ways.has_budget(now)
+        !(self.table.shared.ways.has_budget(now) && self.ways().has_guess(now))
     }
 
     /// Pays for a try at someone who may well be gone, and says whether the budget had room.
     pub(super) fn spend_on_search(&mut self, now: Instant) -> bool {
-        let is_paid = self.table.shared.ways.spend_try(now);
+        let ways = &mut self.table.shared.ways;
+        let is_paid = ways.has_guess(now) && ways.spend_try(now) && ways.spend_guess(now);
         self.sound_control(now);
         is_paid
     }
@@ -265,6 +271,7 @@ impl<T: Clone> Net<T> {
             }
         });
         let echo = Echo { trip, is_padded, site, routers: self.routers };
+        self.table.shared.ways.refund_guess();
         self.knocks.allowance.earn(now, token.is_none().into());
         self.table
             .events

@@ -7,7 +7,7 @@ impl Transport {
     /// Knocks, unless the brake forbids it.
     pub fn knock(&mut self, group: GroupId, peer: PersonId) {
         self.introduce(peer);
-        if self.net.may_knock(self.now, peer) {
+        if self.net.may_knock(self.now, peer) && self.net.spend_guess(self.now) {
             self.survey(group, peer, false);
         }
     }

@@ -268,13 +268,14 @@ impl<T: Clone> Peer<T> {
         } else {
             (class <= Class::Keys && !self.record.is_silent).into()
         };
-        if !ways.has_budget(now) {
+        let is_guess = self.outbox.is_empty();
+        if !ways.has_budget(now) || is_guess && !ways.has_guess(now) {
             return false;
         }
         let is_paid = std::mem::take(&mut doubt.is_paid) && !ways.is_silent(place)
             || (is_there || ways.admits_try(now, place, errand, self.record.strikes))
                 && (ways.pay(now, place, price) || doubt.rounds < free_rounds);
-        is_paid && ways.spend_try(now)
+        is_paid && ways.spend_try(now) && (!is_guess || ways.spend_guess(now))
     }
 
     /// While nobody there answers it may be a queue, so the tries come ever more seldom. The more is

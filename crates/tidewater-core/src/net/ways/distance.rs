@@ -23,6 +23,8 @@ pub struct Distance {
     /// Its last bare round trip, and when that ended. Zero until it has answered.
     last: Seconds,
     pub(super) acked_at: Instant,
+    /// Its least round trip, which outlasts a change of its label.
+    pub(super) best: Option<Seconds>,
     /// The shorter of its last two, once others on its way have been seen to be quicker.
     pub(super) lag: Seconds,
     /// Its timeouts since its last answer, and when they began.

@@ -14,6 +14,8 @@ use crate::time::Instant;
 
 /// What a queue counts in, and the root of a round trip, and a loss.
 const UNITS: (Seconds, f32, f32) = (0.02, 0.004, 0.035);
+/// Beside the queue abroad, this bit says that some way there is [overloaded](super::guesses).
+const JAMMED: u8 = 1 << 7;
 /// For so long a node's own ack is fresher news than a hint.
 const FRESH: Seconds = 0.5;
 /// Whoever has started in a jam takes it for distance. So for this long it believes its neighbours.
@@ -76,9 +78,10 @@ impl Ways {
             if is_news { encode(queue, UNITS.0) } else { 0 }
         };
         let ((chance, run), nibble) = (self.luck.own(), |it: f32| (it.round() as u8).min(15));
+        let [near, far] =
+            [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())].map(fresh);
         Hints {
-            queues: [(home.acked_at(), home.met), (self.exit.acked_at, self.exit.queue())]
-                .map(fresh),
+            queues: [near, far.min(!JAMMED) | (JAMMED * u8::from(self.guesses.has_met_jam(now)))],
             least: encode(home.trips.shortest().sqrt(), UNITS.1).wrapping_add(1),
             losses: nibble(chance / UNITS.2) << 4 | nibble(2.0 * (run - 1.0)),
         }
@@ -88,9 +91,11 @@ impl Ways {
         &mut self,
         now: Instant,
         from: Place,
-        hints: Hints,
+        mut hints: Hints,
         Credence([near, far]): &mut Credence,
     ) {
+        let is_jammed = hints.queues[1] & JAMMED != 0;
+        hints.queues[1] &= !JAMMED;
         let there = (self.path(from).acked_at(), self.path(from).met);
         let beyond =
             if from == Place::Home { (self.exit.acked_at, self.exit.queue()) } else { there };
@@ -117,6 +122,9 @@ impl Ways {
         }
         if from != Place::Home {
             return;
+        }
+        if is_jammed {
+            self.guesses.on_word(now);
         }
         let [chance, run] = [hints.losses >> 4, hints.losses & 15].map(f32::from);
         if hints != Hints::default() {

@@ -20,10 +20,15 @@ const CROWDS: (f32, f32) = (45.0, 12.0);
 
 /// A mean of the latest samples, and how many those are.
 #[derive(Clone, Copy)]
-struct Mean(f32, f32);
+pub(super) struct Mean(pub f32, pub f32);
 
 impl Mean {
-    fn add(&mut self, sample: f32, span: f32) {
+    /// Whether it is above a share by more than so few samples may be.
+    pub fn exceeds(self, share: f32) -> bool {
+        self.0 > share + 0.8 / self.1.sqrt()
+    }
+
+    pub fn add(&mut self, sample: f32, span: f32) {
         self.1 = (self.1 + 1.0).min(span);
         self.0 += (sample - self.0) / self.1;
     }
@@ -66,8 +71,7 @@ impl Luck {
 
     /// Whether more first tries fail than the worst of luck explains.
     pub(super) fn is_past_chance(&self) -> bool {
-        let Mean(share, count) = self.failures[0];
-        share > WORST_LUCK + 0.8 / count.sqrt()
+        self.failures[0].exceeds(WORST_LUCK)
     }
 
     /// Whether enough people are known to jam a link by their own talk.

@@ -8,16 +8,17 @@
 //! | `trips`, `spell` | Its round trip, and whether a delay is a queue or a longer route. |
 //! | `rate`, `window` | How fast it takes bytes, and how many may be on it. |
 //! | `queues`, `toll` | Its queue, and for how long it has been overloaded. |
-//! | `luck` | What is lost by chance. |
+//! | `luck`, `spill` | What is lost by chance, and what one way loses beyond that. |
 //! | `hints` | What neighbours have met. |
 //! | `brake`, `pace`, `silence` | How little is sent behind a queue, and into silence. |
-//! | `budget` | How many tries may go unanswered, on all ways together. |
+//! | `budget`, `guesses` | How many tries may go unanswered, on all ways together; and while one is known to be jammed. |
 //! | `bulk` | How little of a file is sent, so that no queue forms. |
 
 mod brake;
 mod budget;
 mod bulk;
 mod distance;
+mod guesses;
 mod hints;
 mod luck;
 mod pace;
@@ -27,6 +28,7 @@ mod queues;
 mod rate;
 mod silence;
 mod spell;
+mod spill;
 mod toll;
 mod trips;
 mod window;
@@ -109,6 +111,7 @@ pub struct Ways {
     pub bulk: bulk::Bulk,
     pub luck: Luck,
     pub budget: budget::Budget,
+    guesses: guesses::Guesses,
     paths: BTreeMap<Place, Path>,
     unknown: Path,
     exit: Exit,
@@ -196,6 +199,10 @@ impl Ways {
     pub fn on_lost(&mut self, slot: Slot) {
         let path = self.path_mut(slot.place);
         path.rate.on_lost(slot, &path.trips);
+        // Outside a stream, the next answer tells of it.
+        if slot.misses.is_none() && slot.place.is_abroad() {
+            path.spill.on_lost();
+        }
     }
 
     /// Its ack is overdue. That counts as a loss only once its peer answers again, since the dead say
@@ -242,6 +249,8 @@ impl Ways {
         // Each hop adds its own losses. A relay that is short of air drops what it is given by itself.
         let is_telling = !(matches!(home, Place::Relayed(_))
             || (was_away || is_outage) && self.path(home).lateness(bare) < 1.0);
+        // Behind a full queue every peer seems to have been away.
+        let all_misses = slot.misses.map_or(0, |it| it.min(misses as u8));
         let misses = slot.misses.filter(|_| is_telling).map(|it| misses.clamp(0.0, it.into()));
         let sample = Sample { slot, trip, misses, is_prompt };
         let is_mixed = home == Place::Home && !self.places.is_routed;
@@ -257,6 +266,14 @@ impl Ways {
             path.trips.least = path.trips.least.max(nearest.min(trip));
         }
         distance.on_trip(now, path.bare(slot, trip).max(trip / 2.0), path.gauge.clear_at);
+        let best = *distance.best.insert(distance.best.map_or(trip, |it| it.min(trip)));
+        if place.is_abroad() {
+            path.trips.note(best);
+            path.spill.on_answer(all_misses);
+            if path.spill.excess(&self.luck).is_some() {
+                path.trips.on_spill();
+            }
+        }
         let delay = path.delay(sample);
         path.on_ack(now, sample, &self.luck);
         let (queue, pause, least) = (path.met, path.brake.pause(now), path.trips.least);
@@ -266,6 +283,9 @@ impl Ways {
             "{place:?} trip {trip:.3} pause {pause:.3} toll {toll:.3} luck {luck:.2} least {least:.3} kbit/s {rate:.0}"
         );
         self.earn_tries(now, place, queue);
+        if place.is_abroad() {
+            self.guesses.on_toll(now, toll);
+        }
 
         // Only at home is it sure that the least round trip has met no queue. A slow pace may hide one.
         let is_homeless = now - self.path(Place::Home).acked_at() > 2 * tuning::MEMORY;

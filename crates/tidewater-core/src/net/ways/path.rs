@@ -12,6 +12,7 @@ use super::{
     silence::Silence,
     span,
     spell::{Delay, suspicion},
+    spill::Spill,
     toll::{Sign, Toll},
     trips::{DOUBT, Trips},
     window::Window,
@@ -43,6 +44,7 @@ pub struct Path {
     pub(super) window: Window,
     pub(super) gauge: Gauge,
     pub(super) toll: Toll,
+    pub(super) spill: Spill,
     /// When the latest datagram left that has met no queue.
     pub(super) free_at: Option<Instant>,
     pub(super) silence: Silence,
@@ -147,7 +149,8 @@ impl Path {
 
     /// What is known of the way to people who have been given a new label.
     pub(super) fn inherited(&self) -> Path {
-        Path { window: self.window.emptied(), credit: 0.0, ..self.clone() }
+        let (window, trips) = (self.window.emptied(), self.trips.inherited());
+        Path { window, trips, credit: 0.0, ..self.clone() }
     }
 
     /// When the next datagram may leave. None while the window is full.
@@ -168,7 +171,11 @@ impl Path {
     pub(super) fn lengthen(&mut self, now: Instant, rise: Seconds) {
         if self.trips.may_grow(now, rise) {
             self.doubted_until = now + span(DOUBT);
+            let has_braked_in_vain = self.toll.is_steep();
             self.raise(rise);
+            if has_braked_in_vain {
+                self.trips.prove();
+            }
         }
     }
 
@@ -223,9 +230,11 @@ impl Path {
         let sure = queue.min(bare - self.trips.longest() - CALM).max(0.0);
         // The time for a byte is learned in the same queues, so one datagram's own is not taken off.
         let lateness = self.lateness(bare + self.own_time(0.0, slot.bytes));
-        let is_dropped = luck.is_past_chance() && misses > Some(0.0);
+        let is_dropped =
+            (luck.is_past_chance() || self.spill.is_past_chance(luck)) && misses > Some(0.0);
         let (lateness, weight) = if is_dropped { (1.0, 1.0) } else { (lateness, self.suspicion()) };
-        let loss = misses.map_or(0.0, |it| it.min(1.0) - luck.chance()) * weight;
+        let own = misses.map_or(0.0, |it| it.min(1.0) - luck.chance());
+        let loss = self.spill.excess(luck).unwrap_or(own) * weight;
         self.toll.add(now, Sign { lateness, queue: sure, loss }, luck);
         let toll = self.toll.at(now);
         (self.met, self.hush.0) = ((queue + toll).min(LONGEST_QUEUE), 0);

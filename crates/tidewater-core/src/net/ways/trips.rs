@@ -22,6 +22,10 @@ pub struct Trips {
     pub least: Seconds,
     /// The least that it has ever been.
     best: Seconds,
+    /// The least that its peers have had, also before they were put on this way.
+    known: Seconds,
+    /// The least that no braking has undercut.
+    proven: Seconds,
     usual: Seconds,
     last: Seconds,
     /// How much one differs from the next.
@@ -45,6 +49,8 @@ impl Trips {
         Trips {
             least: trip,
             best: trip,
+            known: f32::INFINITY,
+            proven: 0.0,
             usual: trip,
             last: trip,
             jitter: trip / 3.0,
@@ -117,9 +123,35 @@ impl Trips {
 
     /// Takes back all that the route has seemed to grow by, and says whether that was enough to be a queue.
     pub fn take_back(&mut self) -> bool {
-        let has_grown = self.least > self.best + CALM;
+        self.go_back_to(self.best)
+    }
+
+    /// Someone has had such a trip on this way.
+    pub fn note(&mut self, trip: Seconds) {
+        self.known = self.known.min(trip);
+    }
+
+    /// The way spills, so whatever it takes beyond the best of those is a full queue.
+    pub fn on_spill(&mut self) {
+        if self.least.is_finite() {
+            self.go_back_to(self.known.max(self.proven));
+        }
+    }
+
+    /// The route is as long as it seems, whatever is lost on it.
+    pub fn prove(&mut self) {
+        self.proven = self.least;
+    }
+
+    /// For people who have been given a new label, and may be further than the rest.
+    pub fn inherited(&self) -> Trips {
+        Trips { known: f32::INFINITY, ..self.clone() }
+    }
+
+    fn go_back_to(&mut self, least: Seconds) -> bool {
+        let has_grown = self.least > least + CALM;
         if has_grown {
-            (self.least, self.former, self.spell) = (self.best, None, Spell::default());
+            (self.least, self.former, self.spell) = (least, None, Spell::default());
         }
         has_grown
     }
@@ -127,13 +159,13 @@ impl Trips {
     pub fn add(&mut self, now: Instant, (trip, bare): (Seconds, Seconds), is_alone: bool) {
         if trip + 2.0 * CALM < self.least / 2.0 {
             // All that has been measured has met a queue, or was of another route.
-            *self = Trips { best: self.best, ..Trips::of(trip) };
+            *self = Trips { best: self.best, known: self.known, ..Trips::of(trip) };
         } else if is_alone && self.is_prompt(bare) {
             self.least += (bare.max(trip / 2.0) - self.least).max(0.0) * GAINS.1;
         }
         (self.least, self.samples) = (self.least.min(trip), self.samples + 1.0);
         let least = self.least;
-        self.best = self.best.min(least);
+        (self.best, self.proven) = (self.best.min(least), self.proven.min(least));
         self.former.take_if(|(it, at)| least < *it + CALM || age(now, *at) > DOUBT);
         let (bare, gain) = (bare.max(0.8 * least), GAINS.0.max(1.0 / (self.samples + 2.0)));
         let step = (bare - self.last).abs().min(bare.min(self.last) + CALM);
