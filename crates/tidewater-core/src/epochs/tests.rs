@@ -103,6 +103,7 @@ impl Member {
 
     fn poll_with(&mut self, has_message: bool) -> News {
         let situation = Situation {
+            has_parked_commit: false,
             may_hold: false,
             may_commit: true,
             is_fetching: false,

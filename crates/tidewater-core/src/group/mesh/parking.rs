@@ -40,6 +40,15 @@ impl Parking {
         self.parked.iter().map(|&(.., bytes)| tuning::DECODED_BYTE_WEIGHT * bytes as u64).sum()
     }
 
+    /// Whether a member's commit has lately come. One that takes longer is given up, as a claimed head is.
+    pub fn has_commit(&self, now: Instant, is_member: impl Fn(PersonId) -> bool) -> bool {
+        self.parked.iter().any(|(_, it, _)| {
+            matches!(it.item, Item::Commit(..))
+                && now - it.came_at < tuning::PUSH_LIFE / 2
+                && is_member(it.from)
+        })
+    }
+
     /// Whether any push waits for this.
     pub fn needs(&self, need: &Need) -> bool {
         self.parked.iter().any(|(awaited, ..)| awaited == need)
