@@ -63,7 +63,13 @@ PROFILE = record(
 )
 INVITES = listof(record(profile=sequence(PROFILE, BYTES), generation=U32))
 TERMS = choice(
-    **{cause + repeat: UNIT for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary") for repeat in ("", "Repeat")}
+    **{
+        cause + repeat + dated + loss: U64 if dated else UNIT
+        for loss in ("", "ForLoss")
+        for dated in ("", "Dated")
+        for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary")
+        for repeat in ("", "Repeat")
+    }
 )
 REMOVE = record(
     person=PERSON, generation=U32, seen=listof(NUMBER), requests=listof(UPDATE_ID), loss=ABSENT, terms=TERMS

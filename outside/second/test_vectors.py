@@ -63,9 +63,9 @@ def update(*action):
     return dict(author=ALICE, under=b"\x11" * 20, after=[b"\x22" * 20], action=action, is_in_doubt=False)
 
 
-def removal(terms):
+def removal(terms, until=None):
     seen = [dict(run=b"\x05" * 5, count=2)]
-    return update("Remove", dict(person=BOB, generation=1, seen=seen, requests=[], loss=None, terms=(terms, None)))
+    return update("Remove", dict(person=BOB, generation=1, seen=seen, requests=[], loss=None, terms=(terms, until)))
 
 
 def ledger_vectors():
@@ -76,10 +76,12 @@ def ledger_vectors():
     signature = protocol.sign(SEEDS[1], "profile", protocol.PROFILE.encode(profile))
     tap = update("Tap", [dict(profile=(profile, signature), generation=2)])
     terms = [cause + repeat for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary") for repeat in ("", "Repeat")]
+    later = ["DistrustDated", "DistrustForLoss", "OrdinaryRepeatDatedForLoss"]
     formers = zip([ALICE, BOB, CAROL], [None, "Ordinary", "Distrust"])
     return {
         "removal": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], removal("Distrust")),
         "removal_ids": b"".join(protocol.update_id(removal(it)) for it in terms),
+        "later_terms_ids": b"".join(protocol.update_id(removal(it, 1_800_000_000)) for it in later),
         "tap": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], tap),
         "hold_id": protocol.update_id(update("Hold", [(BOB, 2)])),
         "formers": b"".join(sorted(protocol.former(person, 2, 3, cause) for person, cause in formers)),

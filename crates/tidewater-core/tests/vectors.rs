@@ -172,6 +172,15 @@ fn removal(terms: Terms) -> Signed<Update> {
     update(Action::Remove { person, generation: 1, seen, requests: Vec::new(), loss: None, terms })
 }
 
+fn later_terms() -> [Terms; 3] {
+    let (distrust, until_unix_s) = (Terms::from(Cause::Distrust), Some(1_800_000_000));
+    [
+        Terms { until_unix_s, ..distrust },
+        Terms { is_for_loss: true, ..distrust },
+        Terms { cause: Cause::Ordinary, is_repeat: true, until_unix_s, is_for_loss: true },
+    ]
+}
+
 fn tap() -> Signed<Update> {
     let [_, bob, _] = people();
     let whereabouts = Whereabouts::from(std::net::SocketAddr::from(([192, 0, 2, 1], 7400)));
@@ -237,6 +246,7 @@ fn the_node_makes_the_documents_vectors() {
                 .flat_map(|it| removal(tidewater_core::codec::decode(&[it]).unwrap()).id().0)
                 .collect(),
         ),
+        ("later_terms_ids", later_terms().map(|it| removal(it).id().0).concat()),
         ("tap", codec::encode(&tap())),
         ("hold_id", update(Action::Hold(vec![(bob.id(), 2)])).id().0.into()),
         ("formers", formers()),
