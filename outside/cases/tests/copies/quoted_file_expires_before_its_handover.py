@@ -1,12 +1,12 @@
-"""I4. With expiry, a file is handed to D, who is off. D is back while the saved handover is kept, and must get the file.
-Control: D is on at the handover."""
+"""I4. With expiry, a file is handed to D, who is off. D is back while the saved handover is kept, and must get the
+file. Control: D is on at the handover."""
 
 import os
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import hand, quotes
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.handover import quotes
 from harness.node import Node
 
 air = Air()

@@ -4,7 +4,7 @@ at once. It must come to C unasked. Control: C does not delete the group."""
 import os
 import time
 
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, unless, until, verdict
 from harness.node import Node
 
 a, b, c, d = [Node(it) for it in "ABCD"]

@@ -3,9 +3,8 @@ must be open again. Control: Ana is removed, and not revoked."""
 
 import time
 
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, unless, verdict
 from harness.node import Node
-
 from harness.office import organisation
 
 base, ana, ben, cy = organisation([("Base", 1, "Ops"), ("Ana", 0, "Ops"), ("Ben", 0, "Ops"), ("Cy", 0, "Ops")])

@@ -4,7 +4,7 @@ has expired, the marker must still be off: for C who was off, and in a new hando
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, say, until, verdict
 from harness.handover import hand, quotes
 from harness.node import Node
 

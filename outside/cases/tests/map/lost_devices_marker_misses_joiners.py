@@ -5,7 +5,6 @@ import time
 
 from harness.case import CONTROL, need, say, unless, until, verdict
 from harness.handover import hand, quotes
-from harness.node import Node
 from harness.office import confirm, organisation, replace
 
 POS = {"lat_e7": 297600000, "lon_e7": -953700000}

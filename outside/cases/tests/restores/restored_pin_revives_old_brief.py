@@ -5,7 +5,7 @@ Control: B pins after it has caught up."""
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, say, verdict
 from harness.node import Node
 
 air = Air()

@@ -4,7 +4,7 @@ Control: B does not delete. --long waits five minutes."""
 import sys
 import time
 
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, unless, until, verdict
 from harness.node import Node
 
 a, b, c, d, e = [Node(it) for it in "ABCDE"]

@@ -4,7 +4,7 @@ an admin. Control: Ana stays."""
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, unless, verdict
 from harness.node import Node
 
 air = Air()

@@ -5,7 +5,7 @@ off from before the cancellation until they have left. Control: B stays."""
 import sys
 import time
 
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, unless, until, verdict
 from harness.node import Node
 
 POS = {"lat_e7": 297600000, "lon_e7": -953700000}

@@ -8,7 +8,7 @@ import threading
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.case import CONTROL, need, verdict
 from harness.node import Node
 
 air = Air()

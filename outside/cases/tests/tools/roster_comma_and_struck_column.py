@@ -13,10 +13,11 @@ faults = unless(show(run("provision", "a.csv", "--preview")).returncode, "Ana an
 
 def row(*cells):
     own = ' table:style-name="ce1"' * CONTROL
-    return "<table:table-row>%s</table:table-row>" % "".join(
+    inner = "".join(
         f'<table:table-cell{own * (at == 2)} office:value-type="string"><text:p>{it}</text:p></table:table-cell>'
         for at, it in enumerate(cells)
     )
+    return f"<table:table-row>{inner}</table:table-row>"
 
 
 NAMES = " ".join(
