@@ -277,6 +277,19 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
+| wrong answer | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
+| wrong answer | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
+| wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| wrong answer | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
+| wrong answer | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
+| wrong answer | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
+| wrong answer | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
+| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| wrong answer | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
+| wrong answer | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
+| wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
+| wrong answer | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
 | wrong answer | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
 | wrong answer | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
 | wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
@@ -746,6 +759,19 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
 | I11 | fixed | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
 | I12 | fixed | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
+| I30 | fixed | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
+| I31 | fixed | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
+| I21 | fixed | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
+| I22 | fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| I20 | fixed | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
+| I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
+| I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
+| I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
+| I28 | fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
+| I160 | fixed | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
+| I161 | fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
+| I162 | fixed | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
 | I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
 | I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
 | I130 | open | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |

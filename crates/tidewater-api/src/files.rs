@@ -136,7 +136,7 @@ async fn file_bytes(
 }
 
 /// A file is hidden with its message, though the disk may have both for others.
-async fn ensure_shown(api: &Api, group: GroupId, id: MessageId) -> Result<(), Problem> {
+pub(crate) async fn ensure_shown(api: &Api, group: GroupId, id: MessageId) -> Result<(), Problem> {
     if api.node.read(move |node, _| Ok(node.may_hide_file(group, id))).await? {
         crate::logbook::entry(api, id).await?.ok_or(Error::UnknownFile)?;
     }

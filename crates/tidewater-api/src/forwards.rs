@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Content, Extension, Forwarded, Marker, Message, is_blank},
+    api::{Content, Extension, FateState, File, Forwarded, Marker, Message, is_blank},
 };
 use utoipa::ToSchema;
 
@@ -13,6 +13,7 @@ use crate::{
     logbook::{self, Act, Language},
     messages::{self, Accepted},
     retry::{Derived, Earlier},
+    shared,
 };
 
 pub(super) fn routes() -> Routes {
@@ -49,18 +50,22 @@ async fn forward(
     if let Earlier::TheSame(id) = earlier {
         return Ok(Json(Accepted { id }));
     }
-    let message = logbook::message(&api, group, id).await?;
-    let mut file = message.attachment().map(|it| (id, it.clone()));
-    // A correction leaves the file with its original.
-    if let Some(of) =
-        message.revision().filter(|it| !it.is_withdrawn && file.is_none()).map(|it| it.of)
-    {
-        let original =
-            logbook::message(&api, group, of).await.ok().filter(|it| it.sender == message.sender);
-        file = original.and_then(|it| Some((of, it.attachment()?.clone())));
+    let (message, has_ended) = original(&api, group, id).await?;
+    let (version, it) = (message.version(group), message.clone());
+    let (mut file, fate) =
+        api.node.read(move |node, _| Ok((node.file_of(group, &it), node.fate(version)))).await?;
+    if let Some(&(bearer, _)) = file.as_ref().filter(|it| it.0 != id) {
+        file = shared::if_here(files::ensure_shown(&api, group, bearer).await)?.and(file);
     }
-    let has_ended = has_ended(&api, group, message.clone()).await?;
+    if let Some(copy) = asked.unrecorded(&api).await?
+        && is_plain_copy(&copy, &message, file.as_ref().map(|it| &it.1))
+    {
+        return Ok(Json(Accepted { id: copy.id }));
+    }
     let (mut extensions, mut words) = (vec![Extension::Forwarded(Forwarded {})], String::new());
+    if fate.is_some_and(|it| it.state == FateState::Unknown) {
+        words += &format!("[{}] ", language.may_no_longer_hold().to_uppercase());
+    }
     for act in Act::all(&message) {
         match act {
             Act::Marks(symbol) => extensions.push(Extension::Marker(Marker { symbol })),
@@ -110,18 +115,34 @@ pub(crate) async fn source(
 ) -> Result<Option<(GroupId, MessageId)>, Problem> {
     let source = api.node.read(move |node, _| Ok(node.source(to, copy))).await?;
     if let Some((group, id)) = source
-        && let Some(message) = crate::shared::if_here(logbook::message(api, group, id).await)?
-        && has_ended(api, group, message).await?
+        && let Some((_, true)) = shared::if_here(original(api, group, id).await)?
     {
         return Err(no_longer_holds());
     }
     Ok(source)
 }
 
-async fn has_ended(api: &Api, group: GroupId, it: Message) -> Result<bool, Problem> {
-    let ended =
-        api.node.read(move |node, _| Ok(node.is_void(group, &it) || node.is_taken_off(group, &it)));
-    Ok(ended.await?)
+/// A message of the log or of a handover, and whether it has ended.
+async fn original(api: &Api, group: GroupId, id: MessageId) -> Result<(Message, bool), Problem> {
+    let (it, is_outdated) = match logbook::message(api, group, id).await {
+        Err(unknown) if unknown.error == "unknown_message" => {
+            let handed = shared::find(api, group, 1, move |it| it.id == id).await?.pop();
+            handed.map(|it| (it.quote.message, it.quote.is_outdated)).ok_or(unknown)?
+        }
+        logged => (logged?, false),
+    };
+    let judged = api.node.read(move |node, _| {
+        let has_ended = is_outdated || node.is_void(group, &it) || node.is_taken_off(group, &it);
+        Ok((it, has_ended))
+    });
+    Ok(judged.await?)
+}
+
+/// Whether a message is what release 0.2.0 made of a forward of this one.
+fn is_plain_copy(copy: &Message, of: &Message, file: Option<&File>) -> bool {
+    copy.is_forwarded()
+        && (&copy.content.text, copy.content.position) == (&of.content.text, of.content.position)
+        && copy.attachment().map(|it| (&it.name, it.size)) == file.map(|it| (&it.name, it.size))
 }
 
 fn no_longer_holds() -> Problem {

@@ -155,6 +155,13 @@ async fn hand_over(
     if let Earlier::TheSame(id) = asked.clone().look_up(&api).await? {
         return Ok(Json(Accepted { id }));
     }
+    if let Some(first) = asked.unrecorded(&api).await?
+        && let Some(told) = first.handover()
+        && (&told.to, told.since_unix_s, None) == (&to, since_unix_s, remainder_of)
+        && named.as_ref().is_none_or(|it| told.messages as usize <= it.len())
+    {
+        return Ok(Json(Accepted { id: first.id }));
+    }
     let after = match remainder_of {
         Some(id) => cursor_of(&api, id).await?,
         None => 0,
@@ -317,7 +324,7 @@ async fn quotes(
         before.unwrap_or(u32::MAX).min(message.handover().map_or(0, |it| it.messages)) as usize;
     let earlier = end.saturating_sub(PAGE);
     let check = move |all: &Quotes, told: &Handover| {
-        let some = if before.is_none() { 0..all.quotes.len() } else { 0..0 };
+        let some = if end == all.quotes.len() { 0..all.quotes.len() } else { 0..0 };
         let markers = all
             .pick(group, told, some, tidewater_core::api::Message::changes_map)
             .map(|it| it.message);

@@ -1,11 +1,14 @@
 //! The key that makes a request safe to repeat.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidewater_core::{GroupId, MessageId, Node, Now, api::Error};
+use tidewater_core::{
+    GroupId, MessageId, Node, Now,
+    api::{Error, Message},
+};
 use utoipa::IntoParams;
 
 use super::Api;
-use crate::handle::CallError;
+use crate::{Problem, handle::CallError, logbook, shared::if_here};
 
 /// It is in the query, because most updates have no body.
 #[derive(Deserialize, IntoParams)]
@@ -59,6 +62,16 @@ impl<R: Clone + Serialize + Send + 'static> Derived<R> {
             })
         };
         api.node.command(look).await
+    }
+
+    /// What its key has sent with no record of the request. Release 0.2.0 kept none, and made other messages of the same requests.
+    pub(super) async fn unrecorded(&self, api: &Api) -> Result<Option<Message>, Problem> {
+        let (to, key) = (self.to, self.key.clone());
+        match api.node.read(move |node, _| Ok(node.made_from_unknown((to, key.as_deref())))).await?
+        {
+            Some(id) => if_here(logbook::message(api, to, id).await),
+            None => Ok(None),
+        }
     }
 
     pub(super) fn on_sent(&self, node: &mut Node, id: MessageId) {

@@ -1,5 +1,7 @@
 //! Some of the event log: the last messages, those since a time, or those of one group.
 
+use std::collections::BTreeMap;
+
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
     sync::Arc,
@@ -9,7 +11,7 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Event, Pick, Sieve, Slice},
+    api::{Event, Fate, Pick, Sieve, Slice},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -47,6 +49,10 @@ pub struct Matches {
     pub events: Vec<Event>,
     /// The cursor to go on after, here without `last`, or in the stream.
     pub until: u64,
+    /// By their IDs, what has become of those of their messages that don't simply hold.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Fate>)]
+    pub fates: BTreeMap<MessageId, Fate>,
 }
 
 /// Finds events without reading the whole log. It leaves out those of the kinds `epoch` and `update`.
@@ -73,7 +79,8 @@ async fn search_events(api: Api, Query(terms): Query<Terms>) -> Reply<Matches> {
     {
         events.extend(more);
     }
-    Ok(Json(Matches { events, until: search.until }))
+    let fates = crate::logbook::fates(&api, &Vec::from_iter(&events)).await?.into_iter().collect();
+    Ok(Json(Matches { events, until: search.until, fates }))
 }
 
 /// Has the node outline whatever it has not, such as all that an earlier release logged, so that no

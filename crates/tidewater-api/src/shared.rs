@@ -81,6 +81,26 @@ pub(crate) async fn find(
     Ok(all.split_off(all.len().saturating_sub(most)))
 }
 
+/// The same, of those that are [`unlogged`].
+pub(crate) async fn find_unlogged(
+    api: &Api,
+    group: GroupId,
+    most: usize,
+    is_wanted: impl Fn(&Message) -> bool + Clone + Send + 'static,
+) -> Result<Vec<SharedMessage>, Problem> {
+    // Signatures are dear, so it goes no further back than it has to.
+    let mut reach = most;
+    loop {
+        let found = find(api, group, reach, is_wanted.clone()).await?;
+        let is_all = found.len() < reach;
+        let mut found = unlogged(api, group, found).await?;
+        if is_all || found.len() >= most {
+            return Ok(found.split_off(found.len().saturating_sub(most)));
+        }
+        reach *= 4;
+    }
+}
+
 /// Those that the node's own log lacks. A handover for several people has all that any of them lacks.
 pub(crate) async fn unlogged(
     api: &Api,

@@ -4,7 +4,7 @@ import { openUnable } from "../dialogs/corrections.js";
 import { HandoverNote, SharedQuote } from "../dialogs/handover.js";
 import { openMessage } from "../dialogs/message.js";
 import { openMyPosition } from "../dialogs/position.js";
-import { MessageFile } from "../files/view.js";
+import { InheritedFile, MessageFile } from "../files/view.js";
 import { settle } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
 import { useCommand } from "../node/hooks.js";
@@ -149,6 +149,7 @@ function Message({ group, entry, message, continues, onShow }) {
                   message=${message}
                   isWithdrawn=${entry.fate?.state === "withdrawn"}
                 />
+                ${revisionOf(message) && !entry.replaces && html`<${InheritedFile} group=${group} message=${message} fate=${entry.fate} />`}
                 <${HandoverNote} group=${group} entry=${entry} />
                 ${content.position && html`<${Place} position=${content.position} mine=${mine} />`}
                 ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}

@@ -1,7 +1,7 @@
 // All that is known about one message, and what can be done with it.
 
 import { WhyWaiting, isHeldUp } from "../conversation/banners.js";
-import { MessageFile } from "../files/view.js";
+import { InheritedFile, MessageFile } from "../files/view.js";
 import { api } from "../node/api.js";
 import { settle, writeTo } from "../node/commands.js";
 import { replyTo } from "../node/drafts.js";
@@ -53,6 +53,13 @@ function MessageDialog({ entry }) {
     >
       ${after_removal && html`<p class="problem">${t.afterRemovalNote}</p>`}
       <${MessageFile} group=${group} message=${message} inFull />
+      <${InheritedFile}
+        key=${message.id}
+        group=${group}
+        message=${message}
+        fate=${entry.fate}
+        inFull
+      />
       <p
         class="quoted-in-full"
         dir="auto"

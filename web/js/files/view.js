@@ -1,10 +1,12 @@
 // @ts-check
 // A message's photo, voice note or other file.
 
+import { api } from "../node/api.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useRef, useState } from "../ui.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
+import { isVoid, revisionOf } from "../words/versions.js";
 import { useFile, usePreview, useWasInView } from "./hooks.js";
 import { fileOf, iconOf, secondsOf, sizeOf, titleOf } from "./words.js";
 
@@ -20,6 +22,23 @@ export function MessageFile(props) {
   const file = fileOf(props.message);
   if (file && props.isWithdrawn) return html`<p class="text">${isolated(titleOf(file))}</p>`;
   return file && html`<${FileView} key=${props.message.id} file=${file} ...${props} />`;
+}
+
+/**
+ * The file that a correction has from an earlier version, for as long as it holds. Only the node knows which.
+ * @param {Props & { message: any, fate: any }} props
+ */
+export function InheritedFile({ fate, ...props }) {
+  const [{ group, message }, [file, setFile]] = [props, useState(null)];
+  const revision = revisionOf(message);
+  const mayHaveOne = Boolean(
+    revision && !revision.is_withdrawn && !fileOf(message) && !isVoid(fate),
+  );
+  useEffect(() => {
+    const path = `/groups/${group.id}/messages/${message.id}/file`;
+    if (mayHaveOne) api.get(path).then(setFile, () => setFile(null));
+  }, [message.id, mayHaveOne]);
+  return mayHaveOne && file && html`<${FileView} file=${{ ...file, preview: "" }} ...${props} />`;
 }
 
 /** @param {Props & { file: Named }} props */

@@ -284,8 +284,8 @@ async fn search_shared(api: Api, Query(search): Query<Search>) -> Reply<Vec<Shar
     let (scope, mut all) = (scope(&api, &search).await?, Vec::new());
     let is_wanted = search.matcher(&scope);
     for &group in scope.groups.iter().filter(|&&it| search.group.is_none_or(|only| only == it)) {
-        let handed = shared::find(&api, group, MOST_SHARED, is_wanted.clone()).await?;
-        all.extend(shared::unlogged(&api, group, handed).await?.into_iter().rev());
+        let handed = shared::find_unlogged(&api, group, MOST_SHARED, is_wanted.clone()).await?;
+        all.extend(handed.into_iter().rev());
     }
     Ok(Json(all))
 }

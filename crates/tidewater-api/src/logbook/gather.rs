@@ -182,7 +182,7 @@ impl Entries {
 }
 
 /// Of those among these messages that have been corrected or withdrawn, at any time.
-async fn fates(api: &Api, events: &[&Event]) -> Result<HashMap<MessageId, Fate>, Problem> {
+pub async fn fates(api: &Api, events: &[&Event]) -> Result<HashMap<MessageId, Fate>, Problem> {
     let mut all = HashMap::new();
     for some in events.chunks(FATES_PER_CALL) {
         let some: Vec<Version> =

@@ -15,7 +15,7 @@ mod words;
 
 pub use act::Act;
 pub use form::{Form, Heading, Log, Table};
-pub use gather::{answers, entry, log, message};
+pub use gather::{answers, entry, fates, log, message};
 pub use line::{Acknowledged, Answers, Line, Style, is_remarkable};
 pub use people::{People, name_then};
 pub use words::Language;

@@ -269,6 +269,11 @@ const ES: Words = Words {
 };
 
 impl Language {
+    /// What is said of a message whose fate is unknown.
+    pub fn may_no_longer_hold(self) -> &'static str {
+        self.words().fate_unknown
+    }
+
     pub(super) fn words(self) -> &'static Words {
         match self {
             Language::En => &EN,

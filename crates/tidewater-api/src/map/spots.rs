@@ -1,6 +1,6 @@
 //! What is on a map, as other programs take it: GPX 1.1, KML 2.2 and Cursor-on-Target.
 
-use std::io;
+use std::{collections::HashSet, io};
 
 use jiff::Timestamp;
 use quick_xml::events::{BytesDecl, BytesText, Event};
@@ -81,8 +81,13 @@ impl Spot {
             accuracy_m: location.accuracy_m,
             unix_s: now_unix_s.saturating_sub(age_s),
         };
+        let mut seen = HashSet::new();
         let marker = |it: &MarkedPlace| Spot {
-            id: format!("{}-{:?}", it.original, it.by),
+            id: match seen.insert((it.original, it.by)) {
+                true => format!("{}-{:?}", it.original, it.by),
+                // A rival version, which stands too.
+                false => format!("{}-{:?}", it.id, it.by),
+            },
             name: [if it.is_unconfirmed { "(MAY NO LONGER HOLD) " } else { "" }, &label(&it.text)]
                 .concat(),
             symbol: Some(it.symbol),

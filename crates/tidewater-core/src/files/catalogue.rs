@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Label;
+use super::{Label, bearers};
 use crate::{
     api::{Extension, File},
     epochs::keyring,
@@ -85,6 +85,7 @@ impl Entry {
         for (message, _) in &gone {
             if self.messages.iter().all(|(it, _)| it != message) {
                 records.erase_all(&message_key(self.label.group, *message));
+                bearers::forget(records, self.label.group, self.label.sender, *message);
             }
         }
         if self.messages.is_empty() {

@@ -4,6 +4,7 @@
 //! ciphertext lies outside the rows, in a *blob* of the driver's [`Blobs`](crate::Blobs). The `vault` accounts for
 //! all of a node's blobs, and the `catalogue` says which messages name each.
 
+pub(crate) mod bearers;
 pub(crate) mod catalogue;
 mod sealing;
 mod talk;

@@ -79,6 +79,11 @@ pub fn place(records: &Records, version: Version) -> Option<Place> {
     records.get(&key(all(version.group), version))
 }
 
+/// Whether a handover has brought a marker.
+pub fn is_quoted(records: &Records, version: Version) -> bool {
+    records.has(&key(quoted(version.group), version))
+}
+
 /// Whether someone has taken a marker off, with all its versions.
 pub fn is_taken_off(records: &Records, group: GroupId, original: MessageId) -> bool {
     let cleared = cleared_key(group, original);

@@ -61,8 +61,8 @@ impl Present<'_> {
                 )
             }
         };
-        let may_have_missed_it =
-            || epoch.map_or(self.is_back(self.me), |it| self.was_out_since(it));
+        let is_from_before = || self.is_back(self.me) || markers::is_quoted(self.records, version);
+        let may_have_missed_it = || epoch.map_or_else(is_from_before, |it| self.was_out_since(it));
         // A member who had a marked correction first may send word of it, which is then worth no more.
         let is_doubted = read.as_ref().is_some_and(|it| it.state == FateState::Doubted);
         let state = match told.filter(|_| !is_doubted) {

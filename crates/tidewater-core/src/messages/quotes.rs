@@ -13,7 +13,8 @@ use zeroize::Zeroizing;
 use super::sealed::{MessageKey, Sealed};
 use crate::{
     api::{
-        Error, Extension, Handover, MAX_FILE_BYTES, MAX_HANDOVER_READERS, MAX_QUOTES, Message, Part,
+        Error, Extension, File, Handover, MAX_FILE_BYTES, MAX_HANDOVER_READERS, MAX_QUOTES,
+        Message, Part,
     },
     codec,
     entropy::Entropy,
@@ -63,24 +64,26 @@ pub struct Quotable {
 /// opens the words that were taken back. So only the sharer vouches for this.
 pub(crate) type Enclosed = (u64, Part);
 
-/// The files of originals that were handed over, by their senders and IDs.
+/// The latest file of each message that was handed over, with its version's clock, by sender and original.
 #[derive(Default)]
-pub struct HandedFiles(BTreeMap<(PersonId, MessageId), (Enclosed, Roster)>);
+pub struct HandedFiles(BTreeMap<(PersonId, MessageId), (u64, Enclosed, Roster)>);
 
 impl HandedFiles {
     /// Takes note of a quote's, whether or not that still holds.
     pub fn note(&mut self, Quotable { message, enclosed, readers, .. }: &Quotable) {
-        let own = message.attachment().filter(|_| message.revision().is_none());
-        let own = own.map(|it| (message.sent_at_unix_s, Extension::File(it.clone()).part()));
-        let file = own.or_else(|| enclosed.clone());
-        self.0.extend(file.map(|it| (Self::key(message), (it, readers.clone()))));
+        let own = |it: &File| (message.sent_at_unix_s, Extension::File(it.clone()).part());
+        let file = enclosed.clone().or_else(|| message.attachment().map(own));
+        let key = Self::key(message);
+        if self.0.get(&key).is_none_or(|it| it.0 <= message.clock) {
+            self.0.extend(file.map(|it| (key, (message.clock, it, readers.clone()))));
+        }
     }
 
-    /// Gives a correction its original's.
+    /// Gives a correction that file.
     pub fn enclose(&self, quote: &mut Quotable) {
         if quote.enclosed.is_none()
             && lacks_file(&quote.message)
-            && let Some((file, readers)) = self.0.get(&Self::key(&quote.message))
+            && let Some((_, file, readers)) = self.0.get(&Self::key(&quote.message))
         {
             quote.enclosed = Some(file.clone());
             quote.readers = quote.readers.among(readers);

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::search;
+use super::{refiled, search};
 use crate::{
     api::{Fate, FateState, MAX_REPLACED, Message, Version},
     ids::{GroupId, MessageId, PersonId},
@@ -44,6 +44,7 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
         records.put(&current_key(this), &row);
     }
     records.put(&original_key(group, message.id), &revision.of);
+    refiled::note(records, group, message);
 }
 
 /// Takes back a message that has been noted. The other versions of its original have to be noted anew.
@@ -51,6 +52,7 @@ pub fn undo(records: &mut Records, group: GroupId, message: &Message) {
     let Some(revision) = message.revision() else { return };
     let this = message.version(group);
     records.erase_all(&current_key(this));
+    refiled::undo(records, this);
     revision.replaced().for_each(|id| records.erase_all(&replaced_key(Version { id, ..this })));
 }
 

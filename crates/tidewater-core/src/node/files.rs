@@ -4,10 +4,10 @@ use rand::RngExt;
 
 use super::Node;
 use crate::{
-    api::{Content, Error, Extension, FileProgress},
+    api::{Content, Error, Extension, File, FileProgress, Message},
     codec,
     copies::{self, Stake},
-    files::{SealedFile, Sealer, catalogue::Entry},
+    files::{SealedFile, Sealer, bearers, catalogue::Entry},
     ids::{GroupId, MessageId},
     time::Now,
 };
@@ -69,6 +69,20 @@ impl Node {
             && self.listed(group).is_ok()
             && Entry::of_message(&self.cx.records, group, message)
                 .is_none_or(|it| !it.messages.iter().any(is_quoted))
+    }
+
+    /// A message's file, and the version that has brought it. The user's own count while they wait.
+    pub fn file_of(&self, group: GroupId, message: &Message) -> Option<(MessageId, File)> {
+        let own = |it: &Message| Some((it.id, it.attachment()?.clone()));
+        own(message).or_else(|| {
+            message.revision().filter(|it| !it.is_withdrawn)?;
+            let (this, mut waiting) = (message.version(group), self.waiting(group));
+            waiting.retain(|it| {
+                it.sender == this.sender && it.version(group).original == this.original
+            });
+            let sealed = || bearers::of(&self.cx.records, this).map(|it| (it.0, it.2));
+            waiting.iter().rev().find_map(own).or_else(sealed)
+        })
     }
 
     /// How much of a message's file is here.

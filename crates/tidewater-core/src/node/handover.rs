@@ -65,7 +65,7 @@ impl Node {
             let (epoch, quote) = log.quote(cursor)?;
             (to.is_empty() || !self.lists_all(group, &epoch, to)).then_some(())?;
             let (enclosed, its_readers) =
-                handovers::original_file(&self.cx.records, group, &message).unzip();
+                handovers::inherited_file(&self.cx.records, group, &message).unzip();
             let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
             let epoch = (epoch.tag(), (*epoch.header).clone());
             Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed, readers })

@@ -52,6 +52,16 @@ impl Node {
         answer(self.cx.records.get(&key)?, request)
     }
 
+    /// The message that this disk has sent under a key, if nothing says what that was made from.
+    pub fn made_from_unknown(
+        &self,
+        (group, retry_key): (GroupId, Option<&str>),
+    ) -> Option<MessageId> {
+        let tag = self.retry_tag(group, retry_key).ok()??;
+        let (_, id): Row = self.cx.records.get(&roll_call::retry_key(group, tag))?;
+        codec::decode(&id).filter(|_| !self.cx.records.has(&roll_call::request_key(group, tag)))
+    }
+
     /// Notes that one has been.
     pub fn note_made_from(
         &mut self,

@@ -184,7 +184,9 @@ impl Style {
             (!is_by_member, "(NO MEMBER NOW) "),
         ];
         let marks = String::from_iter(marks.iter().filter(|it| it.0).map(|it| it.1));
-        let who = read::set_off(&name(&self.group, *sender), ':');
+        let people = [sender].into_iter().chain(&message.content.mentions);
+        let who =
+            Vec::from_iter(people.map(|&it| read::set_off(&name(&self.group, it), ':'))).join(" @");
         // A joiner was never asked.
         let mut message = message.clone();
         let order = message.content.acknowledge.take().map_or("", |_| "(ORDER) ");

@@ -7,6 +7,7 @@ mod chat;
 mod corrections;
 mod disk;
 mod doctor;
+mod ends;
 mod files;
 mod gate;
 mod groups;

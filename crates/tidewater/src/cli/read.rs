@@ -19,6 +19,7 @@ use unicode_security::skeleton;
 use super::{
     args::{EventArgs, ReadArgs},
     disk::KeepTime,
+    ends::{Printed, Warning},
     lookup,
     output::{Output, short},
 };
@@ -57,7 +58,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
     let clock = Clock::new(args.zone.as_deref(), Timestamp::now())?;
     let (mut names, mut ahead) = (Names::default(), HashSet::new());
     let mut unsealed = Unsealed::default();
-    each_event(args, (client, &clock), out, |event| {
+    each_event(args, (client, &clock), out, |event, warning| {
         unsealed.note(&event.what);
         let (sender, line) = match &event.what {
             what if what.latest_message().is_some_and(Message::is_silent) => return Ok(()),
@@ -106,6 +107,7 @@ pub fn read(args: &ReadArgs, client: &Client, out: Output) -> Result<()> {
             Happening::Twins(twins) => (twins.sender, describe_twins(twins)),
             _ => return Ok(()),
         };
+        let line = warning.map(|it| format!("{it} ")).unwrap_or_default() + &line;
         let (people, line) = complete((client, &clock), &mut names, &event, sender, line)?;
         // A group that has been declined or deleted stays in the log until it is erased.
         let Some(group) = names.groups.get(&event.group) else { return Ok(()) };
@@ -223,7 +225,7 @@ fn each_event(
     args: &ReadArgs,
     (client, clock): (&Client, &Clock),
     out: Output,
-    mut take: impl FnMut(Event) -> Result<()>,
+    mut take: impl FnMut(Event, Warning) -> Result<()>,
 ) -> Result<()> {
     let EventArgs { group, after, follow: follows } = &args.events;
     let only = group.as_ref().map(|group| lookup::group(client, group)).transpose()?;
@@ -231,6 +233,7 @@ fn each_event(
     let is_cut = *follows && !out.json && after.or(since).is_none() && args.last.is_none();
     let mut last = args.last.or(is_cut.then_some(FOLLOWED_FROM_LAST));
     let (mut cursor, mut messages) = (after.unwrap_or(0), 0);
+    let mut printed = Printed::default();
     loop {
         let terms = Terms {
             group: only,
@@ -246,14 +249,25 @@ fn each_event(
             break;
         }
         messages += found.events.iter().filter_map(|it| it.what.message()).count();
-        found.events.into_iter().try_for_each(&mut take)?;
+        for event in found.events {
+            let fate = event.what.latest_message().and_then(|it| found.fates.get(&it.id));
+            let warning = printed.note(&event, fate);
+            take(event, warning)?;
+        }
     }
     if is_cut && messages >= FOLLOWED_FROM_LAST as usize {
         let note =
             format!("Those were the last {FOLLOWED_FROM_LAST} messages; --after 0 gives all.");
         writeln!(io::stderr(), "{note}").ok();
     }
-    if *follows { follow(client, cursor, only, take) } else { Ok(()) }
+    let take_new = |event: Event| {
+        if !out.json {
+            printed.changed_by(client, &event)?.into_iter().try_for_each(|it| take(it.0, it.1))?;
+            printed.note(&event, None);
+        }
+        take(event, None)
+    };
+    if *follows { follow(client, cursor, only, take_new) } else { Ok(()) }
 }
 
 fn follow(

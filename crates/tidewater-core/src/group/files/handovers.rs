@@ -10,12 +10,16 @@ use crate::{
     api::{Extension, Handover, MAX_QUOTES, Message, SpareKey},
     context::Context,
     epochs::{keyring, roster::Roster},
-    files::catalogue::{self, Entry},
+    files::{
+        bearers,
+        catalogue::{self, Entry},
+    },
     group::common::Common,
     ids::{FileId, GroupId, MessageId, PersonId},
     messages::{
         Attached, Origin, archive, outdated,
         quotes::{self, Enclosed, Quotes},
+        refiled,
         sealed::Body,
         spare_keys,
         twins::Place,
@@ -213,15 +217,14 @@ fn name_of_sharers_key(handover: &Handover) -> Option<PersonId> {
     handover.to.first().copied().filter(|_| handover.keys.len() == handover.to.len())
 }
 
-/// The file that a correction's original has, if that is by the same sender, and who was sent it.
-pub(crate) fn original_file(
+/// The file that a correction has from its [bearer](bearers), and who was sent it.
+pub(crate) fn inherited_file(
     records: &Records,
     group: GroupId,
     message: &Message,
 ) -> Option<(Enclosed, Roster)> {
-    let of = message.revision().filter(|_| quotes::lacks_file(message))?.of;
-    let (entry, file) =
-        catalogue::named_by(records, group, of).filter(|it| it.0.label.sender == message.sender)?;
+    quotes::lacks_file(message).then_some(())?;
+    let (_, entry, file) = bearers::of(records, message.version(group))?;
     let (written_at, epoch) = entry.messages.iter().find_map(|it| match it.1 {
         Origin::Shelf(place) => Some((body(records, group, place)?.sent_at_unix_s, place.0)),
         // Only the handover itself says when a quoted one was written.
@@ -232,10 +235,11 @@ pub(crate) fn original_file(
 }
 
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
-pub fn take(cx: &Context, common: &mut Common, place: Place, quote: &Message) {
+pub fn take(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
     if let Some(file) = quote.attachment()
         && is_new(&cx.records, common.id, quote.id, place)
     {
+        refiled::note(&mut cx.records, common.id, quote);
         let (message, sender, origin) = (quote.id, quote.sender, Origin::Quoted(place));
         common.mail.attached.push(Attached { message, sender, origin, file: file.clone() });
     }
@@ -253,7 +257,8 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let group = common.id;
     let adds_a_file =
         |it: &Message| it.attachment().is_some() && is_new(&cx.records, group, it.id, place);
-    for quote in all.pick(group, &handover, 0..all.quotes.len().min(MAX_QUOTES), adds_a_file) {
+    let some = 0..all.quotes.len().min(MAX_QUOTES);
+    for quote in Vec::from_iter(all.pick(group, &handover, some, adds_a_file)) {
         take(cx, common, place, &quote.message);
     }
     Some(())

@@ -39,10 +39,10 @@ use serving::Debts;
 
 use super::{accounts, common::Common};
 use crate::{
-    api::{Error, File, FileProgress, FileState, WrappedKey},
+    api::{Error, File, FileProgress, FileState, Version, WrappedKey},
     context::Context,
     files::{
-        BLOCK_BYTES, FileTalk, Holding, Label, Piece,
+        BLOCK_BYTES, FileTalk, Holding, Label, Piece, bearers,
         catalogue::{self, Entry},
     },
     ids::{FileId, GroupId, MessageId, PersonId},
@@ -239,15 +239,16 @@ impl Files {
     }
 }
 
-/// The message that has the file which this one shows: itself, or the one that it corrects.
-fn bearer(cx: &Context, group: GroupId, message: MessageId) -> MessageId {
-    let sender = |it| Entry::of_message(&cx.records, group, it).map(|it| it.label.sender);
-    let is_corrected = |&original: &MessageId| {
-        sender(message).is_none()
-            && sender(original)
-                .is_some_and(|it| versions::is_correction_by(&cx.records, group, it, message))
+/// The message that has the file which this one shows: itself, or for a correction that holds, its [bearer](bearers).
+fn bearer(cx: &Context, group: GroupId, id: MessageId) -> MessageId {
+    let earlier = || {
+        catalogue::file_of(&cx.records, group, id).is_none().then_some(())?;
+        let original = versions::original(&cx.records, group, id)?;
+        let mut senders = bearers::senders(&cx.records, group, original).into_iter();
+        let sender = senders.find(|&it| versions::is_correction_by(&cx.records, group, it, id))?;
+        Some(bearers::of(&cx.records, Version { group, sender, original, id })?.0)
     };
-    versions::original(&cx.records, group, message).filter(is_corrected).unwrap_or(message)
+    earlier().unwrap_or(id)
 }
 
 /// That file.
