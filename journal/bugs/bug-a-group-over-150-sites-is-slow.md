@@ -12,4 +12,4 @@ Messages cross the links between sites far too often.
 
 ## Test
 
-None.
+`slowness::known_issue_a_group_over_150_sites_has_a_p99_of_a_second_while_a_hub_is_cut_off` is expected to fail. Its p99 is 2.6 and 4.1 s on two seeds.

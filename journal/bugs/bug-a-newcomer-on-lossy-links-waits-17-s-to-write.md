@@ -12,4 +12,4 @@ A newcomer must hear every member first. The roamers' wait, on field 5500020, is
 
 ## Test
 
-None.
+`slowness::known_issue_a_newcomer_on_lossy_links_has_its_message_saved_in_ten_seconds` is expected to fail. At 30% loss in bursts and 150 ms each way, that took over 10 s on 4 of the first 12 seeds, and up to 17. At 60 ms it was 1 of 24. The roamers have no test.

@@ -12,4 +12,4 @@ Only the sweeps are bounded for a whole side.
 
 ## Test
 
-None.
+`slowness::known_issue_the_halves_of_a_subnet_try_under_a_thousand_addresses_a_second_in_vain` is expected to fail. They try 3,477. No promise gives a limit, so the test takes about what would fill the air.

@@ -1,6 +1,6 @@
 # A wiped node behind a cut tried no relay for minutes
 
-**Fixed.** K71. Hang. Found by drawn field networks.
+**Partly fixed.** K71. Hang. Found by drawn field networks.
 
 ## How it showed
 
@@ -20,3 +20,5 @@ To have a relay keep a probe while it looks for the peer took the mean of four s
 ## Test
 
 `collapses::a_wiped_node_hears_a_site_behind_a_cut_and_sends_although_a_quarter_is_lost`.
+
+`slowness::known_issue_a_wiped_node_behind_a_lossy_cut_has_its_message_saved_in_ten_seconds` is expected to fail. A message written 7 s after the start is saved 16 to 18 s later, on each of three seeds.

@@ -12,4 +12,4 @@ Traced only in part.
 
 ## Test
 
-None.
+None can fail here, since those changes are not merged and the five pass. The send that was refused as busy is [K104](bug-jitter-slows-a-link-far-too-much.md), by its symptom.

@@ -12,4 +12,4 @@ Under much jitter the pace falls to a twentieth.
 
 ## Test
 
-None.
+`links::known_issue_jitter_turns_away_no_sender_of_fifty_messages_a_second` and `links::known_issue_a_lone_file_gets_half_of_a_jittery_link` are expected to fail. The sender is now turned away on 12 of 60 seeds. The file takes 28 s, where half the link would take 8.

@@ -12,4 +12,4 @@ Not traced. By itself the same seed, 50917, held with 3 commits.
 
 ## Test
 
-None.
+`slowness::known_issue_a_heal_takes_few_commits_on_overloaded_cores` is expected to fail. With 0.005 of a core each, 60 members make 31 and 37 commits after a heal, where the test allows ten. With fast processors the same runs are within that: `slowness::a_heal_takes_few_commits`.

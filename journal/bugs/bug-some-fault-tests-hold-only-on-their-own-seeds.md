@@ -12,4 +12,4 @@ Traced only in part: in `large-19` a grown delay passes for a queue.
 
 ## Test
 
-None.
+`slowness::known_issue_a_kept_scenario_holds_on_other_seeds_than_its_own` is expected to fail. `large-5` is late on four of the seeds 1 to 8, and takes up to 21 s. The other forms have no test.

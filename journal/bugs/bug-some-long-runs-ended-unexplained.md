@@ -8,8 +8,8 @@ One of `storm.toml` gave no report, four of `long-split` were stopped after 20 m
 
 ## Likely cause
 
-Not traced.
+`long-split` is only long. Seed 2 was left to run: it went on steadily, ended after 22 minutes of one core, and held every promise. The other two are not traced.
 
 ## Test
 
-None.
+None. Nothing is known of how the storm ended, and the fortnight takes hours.

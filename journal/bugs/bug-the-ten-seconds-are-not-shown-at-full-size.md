@@ -12,4 +12,4 @@ Not traced.
 
 ## Test
 
-None.
+None. It has shown only on 12,000 real processes, and a simulated run of that size takes about twenty minutes.

@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use draw::{members, scenario};
+pub use fairness::is_fair;
 pub use outlook::Outlook;
 use rayon::prelude::*;
 pub use summary::Summary;

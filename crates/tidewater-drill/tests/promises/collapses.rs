@@ -6,7 +6,7 @@ use tidewater_verdict::report::Diagnostics;
 
 use crate::jams::{LONGEST_DRAIN_S, TEN_SECONDS, judge, play};
 
-fn scenario(name: &str, seed: u64) -> Scenario {
+pub fn scenario(name: &str, seed: u64) -> Scenario {
     let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     Scenario { seed, ..Scenario::read(file.as_ref()).unwrap() }
 }

@@ -50,13 +50,13 @@ fn a_group_forms_on_a_path_that_never_took_large_datagrams() {
     mesh.wait_for(secs(10), |mesh| mesh.inbox(1, group) == [numbered(1, 2000)]);
 }
 
-#[test]
-fn a_senders_messages_are_shown_in_order_on_a_link_that_reorders_and_loses() {
+/// Node 0 writes fifty a second. Returns whether all were taken. Those that were must be shown in order.
+fn keeps_up_on_a_link_that_reorders_and_loses(seed: u64) -> bool {
     let link = LinkKeys { jitter_ms: Some(150.0), loss: Some(0.25), ..reference_link() };
-    let (mut mesh, group) = settled_on(Script::start_with(1, 5, link), 5);
-    let texts: Vec<_> = (0..200).map(|number| numbered(number, 40)).collect();
-    for (number, text) in (0..).zip(&texts) {
-        mesh.send(0, group, text);
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 5, link), 5);
+    let mut texts = Vec::new();
+    for number in 0..200 {
+        texts.extend(send_unless_busy(&mut mesh, group, numbered(number, 40)));
         if number % 40 == 0 {
             mesh.refresh(1, group);
             mesh.refresh(2, group);
@@ -65,6 +65,20 @@ fn a_senders_messages_are_shown_in_order_on_a_link_that_reorders_and_loses() {
     }
     mesh.run_for(secs(60));
     (1..5).for_each(|node| assert_eq!(mesh.inbox(node, group), texts));
+    texts.len() == 200
+}
+
+#[test]
+fn a_senders_messages_are_shown_in_order_on_a_link_that_reorders_and_loses() {
+    assert!(keeps_up_on_a_link_that_reorders_and_loses(1));
+}
+
+#[test]
+#[should_panic(expected = "it is turned away")]
+fn known_issue_jitter_turns_away_no_sender_of_fifty_messages_a_second() {
+    let busy =
+        Vec::from_iter((1..=60).filter(|&it| !keeps_up_on_a_link_that_reorders_and_loses(it)));
+    assert!(busy.is_empty(), "it is turned away, on seeds {busy:?}");
 }
 
 /// Each node reaches only the one before it and the one after.
@@ -104,16 +118,23 @@ fn the_far_end_of_a_chain_rejoins_after_losing_a_long_fork() {
     mesh.converge(group, 0..6);
 }
 
+/// Gives the text back if node 0 took it.
+fn send_unless_busy(mesh: &mut Script, group: GroupId, text: String) -> Option<String> {
+    let content = Content { text: text.clone(), ..Content::default() };
+    match mesh.call(0, |node, now| node.send(now, group, content, None)).unwrap() {
+        Ok(_) => Some(text),
+        Err(Error::Busy) => None,
+        Err(other) => panic!("{other}"),
+    }
+}
+
 /// Sends texts of this size until node 0 says that it is busy, and returns those that it took.
 fn send_until_busy(mesh: &mut Script, group: GroupId, bytes: usize) -> Vec<String> {
     let mut accepted = Vec::new();
     loop {
-        let text = numbered(accepted.len(), bytes);
-        let content = Content { text: text.clone(), ..Content::default() };
-        match mesh.call(0, |node, now| node.send(now, group, content, None)).unwrap() {
-            Ok(_) => accepted.push(text),
-            Err(Error::Busy) => return accepted,
-            Err(other) => panic!("{other}"),
+        match send_unless_busy(mesh, group, numbered(accepted.len(), bytes)) {
+            Some(text) => accepted.push(text),
+            None => return accepted,
         }
         assert!(accepted.len() < 20_000, "the sender is never told to wait");
         mesh.run_for(secs(1) / 200);

@@ -287,13 +287,24 @@ fn a_dozen_looks_at_the_health_of_four_sites_jam_no_link_of_24_kbit_s() {
     assert!(p99_beside_looks(24, &A_DOZEN)[1] < 2000);
 }
 
-#[test]
-fn a_file_crosses_a_jittery_link_between_calm_sites_in_a_minute() {
+fn a_megabyte_across_a_jittery_link() -> Duration {
     let (mut mesh, group) =
         sites_with(1, 2000, 0.01, "[[between]]\na = '0..12'\nb = '12..24'\njitter_ms = 25");
     let took = send(&mut mesh, 3, group, 1_000_000).open(&mut mesh, SITE);
     println!("behind a jittery link it took {took:?}");
-    assert!(took < secs(60));
+    took
+}
+
+#[test]
+fn a_file_crosses_a_jittery_link_between_calm_sites_in_a_minute() {
+    assert!(a_megabyte_across_a_jittery_link() < secs(60));
+}
+
+/// The whole link would carry it in four seconds.
+#[test]
+#[should_panic(expected = "it crawls")]
+fn known_issue_a_lone_file_gets_half_of_a_jittery_link() {
+    assert!(a_megabyte_across_a_jittery_link() < secs(8), "it crawls");
 }
 
 #[test]
