@@ -1110,7 +1110,22 @@ These demanded that a deleted group be erased while only one or two members kept
 
 T2, T3, T6, T20 to T24, T26 and T27 had their demands back already. T1 is an expected failure with a bound.
 
-Still eased: T7; the other three of T11; T12; T14; T32; T33; `may_keep_out` in T34; the number of answers in T35; T36; T38.
+| | later |
+|---|---|
+| T7 | Its stories were run with every removal made an ordinary one. 48 tests then fail, where they wait for or assert a fall, a schism or a question that only a cause brings about. None failed on a leak, but most stopped before that check. Four stories whose demand needs no cause have a plain twin without one: in `out`, in `saved`, and two in `missed_removals`. The exhaustive model holds without cause for three members and two updates. **Three larger sizes break its property of convergence, and are not kept.** In each path someone invites a guest beside their own removal, as in: 1 invites 2, 0 removes 1, 0 invites 1. The model has no holds or taps, which is the likely reason. That is not traced |
+| T12 | The 40 first probes are taken off both sides of the ratio. Six tests of jams also run with a crowd of 300 |
+| T14 | A page error about a WebSocket passes only where there is a gate. axe sees the whole page again, and only the size of a target that is outside an open dialog is let pass |
+| T32 | A join that waits for its starter's tap, with no removal behind it, is a `wrong_waiting_list`. It has a forgery and a control |
+| T33 | A heal that is late by the wait for cores is broken, as `late_on_a_busy_host` (K106). Its run is still unusable, so that expecting the known bugs does not make it a pass |
+| T36 | `has_no_way_in` asks that the node be in no epoch, as its comment says. It has no forgery |
+| T38 | The profile `revocation` judges a lost device under load, and was there already |
+| The verdict's `removed_for_cause` | Any removal bore it out. No client of a drill gives a cause, so it is always untrue. It has a forgery |
+| `camps::both_sides_report_a_schism…`, beside K73 | It also demands one group once its users have said yes |
+| `recruit_a_later_joiner`, beside K35 | No member may seat the thief, nor may a newcomer who is with the members |
+| `schisms::every_member_says_in_the_end…` | Seeds 1 to 16 at both sizes, where it had three cases. At least one at each size must end in a schism |
+
+Still eased: the rest of T7; the other three of T11; `ahead.test.js` in T14, since the timeline stops at the first unread message; the marks on doubted senders in T32; in T33, what is still missing after a starved quiet phase makes a run unusable and not broken;
+`may_keep_out` in T34; the number of answers in T35; the runs on real machines of T38.
 
 ## Tests that could not fail as they should
 

@@ -58,11 +58,11 @@ STORIES = {
 # Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
 KNOWN: dict[str, tuple[int, str]] = {
     "kept_apart": (7, "K72"), "apart_until_answered": (7, "K73"), "witness_passed_over": (9, "K29"), "holder_passed_over": (12, "K56"),
-    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"),
+    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"), "late_on_a_busy_host": (7, "K106"),
 }
 CLAUSES |= STORIES | {clause: promise for clause, (promise, _) in KNOWN.items()}
 # These say only that something took too long, so a late relay makes them worthless.
-TIMED = {"slow_story", "agreed_late", "apart_until_answered", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
+TIMED = {"slow_story", "agreed_late", "late_on_a_busy_host", "apart_until_answered", "slow_catch_up", "group_stalled", "hang", "revocation_late", "kept_too_long", "storm_of_commits"}
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
@@ -587,6 +587,7 @@ class Judge:
                 self.figures["most wait for a core in a heal, s"] = max(round(starved, 1), self.figures.get("most wait for a core in a heal, s", 0))
                 if evidence and not self.is_untimed and starved > 1 and min(settled, end) - begin - starved <= CALM_S:
                     self.unusable.append(f"the machine was too busy to judge a heal of {min(settled, end) - begin:.1f} s, in which nodes waited {starved:.1f} s for cores")
+                    self.breaks("late_on_a_busy_host", group, f"calm from {self.at(begin)} ({why}); {evidence}")
                 elif evidence:
                     took = f"they agreed after {settled - begin:.1f} s" if settled < end else f"they still differed after {end - begin:.1f} s"
                     self.breaks("agreed_late", group, f"calm from {self.at(begin)} ({why}); {took}; {evidence}")
@@ -952,6 +953,11 @@ class Judge:
                 def came_by_the_distrusted(person, guests=()):
                     return all(is_distrusted(n) or n not in (*guests, *removed, *dict(view["members"]), self.groups[group]["founder"])
                                and len(guests) < 3 and came_by_the_distrusted(n, (*guests, person)) for n in inviters_of(person))
+                for person in view.get("waiting_singly", ()):
+                    inviters = inviters_of(person)
+                    if entry["n"] in inviters and not (self._removals(group, person, entry["t"]) or any(self.lost_seat(group, n) for n in inviters)):
+                        self.breaks("wrong_waiting_list", group, f"node {entry['n']} keeps its guest, node {person}, waiting at {self.at(entry['t'])}; "
+                                                                 "nobody had asked to remove them, and no inviter of theirs lost a seat")
                 for person in view.get("waiting_list", ()):
                     self.checked["names on waiting lists"] += 1
                     inviters = inviters_of(person)

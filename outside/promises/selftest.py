@@ -322,6 +322,18 @@ def late_while_asking(r, at):
     r.view(at, 2, E2, REST, None).update(other_side={"id": "q"})
 
 
+def late_and_starved(r: Record) -> None:
+    FORGERIES["agreed_late"](r)
+    r.add(25, "relay", late={}, seen=0, clear_text=0, starved=3)
+
+
+def keeps_its_guest_waiting(r: Record, was_removed: bool) -> None:
+    if was_removed:
+        r.call(44, 0, "remove", ["w0"], people=[5], key="w0", gen=0)
+    r.call(45, 2, "join", ["w1"], people=[5], key="w1")
+    r.view(46, 2, E2, REST, None).update(waiting_singly=[5])
+
+
 def taps_a_listed_guest(r, removed_seat):
     """Node 2 taps for node 5's second seat. Its own later join of a third is overturned."""
     r.event(45, 2, "seat", p=5, gen=1, st="standing", by=4, undone=False)
@@ -556,6 +568,7 @@ FORGERIES = {
     "sealed_for_overturned": overturns_and_seals,
     "wrong_waiting_list": lambda r: waits(r, for_cause=True),
     "kept_apart": ends_as_two,
+    "late_on_a_busy_host": late_and_starved,
     "apart_until_answered": lambda r: late_while_asking(r, 26),
     "witness_passed_over": lambda r: passes_over(r, forgets_removal),
     "holder_passed_over": lambda r: passes_over(r, forgets_message),
@@ -694,6 +707,8 @@ EDGES = {
     "such a join, whose guest is not called removed": ("untrue_word", True, lambda r: invited_again(r, is_back=False, says_removed=False)),
     "a join by one who had logged the removal": ("untrue_word", True, lambda r: invited_again(r, is_split=False, is_back=False)),
     "a join by the remover": ("untrue_word", True, lambda r: (r.drop(0, "seat", p=4), invited_again(r, inviter=0, is_back=False))),
+    "a join that waits for a tap with no reason": ("wrong_waiting_list", True, lambda r: keeps_its_guest_waiting(r, False)),
+    "a join that waits after its guest's removal": ("wrong_waiting_list", False, lambda r: keeps_its_guest_waiting(r, True)),
     "a guest of someone who was removed": ("wrong_waiting_list", False, waits),
     "a guest of someone who has stayed": ("wrong_waiting_list", True, lambda r: waits(r, inviter=3)),
     "a guest who was removed for cause": ("wrong_waiting_list", True, lambda r: waits(r, own_removal=True)),

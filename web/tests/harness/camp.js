@@ -76,7 +76,7 @@ export class Phone {
             ],
           }),
     });
-    return (this.app = await Responder.openIn(this.context, link, this.faults));
+    return (this.app = await Responder.openIn(this.context, link, this.faults, true));
   }
 
   async switchOff() {

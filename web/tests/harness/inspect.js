@@ -1,6 +1,21 @@
 import assert from "node:assert/strict";
 import axe from "axe-core";
 
+/**
+ * Runs in the page. A button that lies partly under a dialog is inert, so it is no small target.
+ * @param {string[]} runOnly
+ * @returns {Promise<string[]>}
+ */
+async function findBarriers(runOnly) {
+  const { violations } = await axe.run(document, { runOnly, preload: false, elementRef: true });
+  const dialog = document.querySelector("dialog[open]");
+  return violations.flatMap(({ id, nodes }) =>
+    nodes
+      .filter(({ element }) => id !== "target-size" || !dialog || dialog.contains(element))
+      .map(({ html }) => `${id}: ${html}`),
+  );
+}
+
 /** Checks the screen in light and dark: axe finds no barrier, and nothing sticks out sideways. */
 export async function inspect({ page }, name) {
   const { width } = page.viewportSize();
@@ -11,17 +26,7 @@ export async function inspect({ page }, name) {
     if (SCREENSHOTS)
       await page.screenshot({ path: `${SCREENSHOTS}/${width}-${colorScheme}-${name}.png` });
     const runOnly = ["wcag2a", "wcag2aa", "wcag21a", "wcag21aa", "wcag22aa"];
-    // What a dialog covers is inert, and is checked when it is not.
-    const { violations } = await page.evaluate(
-      (options) => axe.run(document.querySelector("dialog[open]") ?? document, options),
-      {
-        runOnly,
-        preload: false,
-      },
-    );
-    const barriers = violations.flatMap(({ id, nodes }) =>
-      nodes.map((node) => `${id}: ${node.html}`),
-    );
+    const barriers = await page.evaluate(findBarriers, runOnly);
     assert.deepEqual(barriers, [], `${name}, ${colorScheme}`);
   }
   const boxes = page.locator("body, dialog, .scroll, .bar, .composer");

@@ -13,7 +13,7 @@ export async function camp(t) {
   const openDesk = (address) => box.api("PUT", "/desk", { address, plain: true });
   const { link } = (await openDesk("127.0.0.1:0")).desk;
   const { context, faults } = await phoneContext(t);
-  const openTab = async () => (scene.ana = await Responder.openIn(context, link, faults));
+  const openTab = async () => (scene.ana = await Responder.openIn(context, link, faults, true));
   const phone = Object.assign(new Node({}), {
     api: (...call) =>
       scene.ana.page.evaluate(async (call) => {

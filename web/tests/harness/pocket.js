@@ -100,5 +100,5 @@ export async function phoneContext(t, certificate, options) {
 /** The way to open a link in such a browser. */
 export async function phone(t, certificate, options) {
   const { context, faults } = await phoneContext(t, certificate, options);
-  return (link) => Responder.openIn(context, link, faults);
+  return (link) => Responder.openIn(context, link, faults, true);
 }

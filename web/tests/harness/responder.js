@@ -1,5 +1,6 @@
 // A person at the app. They find things as people and screen readers do: by words and roles.
 
+import { INSIDE } from "./inside.js";
 import { PATIENCE_MS, until } from "./mesh.js";
 
 export const PHONE = { width: 360, height: 720 };
@@ -18,11 +19,13 @@ export class Responder {
   }
 
   /** Everything that the page must never do is noted in `faults`. */
-  static async openIn(context, link, faults) {
+  static async openIn(context, link, faults, hasGate = INSIDE) {
     context.setDefaultTimeout(PATIENCE_MS);
     const page = await context.newPage();
     // Firefox reports a gate that is out of reach as an error of the page.
-    page.on("pageerror", ({ stack }) => / connection to .*wss?:/.test(stack) || faults.push(stack));
+    page.on("pageerror", ({ stack }) => {
+      if (!(hasGate && / connection to .*wss?:/.test(stack))) faults.push(stack);
+    });
     page.on("dialog", (dialog) => faults.push(`a script opened: ${dialog.message()}`));
     page.on(
       "console",

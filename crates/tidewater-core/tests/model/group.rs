@@ -9,7 +9,7 @@ use stateright::{Model, Property};
 use tidewater_core::{
     UpdateId,
     epochs::winner::winner,
-    ledger::{Ledger, seats::Outcome},
+    ledger::{Ledger, seats::Outcome, update::Cause},
 };
 
 use crate::{
@@ -78,8 +78,9 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(limits: Limits, expected: &[&'static str]) -> Group {
+    pub fn new(cause: Cause, limits: Limits, expected: &[&'static str]) -> Group {
         let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
+        rules.cause = cause;
         let first = Node { ledger, head: Some(rules.commit(0, None, ledger)), lost: None };
         Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
     }

@@ -92,7 +92,7 @@ struct Theft {
 
 impl Theft {
     fn new(limits: Limits, owner: Person, responses: usize) -> Theft {
-        let group = Group::new(limits, &[]);
+        let group = Group::new(tidewater_core::ledger::update::Cause::Distrust, limits, &[]);
         let order = Order::Revoke { at_unix_s: 1, age_s: 0, upheld: None };
         let revocation = organisation().announce(group.rules().ids[owner], order).unwrap();
         let (first, signed) = (group.init_states().remove(0), Mutex::default());

@@ -6,7 +6,7 @@
 //! [`gate`](tidewater_core::epochs::gate). There are no keys, no disk and no time here, and anyone
 //! may commit a difference at any moment, as if every wait had run out at once.
 //!
-//! Each removal here is for cause. [`amended`] has the ordinary ones, with holds and taps.
+//! The removals of one check all have the same cause. [`amended`] mixes them, with holds and taps.
 
 mod amended;
 mod group;
@@ -16,13 +16,25 @@ mod rules;
 
 use group::{Group, Limits};
 use stateright::{Checker, Model};
+use tidewater_core::ledger::update::Cause;
 
 /// Visits every state. Fails with the steps to a state that breaks a property, or if something
 /// that is meant to be possible never happens.
-fn check(limits: Limits, expected: &[&'static str]) {
-    let checker = Group::new(limits, expected).checker().spawn_bfs().join();
+fn check_with(cause: Cause, limits: Limits, expected: &[&'static str]) {
+    let checker = Group::new(cause, limits, expected).checker().spawn_bfs().join();
     println!("{limits:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+fn check(limits: Limits, expected: &[&'static str]) {
+    check_with(Cause::Distrust, limits, expected);
+}
+
+/// Only the smallest size, since the model has no holds or taps: see journal/changed-tests.md.
+#[test]
+fn three_members_agree_on_an_epoch_after_removals_without_cause() {
+    let limits = Limits { people: 3, founders: 3, updates: 2, commits: true };
+    check_with(Cause::Ordinary, limits, &["a second seat"]);
 }
 
 #[test]

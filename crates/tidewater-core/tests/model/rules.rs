@@ -12,7 +12,7 @@ use tidewater_core::{
     ledger::{
         Ledger, Offer,
         pages::{Gathered, Gathering},
-        update::{Action, Invite, Update},
+        update::{Action, Cause, Invite, Update},
     },
     organisation::notice::Signatory,
 };
@@ -53,6 +53,8 @@ pub enum Change {
 pub struct Rules {
     pub identities: Vec<Identity>,
     pub ids: Vec<PersonId>,
+    /// That of every removal which is drafted.
+    pub cause: Cause,
     group: GroupId,
     ledgers: Vec<Ledger>,
     by_digest: HashMap<tidewater_core::ledger::LedgerDigest, LedgerRef>,
@@ -86,6 +88,7 @@ impl Rules {
         let mut rules = Rules {
             ids: identities.iter().map(Identity::id).collect(),
             identities,
+            cause: Cause::Distrust,
             group,
             ledgers: Vec::new(),
             by_digest: HashMap::new(),
@@ -128,7 +131,7 @@ impl Rules {
                 seen: vec![],
                 requests: vec![],
                 loss: None,
-                terms: tidewater_core::ledger::update::Cause::Distrust.into(),
+                terms: self.cause.into(),
             },
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);

@@ -72,9 +72,22 @@ fn everyone_who_knew_both_is_out() -> (Script, GroupId) {
 
 #[test]
 fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
-    let (mesh, group) = everyone_who_knew_both_is_out();
+    let (mut mesh, group) = everyone_who_knew_both_is_out();
     let standing = if mesh.agree(group, 4..6) { Standing::Member } else { Standing::Schism };
     (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(standing)));
+
+    // Whatever they are asked, a yes to it must leave one group.
+    for heir in [4, 5, 4, 5] {
+        let view = mesh.group(heir, group).unwrap();
+        if view.other_side.is_some() {
+            crate::unite(&mut mesh, heir, group);
+        } else if view.waiting_list.len() + view.waiting_singly.len() > 0 {
+            crate::let_in_all(&mut mesh, heir, group);
+        }
+        mesh.run_for(secs(10));
+    }
+    assert_eq!([4, 5].map(|heir| mesh.standing(heir, group)), [Some(Standing::Member); 2]);
+    assert!(mesh.agree(group, 4..6));
 }
 
 #[test]

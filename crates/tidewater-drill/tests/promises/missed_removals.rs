@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{secs, settled};
+use crate::{camps::Remove, secs, settled};
 
 /// Node 0 removes node 4 a minute after the other side has removed it and let it in again.
 fn missed() -> (Script, GroupId) {
@@ -203,18 +203,41 @@ fn the_question_about_a_fallen_removal_outlasts_word_of_an_earlier_invitation() 
 
 /// Node 0's removal of node 3 falls, since node 1 has removed node 0 for cause. Node 2 is apart from both.
 fn fallen(before: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
+    remover_is_removed_and_back(Script::remove_for_cause, before)
+}
+
+fn remover_is_removed_and_back(
+    remove: Remove,
+    before: impl FnOnce(&mut Script, GroupId),
+) -> (Script, GroupId) {
     let (mut mesh, group) = settled(4, 4);
     mesh.partition([0..1, 1..2, 2..4]);
     before(&mut mesh, group);
     mesh.run_for(secs(60));
     mesh.remove(0, group, 3);
-    mesh.remove_for_cause(1, group, 0);
+    remove(&mut mesh, 1, group, 0);
     mesh.run_for(secs(5));
     mesh.partition([0..2, 2..4]);
     mesh.wait_for(secs(60), |mesh| mesh.standing(0, group) == Some(Standing::Out));
     mesh.add(1, group, 0);
     mesh.wait_for(secs(60), |mesh| mesh.agree(group, 0..2));
     (mesh, group)
+}
+
+#[test]
+fn a_removal_holds_though_its_starter_is_removed_without_cause_comes_back_and_is_wiped() {
+    let befores: [fn(&mut Script, GroupId); 2] = [|_, _| (), seat_again];
+    for (before, is_wiped) in befores.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut mesh, group) = remover_is_removed_and_back(Script::remove, before);
+        mesh.run_for(secs(5));
+        is_wiped.then(|| mesh.restart(0, NodeFault::Wipe));
+        mesh.heal();
+        mesh.wait_for(secs(120), |mesh| mesh.agree(group, 0..3));
+        mesh.run_for(secs(60));
+        mesh.send(0, group, "not for node 3");
+        mesh.run_for(secs(10));
+        assert_eq!([1, 2, 3].map(|it| mesh.inbox(it, group).len()), [1, 1, 0]);
+    }
 }
 
 /// Node 1 had removed node 3 too, and node 2's invitation had seen neither removal.
@@ -279,6 +302,18 @@ fn an_invitation_that_had_not_seen_a_removal_is_not_started_again_on_top_of_it()
 /// The same, but the removal that the invitation had seen falls with it, so the ledger holds only one.
 #[test]
 fn an_invitation_is_not_started_again_when_the_removal_that_it_had_seen_has_fallen_too() {
+    check_not_started_again(
+        Script::remove_for_cause,
+        UpdateState::Refused(Refusal::StarterLostSeat),
+    );
+}
+
+#[test]
+fn after_a_removal_without_cause_such_an_invitation_waits() {
+    check_not_started_again(Script::remove, UpdateState::Pending);
+}
+
+fn check_not_started_again(remove: Remove, word: UpdateState) {
     for first_remover in 2..5 {
         let mut mesh = Script::start(5);
         let group = mesh.create_group([0, 1, 2, 4]);
@@ -290,7 +325,7 @@ fn an_invitation_is_not_started_again_when_the_removal_that_it_had_seen_has_fall
         mesh.run_for(secs(5));
         let join = mesh.add(3, group, 4);
         mesh.run_for(secs(60));
-        mesh.remove_for_cause(0, group, 2);
+        remove(&mut mesh, 0, group, 2);
         mesh.add(0, group, 3);
         mesh.remove(0, group, 4);
         mesh.run_for(secs(5));
@@ -301,7 +336,7 @@ fn an_invitation_is_not_started_again_when_the_removal_that_it_had_seen_has_fall
         mesh.run_for(secs(10));
         assert!(mesh.inbox(4, group).is_empty(), "node 4 has read it");
         assert_eq!(mesh.inbox(3, group), ["not for node 4"]);
-        assert_eq!(mesh.update(3, group, join), UpdateState::Refused(Refusal::StarterLostSeat));
+        assert_eq!(mesh.update(3, group, join), word);
     }
 }
 

@@ -208,6 +208,17 @@ fn reseat(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: NodeIndex, tim
 /// Node 2 removes node 4, who is away, and whom each side has given so many new seats. Nodes 2 and 3
 /// then learn that they are out, or that they have been invited again, and all of their side falls.
 fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, GroupId) {
+    let (mesh, group) = a_side_is_removed(Script::remove_for_cause, seats, later, is_back);
+    (0..2).for_each(|member| assert_is_asked_about_4(&mesh, member, group));
+    (mesh, group)
+}
+
+fn a_side_is_removed(
+    remove: Remove,
+    seats: [usize; 2],
+    later: usize,
+    is_back: bool,
+) -> (Script, GroupId) {
     let (mut mesh, group) = settled(6, 6);
     mesh.partition([0..2, 2..4, 4..6]);
     reseat(&mut mesh, 0, group, 4, seats[0]);
@@ -216,13 +227,25 @@ fn a_side_falls(seats: [usize; 2], later: usize, is_back: bool) -> (Script, Grou
     mesh.run_for(secs(5));
     assert!(mesh.node(2).unwrap().0.updates(group).unwrap()[0].settled);
     reseat(&mut mesh, 3, group, 5, later);
-    (2..4).for_each(|whom| _ = mesh.remove_for_cause(0, group, whom));
+    (2..4).for_each(|whom| _ = remove(&mut mesh, 0, group, whom));
     (2..4).filter(|_| is_back).for_each(|guest| _ = mesh.add(0, group, guest));
     mesh.run_for(secs(5));
     mesh.partition([0..4, 4..6]);
     mesh.run_for(secs(20));
-    (0..2).for_each(|member| assert_is_asked_about_4(&mesh, member, group));
     (mesh, group)
+}
+
+#[test]
+fn a_settled_removal_holds_although_its_starter_is_removed_without_cause() {
+    for (seats, later) in [([0, 0], 0), ([0, 0], 70), ([3, 1], 0), ([1, 3], 0), ([1, 3], 70)] {
+        for is_back in [false, true] {
+            let (mut mesh, group) = a_side_is_removed(Script::remove, seats, later, is_back);
+            mesh.send(0, group, "secret");
+            mesh.heal();
+            mesh.run_for(secs(30));
+            assert!(mesh.inbox(4, group).is_empty(), "it was read: {seats:?}, {later}, {is_back}");
+        }
+    }
 }
 
 #[test]

@@ -4,7 +4,10 @@ use tidewater_core::{
     api::{DeliveryState, Standing, UpdateState},
     forensics,
 };
-use tidewater_drill::scenario::{NodeFault, NodeSet};
+use tidewater_drill::{
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{held, is_frame, ms, secs, settled, tap};
 
@@ -106,9 +109,19 @@ fn a_pair_does_not_keep_a_later_message_from_being_saved() {
 
 #[test]
 fn what_a_joiner_wrote_is_shown_and_saved_although_the_group_never_took_its_join() {
+    check_a_removed_members_guest_is_read(true);
+}
+
+#[test]
+fn what_a_joiner_wrote_is_shown_and_saved_if_its_inviter_was_removed_without_cause() {
+    check_a_removed_members_guest_is_read(false);
+}
+
+fn check_a_removed_members_guest_is_read(is_for_cause: bool) {
+    let remove = if is_for_cause { Script::remove_for_cause } else { Script::remove };
     let (mut mesh, group) = settled(6, 5);
     mesh.partition([0..4, 4..6]);
-    mesh.remove_for_cause(0, group, 4);
+    remove(&mut mesh, 0, group, 4);
     mesh.add(4, group, 5);
     mesh.run_for(secs(5));
     let message = mesh.send(5, group, "glad to be here");
@@ -119,7 +132,11 @@ fn what_a_joiner_wrote_is_shown_and_saved_although_the_group_never_took_its_join
     mesh.run_for(secs(10));
     mesh.partition([0..4, 4..6]);
     mesh.inflict(5, NodeFault::Start);
-    mesh.wait_for(secs(10), |mesh| mesh.standing(5, group) == Some(Standing::Out));
+    if is_for_cause {
+        mesh.wait_for(secs(10), |mesh| mesh.standing(5, group) == Some(Standing::Out));
+    } else {
+        mesh.run_for(secs(10));
+    }
     mesh.inflict(4, NodeFault::Destroy);
     (0..3).for_each(|node| mesh.restart(node, NodeFault::Wipe));
     mesh.heal();

@@ -43,13 +43,17 @@ fn check_nobody_is_silent(mesh: &Script, group: GroupId) {
     assert!(is_one || silent.iter().next().is_none(), "some say nothing of the schism: {silent}");
 }
 
-#[test_case(3, 8)]
-#[test_case(6, 8)]
-#[test_case(4, 14)]
-fn every_member_says_in_the_end_that_the_group_is_two(seed: u64, nodes: NodeIndex) {
-    let (mut mesh, group) = long_apart(seed, nodes, 150);
-    mesh.run_for(secs(60));
-    check_nobody_is_silent(&mesh, group);
+#[test_case(8)]
+#[test_case(14)]
+fn every_member_says_in_the_end_that_the_group_is_two(nodes: NodeIndex) {
+    let ends_as_two = |&seed: &u64| {
+        println!("seed {seed}");
+        let (mut mesh, group) = long_apart(seed, nodes, 150);
+        mesh.run_for(secs(60));
+        check_nobody_is_silent(&mesh, group);
+        (0..nodes).any(|it| mesh.standing(it, group) == Some(Standing::Schism))
+    };
+    assert!((1..=16).filter(ends_as_two).count() > 0, "no seed ends in a schism");
 }
 
 #[test]

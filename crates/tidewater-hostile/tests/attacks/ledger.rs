@@ -112,7 +112,10 @@ fn recruit_a_later_joiner(members: u32, wait: Duration) {
     let mut siege = meet_a_later_joiner_first(members, wait);
     let (id, colleague) = (siege.id, members + 1);
     assert_nobody_is_out(&siege, 0..members);
+    let thief = siege.person(members);
+    assert!((0..members).all(|node| !siege.is_seated(node, thief)), "the thief is back");
     if siege.agree(id, [1, colleague]) {
+        assert!(!siege.is_seated(colleague, thief), "the newcomer seats the thief");
         return;
     }
     // If the colleague can't tell which side is the thief's, both say that something is wrong.

@@ -285,17 +285,8 @@ fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -
         (Refusal::AlreadyDone, UpdateKind::Remove(person)) => {
             require(was_seated(case, update, word, person, false), "the member still had a seat")
         }
-        (Refusal::RemovedForCause, UpdateKind::Join(person)) => {
-            let is_removal = |it: &SeatReport| it.state == SeatState::Removed && it.by != person;
-            require(
-                case.group.reports_on(person).iter().any(is_removal),
-                "nobody had removed the joiner",
-            )?;
-            require(!ends_listed(case, update.starter, person, ..), "the group lists the joiner")
-        }
-        (Refusal::GroupFull | Refusal::AlreadyDone | Refusal::RemovedForCause, _) => {
-            Err("that can't apply to such an update")
-        }
+        (Refusal::RemovedForCause, _) => Err("no client of a drill removes anyone for cause"),
+        (Refusal::GroupFull | Refusal::AlreadyDone, _) => Err("that can't apply to such an update"),
     }
 }
 

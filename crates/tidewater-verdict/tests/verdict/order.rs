@@ -134,6 +134,16 @@ fn a_refusal_needs_its_reason_to_be_true() {
 }
 
 #[test]
+fn a_join_is_not_refused_for_a_cause_that_nobody_gave() {
+    let mut story = Story::new();
+    story.remove(0, 3, &[1, 2]);
+    story.tell(3, Happening::Standing(Standing::Out));
+    let join = story.start(1, Command::Join(3));
+    story.say(join, UpdateState::Refused(Refusal::RemovedForCause));
+    story.breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
 fn a_starter_that_is_out_speaks_of_the_groups_epochs() {
     for carried_out in [false, true] {
         let mut story = Story::new();

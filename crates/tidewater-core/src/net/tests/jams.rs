@@ -2,6 +2,8 @@
 
 use std::{cell::Cell, rc::Rc};
 
+use test_case::test_matrix;
+
 use super::*;
 
 /// The first few are behind the pipe.
@@ -24,6 +26,15 @@ pub fn mesh(is_routed: bool) -> Mesh {
         mesh.nets[node].set_home(mesh.now, &[mesh.addresses[node]]);
     }
     mesh.acquaint();
+    mesh
+}
+
+/// The same, where each node may know of a crowd.
+fn among(crowd: Option<usize>, is_routed: bool) -> Mesh {
+    let mut mesh = mesh(is_routed);
+    if let Some(crowd) = crowd {
+        mesh.nets.iter_mut().for_each(|net| net.set_crowd(crowd));
+    }
     mesh
 }
 
@@ -63,12 +74,14 @@ fn jammed(mesh: &Mesh) -> usize {
     mesh.nets[FAR..].iter().filter(|net| net.is_congested(mesh.now)).count()
 }
 
-#[test]
-fn what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however_well_others_answer() {
+#[test_matrix([None, Some(300)])]
+fn what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however_well_others_answer(
+    crowd: Option<usize>,
+) {
     for (is_routed, queue) in
         [false, true].into_iter().flat_map(|it| [100, 2000, 8000].map(|queue| (it, ms(queue))))
     {
-        let mut mesh = mesh(is_routed);
+        let mut mesh = among(crowd, is_routed);
         lay_pipe(&mut mesh, THIN_KBIT_S, queue);
         talk(&mut mesh, 40);
         let offered = meter(&mut mesh, false);
@@ -81,8 +94,7 @@ fn what_all_offer_a_full_pipe_falls_to_about_what_it_carries_however_well_others
 #[test]
 fn a_queue_of_seconds_on_the_way_to_another_subnet_drains_however_few_each_knows_of() {
     for crowd in [300, 10] {
-        let mut mesh = mesh(true);
-        mesh.nets.iter_mut().for_each(|net| net.set_crowd(crowd));
+        let mut mesh = among(Some(crowd), true);
         lay_pipe(&mut mesh, THIN_KBIT_S, s(8));
         talk(&mut mesh, if crowd == 10 { 40 } else { 30 });
         for _ in 0..20 {
@@ -93,9 +105,9 @@ fn a_queue_of_seconds_on_the_way_to_another_subnet_drains_however_few_each_knows
     }
 }
 
-#[test]
-fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back() {
-    let mut mesh = mesh(false);
+#[test_matrix([None, Some(300)])]
+fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back(crowd: Option<usize>) {
+    let mut mesh = among(crowd, false);
     mesh.cut(crosses);
     talk(&mut mesh, 20);
     assert_eq!(jammed(&mesh), 0);
@@ -105,9 +117,9 @@ fn a_path_that_is_cut_is_no_jam_and_is_found_at_once_when_it_is_back() {
     assert_eq!(jammed(&mesh), 0);
 }
 
-#[test]
-fn the_end_of_a_cut_on_a_link_with_much_jitter_is_no_jam() {
-    let mut mesh = mesh(false);
+#[test_matrix([None, Some(300)])]
+fn the_end_of_a_cut_on_a_link_with_much_jitter_is_no_jam(crowd: Option<usize>) {
+    let mut mesh = among(crowd, false);
     (mesh.delay, mesh.jitter) = (ms(20), ms(20));
     talk(&mut mesh, 90);
     mesh.cut(crosses);
@@ -119,17 +131,17 @@ fn the_end_of_a_cut_on_a_link_with_much_jitter_is_no_jam() {
     }
 }
 
-#[test]
-fn a_link_that_only_loses_much_is_no_jam() {
-    let mut mesh = mesh(false);
+#[test_matrix([None, Some(300)])]
+fn a_link_that_only_loses_much_is_no_jam(crowd: Option<usize>) {
+    let mut mesh = among(crowd, false);
     mesh.loss = 0.25;
     talk(&mut mesh, 30);
     assert!(jammed(&mesh) <= NODES / 10, "{}", jammed(&mesh));
 }
 
-#[test]
-fn one_peer_who_answers_late_is_no_jam() {
-    let mut mesh = mesh(false);
+#[test_matrix([None, Some(300)])]
+fn one_peer_who_answers_late_is_no_jam(crowd: Option<usize>) {
+    let mut mesh = among(crowd, false);
     mesh.radios[0] = Channel::new(4, s(8));
     for _ in 0..20 {
         talk(&mut mesh, 1);
@@ -137,9 +149,9 @@ fn one_peer_who_answers_late_is_no_jam() {
     }
 }
 
-#[test]
-fn a_fetch_of_keys_that_was_lost_does_not_wait_for_the_brake() {
-    let mut mesh = mesh(false);
+#[test_matrix([None, Some(300)])]
+fn a_fetch_of_keys_that_was_lost_does_not_wait_for_the_brake(crowd: Option<usize>) {
+    let mut mesh = among(crowd, false);
     lay_pipe(&mut mesh, THIN_KBIT_S, s(2));
     talk(&mut mesh, 20);
     mesh.shared = None;
