@@ -1293,3 +1293,18 @@ In `own-damage.test.js`, "a bad page in the store's log is announced" spoilt the
 `marks::marked`, a helper, also counts a message that the event `marked` has given again. So does `marked` in the outside check's `duty_clauses.py`.
 ## A quoted file in the swarm of shifts
 Its judge let a quoted file go with its own message. It now demands it for as long as the handover is kept.
+
+## A second reading, up to 69abc8cb
+
+Someone who wrote none of them read each change to an existing test, case, judge or scenario since 6a8f7791. Nothing was run for it. No scenario, seed or time limit has changed, and no test is gone.
+
+| test or judge | finding |
+|---|---|
+| The verdict's `was_made_beside` | Looser by one case, the false alarm of seed 51200075. It has a control, and a forgery for one of its terms: that the starter could reach a member |
+| `marked` in `duty_clauses.py` | **Looser.** One `marked` event at any node takes a message out of the clauses on briefs, corrections and markers. `false_accusation` judged only a mark that comes with the message. It now judges this event too, and has a forgery for it |
+| `own-damage.test.js`, "…costs no confirmed message" | The same demand. But the log is now empty then, so the page that it wipes may not exist |
+| Two in `former_holders` | The same assertions, but they now need a tap, where the sender went on unasked. That is the price of K57's fix |
+| `lost::…without_a_ruling_revokes_nobody` | Stricter for the victim. It stops there, so nothing demands any more that the other two agree in that story |
+| The case `losses/remover_who_cannot_date_holds_a_replacement` | By its entry it asks less than its first form, which was never kept here |
+| `after_losses`, `allegations`, `second_disks`, `present_swarm`, `shift_swarm`, `limits`, `formats`, the store's `copies`, `killer.c` | As strict, or stricter |
+| `overlay`'s heal, "a bad page… is announced", `UNKNOWN_REMOVER`, and the helpers that follow the code | As strict |

@@ -340,6 +340,9 @@ class Judge:
         names = {}
         for life in self.all_lives:
             for moment, _, group, kind, x, _ in life.events:
+                if kind == "marked" and (call := self.messages.get(x["id"], {}).get("call")):
+                    if not self.lost_seat(group, call["n"]) and not self._was_in_question(life, group, call["n"], moment):
+                        self.breaks("false_accusation", group, f"{life} marks {x['id']} afterwards, at {self.at(moment)}; node {call['n']} never lost its seat")
                 if kind not in OFFERS and kind != "accepted":
                     continue
                 self.checked["readings"] += kind in OFFERS

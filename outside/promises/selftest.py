@@ -634,6 +634,7 @@ EDGES = {
     "a handover that two members hold, and is not saved": ("never_saved", True, lambda r: leaves_a_handover_unsaved(r, [2, 3])),
     "one that a member and someone removed hold": ("never_saved", False, lambda r: leaves_a_handover_unsaved(r, [2, 4])),
     "a mark while someone else is doubted": ("false_accusation", True, lambda r: doubts_a_sender(r, whom=1)),
+    "a later mark on a sender who never lost a seat": ("false_accusation", True, lambda r: r.event(50, 2, "marked", id="a")),
     "a mark once the doubt is over": ("false_accusation", True, lambda r: doubts_a_sender(r, until=24)),
     "a copy of the brief with other words": ("false_brief", True, lambda r: pins(r, copy=("e", "d"))),
     "a copy of a message that is no pin": ("false_brief", True, lambda r: pins(r, copy=("a", "a"))),
