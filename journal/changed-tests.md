@@ -1308,3 +1308,7 @@ Someone who wrote none of them read each change to an existing test, case, judge
 | The case `losses/remover_who_cannot_date_holds_a_replacement` | By its entry it asks less than its first form, which was never kept here |
 | `after_losses`, `allegations`, `second_disks`, `present_swarm`, `shift_swarm`, `limits`, `formats`, the store's `copies`, `killer.c` | As strict, or stricter |
 | `overlay`'s heal, "a bad page… is announced", `UNKNOWN_REMOVER`, and the helpers that follow the code | As strict |
+
+## Two fixes that were undone
+
+The fixes of I8 and I49 caused I62 and I66. `vacancies::known_issue_the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves`, `vacancies::known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back` and their cases are expected to fail, with the same demands.

@@ -19,10 +19,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
+| hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -53,6 +57,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
@@ -119,6 +124,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
+| security | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
+| security | [An admin's leave undid a choice of admins across a split](bug-a-leave-undid-a-choice-of-admins.md) |
 | security | [A desk took a group that was given by hand for a roster's](bug-a-desk-took-a-group-given-by-hand-for-a-rosters.md) |
 | security | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
@@ -476,6 +484,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An export had messages twice](bug-an-export-had-messages-twice.md) |
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
+| hang | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
+| hang | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
 | hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
@@ -994,12 +1004,19 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I46 | fixed | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 | I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
 | I2 | fixed | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
-| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| I8 | open | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
-| I49 | fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | I51 | fixed | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | I56 | fixed | [Nobody could confirm a replacement whose lost device's removal had no date](bug-nobody-could-date-a-lost-devices-removal.md) |
-| I57 | fixed | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
+| I57 | partly fixed | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
+| I60 | fixed | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
+| I61 | fixed | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
+| I62 | fixed | [An admin's leave undid a choice of admins across a split](bug-a-leave-undid-a-choice-of-admins.md) |
+| I63 | open | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
+| I64 | fixed | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
+| I65 | open | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
+| I66 | fixed | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
 | Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | I3 | fixed | [A handover to a returner lacked what they had deleted with the group](bug-a-returner-was-not-handed-their-earlier-hours.md) |
 | I4 | fixed | [A quoted file was erased while its handover was kept](bug-a-quoted-file-expired-before-its-handover.md) |

@@ -19,7 +19,7 @@ Such a node hears of no ruling. It forgets a key once a colleague has given it a
 
 ## Cost
 
-One row, of 2,048 entries at most. After a ruling the victim's seats cost a tap each, if it is not brought back in that group. A node that deletes that group and then loses its disk forgets the revocation.
+One row, of 2,048 entries at most. After a ruling the victim's seats cost a tap each, if it is not brought back in that group, until the user runs `found`. A node that deletes that group and then loses its disk forgets the revocation.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # An upgrade took an old removal for the report of a loss
 
-**Fixed.** I57. Leak. Found by an outside test of lost devices and admins.
+**Partly fixed.** I57. Leak. Found by an outside test of lost devices and admins.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ That removal must be for cause. An old one for cause, with a return before the r
 
 ## Tests
 
-The case `losses/upgrade_trusts_a_seat_from_before_the_report`.
+The case `losses/upgrade_trusts_a_seat_from_before_the_report`. What is left is shown by `losses/upgrade_takes_an_expulsion_for_the_report`, which is expected to fail.

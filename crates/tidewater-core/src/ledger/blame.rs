@@ -149,7 +149,9 @@ impl Blame {
                         is_rightful && loss.is_none() && case.lost.contains_key(&whom);
                     blame.dismissed.extend(is_dismissal.then_some((whom, at)));
                     blame.remove(case, deed, (whom, thief), (loss.as_deref(), grounds));
-                    if let Some(&(generation, _)) = story.removals.get(&id) {
+                    if let Some(&(generation, _)) = story.removals.get(&id)
+                        && loss.as_ref().is_some_and(|it| case.rulings.take_back(&it.revocation))
+                    {
                         blame.unmake((whom, generation), choices[ADMINS]);
                     }
                 }
@@ -253,6 +255,8 @@ impl Blame {
     ) {
         let unasked = loss.filter(|it| it.witness != Witness::Asking || it.revocation.lost == whom);
         let notice = unasked.map(|it| &it.revocation).or(grounds);
+        // A device that gives itself up is no victim.
+        let thief = thief.filter(|_| whom != deed.by || loss.is_none());
         // A revocation that a ruling has taken back was the work of that officer's thief.
         let striker = notice.filter(|it| case.rulings.take_back(it)).map(|it| it.signer).or(thief);
         if deed.is_dropped && notice.is_some() && striker.is_none() {
@@ -279,7 +283,7 @@ impl Blame {
         };
     }
 
-    /// A list of admins names seats. So a thief who ends one of those changes it, and it is due again.
+    /// A list of admins names seats. So it is due again if a revocation that ended one of those is taken back.
     fn unmake(&mut self, seat: (PersonId, u32), list: &Action) {
         if let Some(key) = self.get(seat.0).striker
             && matches!(list, Action::Set(Setting::Admins(seats)) if seats.contains(&seat))

@@ -80,6 +80,7 @@ impl Node {
     /// Takes back the user's [report](Node::note_lost) of a loss. It gives no seat, and ends no revocation.
     pub fn note_found(&mut self, person: PersonId) {
         self.note_report(person, false);
+        crate::group::seats::foreign::forget(&mut self.cx.records, person);
         self.groups.on_report(&mut self.cx, person);
         self.trust_again(person);
         self.cx.records.sync_soon();

@@ -133,9 +133,6 @@ pub fn unseat(
     if !is_abreast {
         return Ok(Carrier::Unsigned { generation, is_from_backup: false });
     }
-    if person == cx.me {
-        super::vacancy::before_leaving(cx, common);
-    }
     let strangers = common.keys.book.strangers_behind(cx.me, person);
     if !strangers.is_empty() {
         start(cx, common, Action::Hold(strangers))?;

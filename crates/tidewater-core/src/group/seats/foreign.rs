@@ -2,7 +2,7 @@
 //!
 //! It learns of one from a group's record, and [asks](super::reported) about that device's seat in every other
 //! group, then and later. It hears of no ruling, so it forgets a revocation once a colleague who
-//! holds that has given the seat back.
+//! holds that has given the seat back, or its user says that the device is found.
 
 use crate::{
     context::Context,
@@ -27,7 +27,14 @@ pub(in crate::group) fn note(cx: &mut Context, common: &Common, lost: PersonId, 
     }
     let (mut row, most) = (row(&cx.records), tuning::MOST_FOREIGN_LOSSES);
     let has_room = row.len() < most / 2 || common.quota.footing() == Footing::Touched;
-    if has_room && !row.contains(&(lost, common.id)) {
+    // Each ended seat is noted once, or a group that the victim is not back in would undo the forgetting.
+    let noted = Key::of(Table::Told, common.id).and("revoked elsewhere").and(lost.0);
+    let generation = common.keys.book.seats().get(lost).map_or(0, |it| u64::from(it.generation));
+    if !has_room || cx.records.get(&noted) >= Some(generation) {
+        return;
+    }
+    cx.records.put(&noted, &generation);
+    if !row.contains(&(lost, common.id)) {
         row.push((lost, common.id));
         row.drain(..row.len().saturating_sub(most));
         cx.records.put(&key(), &row);
@@ -41,7 +48,7 @@ pub(in crate::group) fn follow(cx: &mut Context, common: &Common) {
     if let Some(by) = book.organisation() {
         book.revoked().for_each(|lost| note(cx, common, lost, by));
     }
-    let mut row = row(&cx.records);
+    let row = row(&cx.records);
     let is_back = |&&(person, group): &&(PersonId, GroupId)| {
         let seat = book.seats().standing_seat(person).filter(|_| group == common.id);
         seat.is_some_and(|seat| {
@@ -52,10 +59,16 @@ pub(in crate::group) fn follow(cx: &mut Context, common: &Common) {
         })
     };
     let back = Vec::from_iter(row.iter().filter(is_back).map(|it| it.0));
-    if !back.is_empty() {
-        row.retain(|it| !back.contains(&it.0));
-        cx.records.put(&key(), &row);
-        cx.organisation.foreign_losses.extend(back);
+    back.iter().for_each(|&it| forget(&mut cx.records, it));
+    cx.organisation.foreign_losses.extend(back);
+}
+
+/// Drops what every group has recorded of this key so far.
+pub(crate) fn forget(records: &mut Records, person: PersonId) {
+    let mut row = row(records);
+    if row.iter().any(|it| it.0 == person) {
+        row.retain(|it| it.0 != person);
+        records.put(&key(), &row);
     }
 }
 

@@ -182,7 +182,10 @@ impl Losses {
     /// Those whom a thief has put out, and who can be brought back.
     pub fn wronged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = PersonId> + 'a {
         let Reckoning { wronged, undated, .. } = &self.reckoning;
-        wronged.keys().chain(undated).copied().filter(|&it| !cx.organisation.is_revoked(it))
+        let is_revoked = move |key| {
+            cx.organisation.is_revoked(key) || self.foreign.iter().any(|it| it.notice.lost == key)
+        };
+        wronged.keys().chain(undated).copied().filter(move |&it| !is_revoked(it))
     }
 
     /// Whether this node vouches for an update, and so for its past, though its author has no seat:

@@ -38,19 +38,6 @@ pub fn fill(cx: &mut Context, common: &mut Common) -> bool {
     !seats.is_empty() && commands::set(cx, common, Setting::Admins(seats)).is_ok()
 }
 
-/// An admin who is about to leave takes the revoked off the list. If none is left then, no loss is to blame.
-pub fn before_leaving(cx: &mut Context, common: &mut Common) {
-    let book = &common.keys.book;
-    let chosen = book.settings().admins().unwrap_or_default();
-    let kept = Vec::from_iter(chosen.iter().copied().filter(|it| !book.is_revoked(it.0)));
-    if kept.len() < chosen.len()
-        && book.authority().admins.contains(&cx.me)
-        && common.losses.is_over()
-    {
-        _ = commands::set(cx, common, Setting::Admins(kept));
-    }
-}
-
 /// Those who would be admins were they not lost, if no other is left.
 fn lost_admins(cx: &Context, Common { keys, losses, .. }: &Common) -> Vec<PersonId> {
     let revoked = keys.book.revoked_admins().into_iter();
