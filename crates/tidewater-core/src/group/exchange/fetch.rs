@@ -185,6 +185,15 @@ impl Fetch {
         }
     }
 
+    /// Whether what is asked for this want is a page of the ledger.
+    pub fn is_for_ledger(&self, want: &Want, heads: &[epochs::Want]) -> bool {
+        let &Want::Head(tag) = want else {
+            return matches!(want, Want::Ledger(_) | Want::Updates(_));
+        };
+        heads.iter().any(|head| head.epoch == tag && head.lacks == Missing::Ledger)
+            || self.early.as_ref().is_some_and(|(_, proof)| tag == proof.header.id().into())
+    }
+
     /// What to ask of a peer, unless it is better to wait, as a head does while its ledger is coming.
     pub fn request(
         &mut self,
@@ -194,13 +203,10 @@ impl Fetch {
         heads: &[epochs::Want],
         is_ledger_coming: bool,
     ) -> Option<Request> {
-        let lacks_ledger = |tag| {
-            heads.iter().any(|head| head.epoch == tag && head.lacks == Missing::Ledger)
-                || self.early.as_ref().is_some_and(|(_, proof)| tag == proof.header.id().into())
-        };
+        let is_for_ledger = self.is_for_ledger(want, heads);
         let keys = &mut common.keys;
         Some(match want {
-            &mut Want::Head(tag) if !lacks_ledger(tag) => {
+            &mut Want::Head(tag) if !is_for_ledger => {
                 Request::Epoch(Which::Tag(tag), keys.asker(&mut cx.local(), self.is_explicit))
             }
             Want::Head(_) if is_ledger_coming => return None,

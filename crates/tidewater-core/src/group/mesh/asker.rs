@@ -110,9 +110,12 @@ impl<W: Topical> Asker<W> {
 
     /// Whether a member has been asked about this topic, and has yet to answer.
     pub fn is_asking(&self, topic: W::Topic) -> bool {
-        self.leads
-            .iter()
-            .any(|lead| lead.is_member && lead.is_asked() && lead.want.topic() == topic)
+        self.is_asking_for(|want| want.topic() == topic)
+    }
+
+    /// The same for any such want.
+    pub fn is_asking_for(&self, is_such: impl Fn(&W) -> bool) -> bool {
+        self.leads.iter().any(|lead| lead.is_member && lead.is_asked() && is_such(&lead.want))
     }
 
     /// Notes a lead, to be followed from `due_at` on. It replaces what was known of that peer,
