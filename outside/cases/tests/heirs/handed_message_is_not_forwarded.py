@@ -1,4 +1,5 @@
-"""I161. B is handed a file and an order, which is then cancelled. B must be able to forward the first, and not the second.
+"""I161. B is handed a file and an order, which is then cancelled. B must be able to forward the first, and
+not the second.
 Control: B was in from the start."""
 
 from harness.case import CONTROL, need, show, unless, verdict

@@ -2,7 +2,6 @@
 somewhere: in the handover, on the correction, or in its dialog. Control: no correction."""
 
 import os
-import time
 
 from harness.browser import App, NodeWithApp
 from harness.case import CONTROL, need, say, unless, until, verdict

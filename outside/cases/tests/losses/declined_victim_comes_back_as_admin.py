@@ -1,5 +1,7 @@
-"""I66. Ana, Ben and Dan are admins. Ana herself expels Dan, then loses her device, and the officer's --since is generous.
-Ben declines to bring Dan back, and later adds him as anyone is added. He must be no admin. Control: --since is exact."""
+"""I66. Ana, Ben and Dan are admins. Ana herself expels Dan, then loses her device, and the officer's --since
+is generous.
+Ben declines to bring Dan back, and later adds him as anyone is added. He must be no admin. Control: --since
+is exact."""
 
 import time
 

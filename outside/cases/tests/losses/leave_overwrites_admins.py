@@ -6,7 +6,7 @@ import sys
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, ok, say, show, unless, verdict
+from harness.case import CONTROL, need, show, unless, verdict
 from harness.node import Node, agree
 from harness.office import organisation
 

@@ -3,7 +3,7 @@ back in Team only. Out's messages in Team must not wait when Old next changes. C
 
 import time
 
-from harness.case import CONTROL, need, ok, say, show, unless, verdict
+from harness.case import CONTROL, need, ok, say, show, verdict
 from harness.node import Node
 from harness.office import charter, organisation
 

@@ -1,4 +1,5 @@
-"""I64. Ana is the only admin of Liaison, whose other members are outsiders. Her thief removes Vic (--idle: does nothing),
+"""I64. Ana is the only admin of Liaison, whose other members are outsiders. Her thief removes Vic (--idle:
+does nothing),
 and the device is revoked. Out runs `group bring-back`, as the guide says. (--off: the device is off by then, and comes
 on after Zoe has joined.) The revoked device must be neither offered nor seated, and the group must stay closed.
 Control: Ben, a colleague, is in the group too."""

@@ -1,4 +1,5 @@
-"""I60. Ana shares only Liaison with two outsiders. An officer's thief revokes her, and the key rules. She is brought back
+"""I60. Ana shares only Liaison with two outsiders. An officer's thief revokes her, and the key rules. She is
+brought back
 everywhere, and Out answers that she stays and runs `found`. Out's messages in her later groups must not wait.
 Control: Ben, a colleague, is in Liaison too, and brings her back."""
 
@@ -30,6 +31,8 @@ for name in "Boats", "Food":
     later = ben.found(name, ana, out)
     out.send(later, name)
     is_read = ben.comes_to_read(name, 20)
-    faults += unless(is_read, f"Out's message in {name} is held; asked about Ana: {ana.id in out.view(later)['questions']}")
+    faults += unless(
+        is_read, f"Out's message in {name} is held; asked about Ana: {ana.id in out.view(later)['questions']}"
+    )
 show(out.cli("group", "show", later))
 verdict(faults)

@@ -26,4 +26,6 @@ a.send(g, "Back")
 assert x.comes_to_read("Back")
 again = {name: a.ask("POST", *it)[1] for name, it in calls.items()}
 say(again)
-verdict([f"the {name} was sent, and its retry is told to use a new key" for name in calls if again[name] != first[name]])
+verdict(
+    [f"the {name} was sent, and its retry is told to use a new key" for name in calls if again[name] != first[name]]
+)
