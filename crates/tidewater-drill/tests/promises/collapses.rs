@@ -29,6 +29,11 @@ fn a_crowd_that_starts_in_a_jam_does_not_take_it_for_the_route() {
     assert_clears(scenario("jams/a-queue-passes-for-the-route", 0));
 }
 
+#[test]
+fn a_crowd_that_is_answered_at_home_does_not_keep_a_link_abroad_full() {
+    assert_clears(scenario("jams/thin-links-in-series", 63_000_112));
+}
+
 #[test_matrix([1, 2, 3])]
 fn a_wiped_node_hears_a_site_behind_a_cut_and_sends_although_a_quarter_is_lost(seed: u64) {
     assert_clears(scenario("jams/wiped-behind-a-cut", seed));

@@ -45,6 +45,12 @@ fn a_way_that_grows_a_little_longer_is_not_taken_for_a_full_buffer() {
     ends_within(text, 50.0);
 }
 
+#[test]
+fn a_few_agree_in_ten_seconds_although_their_way_grows_a_little_longer_as_losses_begin() {
+    let text = include_str!("../stuck/a-longer-way-is-taken-for-a-full-buffer.toml");
+    crate::jams::assert_agrees_in_time(text, 100..124);
+}
+
 /// A datagram gets one ack, or two on a bad link.
 #[test]
 fn two_nodes_do_not_acknowledge_each_others_acks_for_ever() {

@@ -83,7 +83,9 @@ impl Spell {
         self.misses += ack.misses.unwrap_or(spill - SPILL.0 / 5.0).min(1.0);
         (!is_above).then_some(())?;
         (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
-        let may_be_full = self.misses > self.acks * spill - SPILL.1;
+        // A few can hardly keep a queue full that is far shorter than their route, and lose less than a radio may.
+        let is_slight = floor < route / 2.0 && !luck.is_crowd() && !luck.is_past_chance();
+        let may_be_full = self.misses > self.acks * spill - SPILL.1 && !is_slight;
         let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };

@@ -41,3 +41,34 @@ impl Spill {
         luck.is_crowd() && self.0.exceeds(WORST_LUCK)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::super::{Distance, Place, Ways};
+    use crate::time::Instant;
+
+    /// A peer has answered in 50 ms, is given a label, and then takes 120. Home answers promptly ten times as often.
+    fn is_taken_for_a_jam(misses: u8) -> bool {
+        let (mut ways, mut peers) = (Ways::default(), [Distance::default(); 2]);
+        ways.luck.crowd = 100;
+        let mut answer = |ms: u64, (peer, place): (usize, Place), trip: u64, misses| {
+            let slot = ways.launch(Instant(1000 * ms), place, 60, false);
+            let (now, trip) = (Instant(1000 * (ms + trip)), Duration::from_millis(trip));
+            peers[peer].lost = misses;
+            ways.on_trip(now, (place, &mut peers[peer]), (slot, trip), false);
+        };
+        answer(0, (1, Place::Label(1)), 50, 0);
+        for ms in (1000..20_000).step_by(500) {
+            (0..10).for_each(|nth| answer(ms + 10 * nth, (0, Place::Home), 5, 0));
+            answer(ms + 100, (1, Place::Label(2)), 120, misses);
+        }
+        ways.is_jammed(Instant(20_000_000), Place::Label(2))
+    }
+
+    #[test]
+    fn a_way_that_is_first_measured_behind_a_full_queue_is_given_away_by_its_own_losses() {
+        assert_eq!([0, 2].map(is_taken_for_a_jam), [false, true]);
+    }
+}
