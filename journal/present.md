@@ -48,10 +48,10 @@ If it came later, that member marks it and undoes it. If not, its word takes the
 | date of a removal for cause | |
 |---|---|
 | None: all that it has not seen is undone | A later joiner's removal would undo a year of briefs and cancellations |
-| Its signing | A thief writes before it is reported, and that would count for the side that had it marked |
-| **The loss, or else its author's join** | Chosen. The other two were only reasoned about |
+| The loss, or else its author's join | Built. It [undid an owner's saved work](bugs/bug-a-lost-report-undid-saved-work.md) |
+| **The loss that an officer states, or else its signing** | Chosen. What a thief writes to a member before a member's report counts for all |
 
-**Costs.** A removal is 5 bytes longer, and there is a new request and a new event. What an honest member wrote on one side of a split is undone there if the other removes them for cause, or if it was written after a removal and a restart. The texts stay, marked.
+**Costs.** A removal is 5 bytes longer, and there is a new request and a new event. What an honest member wrote on one side of a split is undone there if it came after the other's removal for cause, or after a removal and a restart. The texts stay, marked.
 Undoing a pin or an end reads the group's whole log once, in one step. A message that a member saves is first marked for those who fetch it, and cleared some seconds later.
 That asking needs a link, and goes to eight members in a run. So by mail alone, or if few of a large group had it, it can stay marked for some.
 

@@ -22,6 +22,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
+| wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
@@ -86,6 +87,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
@@ -298,6 +301,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
 | wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
 | wrong answer | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
+| wrong answer | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
+| wrong answer | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
+| wrong answer | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
+| wrong answer | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
 | wrong answer | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
 | wrong answer | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
 | wrong answer | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
@@ -309,7 +316,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
 | wrong answer | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
 | wrong answer | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
-| wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
@@ -763,7 +769,13 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | S11 | fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
-| I6 | fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
+| I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
+| I73 | open | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
+| I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
+| I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
+| I76 | partly fixed | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | I1 | fixed | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
 | I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
 | I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |

@@ -233,13 +233,15 @@ async fn gather(
             let have_it =
                 !to.is_empty() && to.iter().all(|it| told.to.contains(it) || *it == message.sender);
             let (event, people) = (event.clone(), to.to_vec());
-            let have_it = have_it
-                && api.node.read(move |node, _| Ok(node.goes_to_all(&event, &people))).await?;
+            let known = api.node.read(move |node, _| {
+                Ok((have_it && node.goes_to_all(&event, &people), node.counts(&event)))
+            });
+            let (have_it, counts) = known.await?;
             if after > 0 && have_it && message.sender == me && told.since_unix_s <= since_unix_s {
                 // The remainder is that later handover's now.
                 return Ok(Gathered::default());
             }
-            if !have_it && given.remove(&message.id) {
+            if counts && !have_it && given.remove(&message.id) {
                 let more =
                     shared::if_here(pass_on(api, group, message, since_unix_s, &mut files).await)?;
                 all.unopened += usize::from(more.is_none());

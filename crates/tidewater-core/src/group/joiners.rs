@@ -21,7 +21,7 @@ use crate::{
     files::catalogue::Entry,
     ids::{MessageId, PersonId},
     ledger::{LedgerDigest, update::Cause},
-    messages::{Origin, markers, outdated, pins},
+    messages::{Origin, afterwords, markers, outdated, pins, quotes::Quote},
     room::Footing,
     seam::GroupView,
     sync::Want,
@@ -191,6 +191,11 @@ impl Group {
 
     pub fn fate(&self, cx: &Context, version: Version) -> Option<Fate> {
         self.common.present(cx).fate(version)
+    }
+
+    /// Whether a message of this epoch is unmarked now.
+    pub fn counts(&self, cx: &Context, epoch: &Epoch, quote: &Quote) -> bool {
+        afterwords::counts(&cx.records, &self.common.keys.book, cx.me, (&epoch.roster, quote))
     }
 
     pub fn is_void(&self, cx: &Context, message: &Message) -> bool {

@@ -12,18 +12,19 @@ use serde::{Deserialize, Serialize};
 use super::{
     appeals, archive,
     inbox::{Desk, Inbox},
-    log, markers, outdated, pins, search,
+    log, markers, outdated, pins,
+    quotes::Quote,
+    search,
     twins::Place,
     versions,
 };
 use crate::{
-    age::Age,
     api::{Happening, Message, Pick, SeatState},
     ids::{GroupId, Number, PersonId, UpdateId},
     ledger::{
         LedgerDigest,
         book::{Book, Word},
-        update::{Action, Cause, SignedUpdate, Terms},
+        update::{Action, SignedUpdate},
     },
     records::{Key, Logged, Marks, Pointer, Records, Table, Told},
     tuning,
@@ -74,18 +75,6 @@ impl Afterwords {
             }
         }
     }
-}
-
-/// This node has a new seat, or has got its seat back after a lost disk.
-pub fn on_seated(records: &mut Records, group: GroupId) {
-    records.put(&seated_key(group), &Age::new(records.ran()));
-}
-
-/// Those of a removal that is signed now. One for cause trusts members only for the time before its author could see for itself.
-pub fn terms(records: &Records, group: GroupId, cause: Cause, unix_s: u64) -> Terms {
-    let seated = records.get::<Age>(&seated_key(group)).filter(|_| cause.is_grave());
-    let until_unix_s = unix_s.saturating_sub(seated.map_or(0, |it| it.secs(records.ran())));
-    Terms { until_unix_s: Some(until_unix_s), ..cause.into() }
 }
 
 /// Holds a removal against the messages that are here, unless that has been done.
@@ -204,7 +193,7 @@ pub(super) fn undo(records: &mut Records, book: &Book, me: PersonId, all: &[(Pla
     for (place, message) in all {
         has_pin |= pins::undo(records, group, message);
         versions::undo(records, group, message);
-        markers::forget(records, group, message, *place);
+        markers::undo(records, group, message, *place);
         outdated::forget_marks(records, group, message, *place);
         originals.extend(message.revision().map(|it| it.of).into_iter().chain(message.unmarks()));
     }
@@ -219,26 +208,28 @@ pub(super) fn undo(records: &mut Records, book: &Book, me: PersonId, all: &[(Pla
         let original = it.unmarks().unwrap_or(it.version(group).original);
         (originals.contains(&original) || has_pin && pins::is_one(it)).then_some(())?;
         let (epoch, quote) = log::Reader::new(records).quote(event.cursor)?;
-        let envelope = &quote.sealed.envelope;
-        let (named, place) = ((it.sender, envelope.generation, envelope.number), envelope.place());
-        let counts = match it.sender == me {
-            true => !appeals::is_lost(records, group, place),
-            false => {
-                quote.sealed.is_in_time
-                    || !book.is_after_removal(records, named, (Word::None, &epoch.roster))
-            }
-        };
-        counts.then_some(())?;
+        counts(records, book, me, (&epoch.roster, &quote)).then_some(())?;
+        let place = quote.sealed.envelope.place();
         super::heed(records, group, &Message { after_removal: false, ..it.clone() }, place);
         (event.cursor <= log::deleted_up_to(records, group))
             .then(|| markers::hide(records, group, it))
     });
 }
 
-fn reviews_key(group: GroupId) -> Key {
-    Key::of(Table::Marked, group).and("marked for")
+/// Whether a message of the archive, which was sent to these readers, counts now. Its first event may say otherwise.
+pub fn counts(
+    records: &Records,
+    book: &Book,
+    me: PersonId,
+    (readers, Quote { author, sealed, .. }): (&[PersonId], &Quote),
+) -> bool {
+    let named = (*author, sealed.envelope.generation, sealed.envelope.number);
+    match *author == me {
+        true => !appeals::is_lost(records, book.group(), sealed.envelope.place()),
+        false => sealed.is_in_time || !book.is_after_removal(records, named, (Word::None, readers)),
+    }
 }
 
-fn seated_key(group: GroupId) -> Key {
-    Key::of(Table::Marked, group).and("seated")
+fn reviews_key(group: GroupId) -> Key {
+    Key::of(Table::Marked, group).and("marked for")
 }

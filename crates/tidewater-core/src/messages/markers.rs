@@ -15,16 +15,34 @@ pub(crate) type Quoted = (Place, MarkedPlace);
 /// Takes in a message that has been sealed and is not marked, after [`versions::note`]. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let this = message.version(group);
-    for list in [all(group), quoted(group)] {
-        for id in message.revision().into_iter().flat_map(|it| it.replaced()) {
-            records.erase_all(&key(list.clone(), Version { id, ..this }));
-        }
-        message.unmarks().inspect(|original| records.erase_all(&list.and(original.0)));
+    let ended_in = |list: Key| {
+        let replaced = message.revision().into_iter().flat_map(|it| it.replaced());
+        let unmarked = message.unmarks().map(|original| list.clone().and(original.0));
+        replaced.map(move |id| key(list.clone(), Version { id, ..this })).chain(unmarked)
+    };
+    ended_in(all(group)).for_each(|it| records.erase_all(&it));
+    for rows in ended_in(quoted(group)) {
+        move_quoted(records, group, &rows, &ended_by(group, place));
     }
     message.unmarks().inspect(|&original| records.put(&cleared_key(group, original), &()));
     if message.marker().is_some() && stands(records, this) {
         records.put(&key(all(group), this), &place);
     }
+}
+
+/// Takes back a message that has been noted. The others that end the same marker have to be noted anew.
+///
+/// Of a handover it takes back only its sharer's markers. The rest are signed by others.
+pub fn undo(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    move_quoted(records, group, &ended_by(group, place), &quoted(group));
+    erase(records, group, (message, place), |it| it.by == message.sender);
+}
+
+fn move_quoted(records: &mut Records, group: GroupId, from: &Key, to: &Key) {
+    for row in records.scan::<Quoted>(from, usize::MAX) {
+        records.replace_secret(&key(to.clone(), row.1.version(group)), Some(&row));
+    }
+    records.erase_all(from);
 }
 
 /// Takes in a marked one. A member who had it first may send word of it, which is then worth no more.
@@ -52,13 +70,30 @@ pub fn note_quoted(
 
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    erase(records, group, (message, place), |_| true);
+    message.handover().inspect(|_| records.erase_all(&lives(group, place)));
+    if message.unmarks().is_some() || message.revision().is_some() {
+        records.erase_all(&ended_by(group, place));
+    }
+}
+
+/// Erases a message's marker, its taking off of one, and some of those that it has handed over.
+fn erase(
+    records: &mut Records,
+    group: GroupId,
+    (message, place): (&Message, Place),
+    is_chosen: impl Fn(&MarkedPlace) -> bool,
+) {
     hide(records, group, message);
     message.unmarks().inspect(|&it| records.erase_all(&cleared_key(group, it)));
     if message.handover().is_some() {
-        records.erase_all(&lives(group, place));
-        let rows: Vec<Quoted> = records.scan(&quoted(group), usize::MAX);
-        for (_, marker) in rows.iter().filter(|it| it.0 == place) {
-            records.erase_all(&key(quoted(group), marker.version(group)));
+        for list in [quoted(group), ended(group)] {
+            let rows = records.scan_named::<Quoted>(&list, &list, usize::MAX);
+            for (name, _) in
+                Vec::from_iter(rows.filter(|(_, it)| it.0 == place && is_chosen(&it.1)))
+            {
+                records.erase_all(&list.clone().and(name));
+            }
         }
     }
 }
@@ -72,6 +107,7 @@ pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
 pub fn forget_all(records: &mut Records, group: GroupId) {
     records.erase_all(&all(group));
     records.erase_all(&quoted(group));
+    records.erase_all(&ended(group));
 }
 
 /// Where a marker lies, unless a message that is here has ended it.
@@ -139,6 +175,15 @@ fn all(group: GroupId) -> Key {
 
 fn quoted(group: GroupId) -> Key {
     Key::of(Table::Marker, group).and("quoted")
+}
+
+/// Handed markers that a message has ended. That may be undone, and the log does not have them.
+fn ended(group: GroupId) -> Key {
+    Key::of(Table::Marker, group).and("ended")
+}
+
+fn ended_by(group: GroupId, end: Place) -> Key {
+    archive::name_under(ended(group), end)
 }
 
 fn lives(group: GroupId, handover: Place) -> Key {

@@ -63,6 +63,7 @@ impl Node {
                 && quotes::may_be_quoted(&message))
             .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
+            self.groups.get(group).ok()?.counts(&self.cx, &epoch, &quote).then_some(())?;
             (to.is_empty() || !self.lists_all(group, &epoch, to)).then_some(())?;
             let (enclosed, its_readers) =
                 handovers::inherited_file(&self.cx.records, group, &message).unzip();
@@ -71,6 +72,14 @@ impl Node {
             Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed, readers })
         };
         events.into_iter().filter_map(quotable).collect()
+    }
+
+    /// Whether the message of an event has been sealed, and is unmarked now.
+    pub fn counts(&self, event: &Event) -> bool {
+        let sealed = log::Reader::new(&self.cx.records).quote(event.cursor);
+        sealed.is_some_and(|(epoch, quote)| {
+            self.groups.get(event.group).is_ok_and(|it| it.counts(&self.cx, &epoch, &quote))
+        })
     }
 
     /// Whether the message of an event has gone to all of these people in their present seats, or has yet to go.

@@ -505,29 +505,40 @@ fn a_deleted_message_does_not_come_back_when_its_mark_is_taken_off() {
 }
 
 /// Nodes 0 and 1 write and leave, while the rest of their shift is off. Two others have joined.
+fn change_shifts(absent: NodeIndex, fault: NodeFault) {
+    let shift = 2 + absent;
+    let (mut mesh, group) = settled_on(Script::start(shift + 2), shift);
+    (2..shift).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    (0..2).for_each(|by| _ = mesh.send(by, group, "old"));
+    mesh.run_for(secs(5));
+    (shift..shift + 2).for_each(|it| _ = mesh.add(0, group, it));
+    for leaver in 0..2 {
+        mesh.run_for(secs(10));
+        mesh.remove(leaver, group, leaver);
+    }
+    mesh.run_for(secs(1000));
+    (2..shift).for_each(|it| mesh.restart(it, fault));
+    mesh.run_for(secs(180));
+    for at in 2..shift {
+        assert_eq!(
+            (shown(&mesh, at, group, "old").len(), marked(&mesh, at, group).len()),
+            (2, 0),
+            "the old shift's messages"
+        );
+    }
+}
+
 #[test]
 fn after_a_change_of_shift_those_who_were_off_mark_nothing_of_the_old_one() {
     for (absent, fault) in [(1, NodeFault::Kill), (1, NodeFault::Wipe), (3, NodeFault::Kill)] {
-        let shift = 2 + absent;
-        let (mut mesh, group) = settled_on(Script::start(shift + 2), shift);
-        (2..shift).for_each(|it| mesh.inflict(it, NodeFault::Kill));
-        (0..2).for_each(|by| _ = mesh.send(by, group, "old"));
-        mesh.run_for(secs(5));
-        (shift..shift + 2).for_each(|it| _ = mesh.add(0, group, it));
-        for leaver in 0..2 {
-            mesh.run_for(secs(10));
-            mesh.remove(leaver, group, leaver);
-        }
-        mesh.run_for(secs(1000));
-        (2..shift).for_each(|it| mesh.restart(it, fault));
-        mesh.run_for(secs(180));
-        for at in 2..shift {
-            assert_eq!(
-                (shown(&mesh, at, group, "old").len(), marked(&mesh, at, group).len()),
-                (2, 0)
-            );
-        }
+        change_shifts(absent, fault);
     }
+}
+
+#[test]
+#[should_panic(expected = "the old shift's messages")]
+fn known_issue_after_a_change_of_shift_twenty_who_were_off_mark_nothing_of_the_old_one() {
+    change_shifts(20, NodeFault::Kill);
 }
 
 /// The last of sixty writes after a restart, in reach of one other, and is removed before that or afterwards.

@@ -22,7 +22,6 @@ use crate::{
         settings::Setting,
         update::{Action, Cause, Invite, Loss, Reinstatement, Terms, Update},
     },
-    messages::afterwords,
     organisation::notice::Notice,
     records::{Key, Table},
     seam::{GroupOutput, GroupView, Output},
@@ -40,7 +39,6 @@ pub fn found(cx: &mut Context, name: &str, nonce: [u8; 16]) -> Common {
     reminders::note_signed(&mut cx.records, common.id, founding.id(), cx.own.profile().card);
     common.keys.book.add(&mut cx.records, &founding);
     cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
-    afterwords::on_seated(&mut cx.records, common.id);
     common.keys.found(&mut cx.local());
     common
 }
@@ -138,10 +136,10 @@ pub fn unseat(
         start(cx, common, Action::Hold(strangers))?;
     }
     let seen = common.mail.inbox.last_shown(&cx.records, person);
-    let terms = afterwords::terms(&cx.records, common.id, cause, cx.unix_s);
     let is_for_loss =
         cause == Cause::Distrust && super::reported::is_reason(&cx.records, common, person);
-    let terms = Terms { is_for_loss, ..terms };
+    // Only an officer's notice says when a device was lost. Up to now its owner may have written, out of this node's reach.
+    let terms = Terms { is_for_loss, until_unix_s: Some(cx.unix_s), ..cause.into() };
     let id = start(
         cx,
         common,
