@@ -1289,6 +1289,7 @@ In `own-damage.test.js`, "a bad page in the store's log is announced" spoilt the
 ## A single former holder
 
 `former_holders::a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back` demanded that a message be late, in the very story in which K57's test demanded it in the inbox. The sender now waits, so in that test and in `a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder` its user passes the holder over. Their demands are the same. The story without a tap is K57's test, which is plain.
+That wait [was undone](bugs/bug-a-wiped-node-waited-for-one-leaver.md), and all three tests are again as they were before it.
 
 `marks::marked`, a helper, also counts a message that the event `marked` has given again. So does `marked` in the outside check's `duty_clauses.py`.
 ## A quoted file in the swarm of shifts

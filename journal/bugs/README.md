@@ -492,6 +492,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
 | hang | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
 | hang | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
+| hang | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
 | hang | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
 | hang | [A card named the router only for a moment](bug-a-card-forgot-the-router.md) |
 | hang | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
@@ -772,6 +773,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
 | I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
+| I72 | fixed | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
 | I73 | open | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
 | I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |

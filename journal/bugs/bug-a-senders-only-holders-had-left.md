@@ -44,6 +44,5 @@ A tester ran the first case ten times on real processes, and 17 others on who is
 
 A sender who gives up a single former holder now [says so in its envelopes](bug-order-when-no-holder-is-in-reach.md), so the old message is late whatever the clock says, and its test is plain.
 
-A single one who has *left* is now waited for until the user passes them over, which costs a tap after a lost disk if that person is off: `former_holders::a_message_that_only_a_former_holder_has_enters_the_inbox`.
-One whom the sender had removed is not. The sender has the same inputs as in the test above that allows ten seconds and no tap: one silent person whom its lost life removed.
-`former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox`.
+To wait only for a single one who has *left* was built, and [undone too](bug-a-wiped-node-waited-for-one-leaver.md).
+The message is still not in the inbox: `former_holders::known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox`.

@@ -238,7 +238,7 @@ impl Hearing {
         let is_large = !common.is_small();
         let sources = self.review_answers(cx, common, reports);
         let Some(listening) = &mut self.listening else { return false };
-        (listening.leavers, listening.are_leavers_owed) = self.leavers.unheard(cx, common);
+        listening.leavers = self.leavers.unheard(cx, common);
         let Common { id, keys, mail, mesh, sync, doubt, advance, .. } = common;
         listening.is_newcomer &=
             keys.leaves.get(cx.me).is_none_or(|leaf| (leaf.serial, leaf.revision) == (0, 0));

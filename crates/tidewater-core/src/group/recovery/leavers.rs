@@ -4,8 +4,8 @@
 //! But all the readers of a message may have been away, or have left since. So a node in doubt also asks
 //! those others whose seats ended after the last message of its own that is back, which names all before it.
 //!
-//! A saved message has two holders. So a single one who is silent, and was removed, as the dead are, is given up like a
-//! member after a plain restart. Any others need the user's word.
+//! A saved message has two holders. So one who is silent is given up like a member after a plain
+//! restart, and only two or more need the user's word.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,7 +13,7 @@ use super::listening::Listening;
 use crate::{
     context::Context,
     epochs::Keys,
-    group::{common::Common, post},
+    group::common::Common,
     ids::{PersonId, UpdateId},
     ledger::{Ledger, LedgerDigest, book::Book, seats::Seat},
     seam::GroupView,
@@ -36,19 +36,17 @@ impl Leavers {
         self.all.contains(&person)
     }
 
-    /// Those who have yet to answer, and for whom the doubt does not wait anyway. And whether only the user may give them up.
-    pub fn unheard(&mut self, cx: &mut Context, common: &mut Common) -> (Vec<PersonId>, bool) {
+    /// Those who have yet to answer, and for whom the doubt does not wait anyway.
+    pub fn unheard(&mut self, cx: &mut Context, common: &mut Common) -> Vec<PersonId> {
         self.follow(cx, common);
-        let Some(doubt) = &common.doubt else { return Default::default() };
+        let Some(doubt) = &common.doubt else { return Vec::new() };
         let is_unheard = |it: &PersonId| {
             !(common.sync.returns.has_answered(*it)
                 || doubt.awaits(*it)
                 || doubt.passed_over().contains(it)
                 || cx.organisation.is_revoked(*it))
         };
-        let all = Vec::from_iter(self.all.iter().copied().filter(is_unheard));
-        let are_owed = all.len() > 1 || all.iter().any(|&it| post::has_left(cx, common, it));
-        (all, are_owed)
+        self.all.iter().copied().filter(is_unheard).collect()
     }
 
     /// Whether the listening has to go on for them, or for the past, since a summary may hide some.
@@ -62,10 +60,10 @@ impl Leavers {
     ) -> bool {
         let is_searching = self.lacks_past && mesh.is_fetching(cx.view(), &[Topic::Past]);
         match listening.leavers[..] {
-            _ if listening.are_leavers_owed => true,
             [] if !is_searching => false,
             [one] if !is_searching && is_gone(one) => listening.waited() < patience,
-            _ => listening.waited() < tuning::LISTEN_LIMITS.1,
+            [] | [_] => listening.waited() < tuning::LISTEN_LIMITS.1,
+            _ => true,
         }
     }
 

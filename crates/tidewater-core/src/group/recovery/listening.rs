@@ -96,8 +96,6 @@ pub struct Listening {
     pub returning: Vec<PersonId>,
     /// The [former members](super::leavers) who may hold such messages, and have yet to say.
     pub leavers: Vec<PersonId>,
-    /// Whether only the user may give those up.
-    pub are_leavers_owed: bool,
     /// Those whom the doubt last asked for.
     owed: Vec<PersonId>,
     /// Whether those have had their time, so that the user should know; and from when that counts.
@@ -128,7 +126,6 @@ impl Listening {
             passed_over: BTreeSet::new(),
             returning: Vec::new(),
             leavers: Vec::new(),
-            are_leavers_owed: false,
             owed: Vec::new(),
             are_owed_overdue: false,
             asked_after: Duration::ZERO,
@@ -185,7 +182,7 @@ impl Listening {
     pub fn holdouts(&self, has_room: bool) -> Vec<PersonId> {
         let overdue = self.overdue.iter().chain(self.returning.iter().filter(|_| has_room));
         let overdue = overdue.filter(|_| self.waited >= self.asked_after + tuning::LISTEN_LIMITS.1);
-        let leavers = self.leavers.iter().filter(|_| self.are_leavers_owed);
+        let leavers = self.leavers.iter().filter(|_| self.leavers.len() > 1);
         let owed = self.owed.iter().chain(leavers).filter(|_| self.are_owed_overdue);
         BTreeSet::from_iter(overdue.chain(owed).copied()).into_iter().collect()
     }
