@@ -7,6 +7,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
 | security | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
@@ -19,6 +20,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
@@ -127,6 +130,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | security | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
 | security | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
 | security | [An admin's leave undid a choice of admins across a split](bug-a-leave-undid-a-choice-of-admins.md) |
@@ -135,7 +139,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A message can come ahead of a removal that your device does not wait for](bug-a-message-can-come-ahead-of-a-removal-that-your-device-does-not-wait-for.md) |
 | security | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | security | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
-| security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
@@ -288,6 +291,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
+| wrong answer | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | wrong answer | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
 | wrong answer | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
 | wrong answer | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
@@ -490,6 +495,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An export had messages twice](bug-an-export-had-messages-twice.md) |
 | wrong answer | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | crash | [On a full disk, the first start after an upgrade or a restore failed](bug-no-start-on-a-full-disk-after-a-restore.md) |
+| hang | [An upgraded gate carried no mail](bug-an-upgraded-gate-carried-no-mail.md) |
 | hang | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
 | hang | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
 | hang | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
@@ -834,7 +840,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I42 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
 | I43 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
 | I44 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
-| I50 | fixed | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
+| I50 | open | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
 | I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
@@ -1021,6 +1027,12 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I8 | open | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| I82 | open | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
+| I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
+| I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
+| I86 | fixed | [An upgraded gate carried no mail](bug-an-upgraded-gate-carried-no-mail.md) |
 | I51 | fixed | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | I56 | fixed | [Nobody could confirm a replacement whose lost device's removal had no date](bug-nobody-could-date-a-lost-devices-removal.md) |
 | I57 | partly fixed | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |

@@ -1,6 +1,6 @@
 # An upgraded box served a revoked device
 
-**Fixed.** I50. Leak. Found by an outside test of the operator's tools.
+**Open.** I50. Leak. Found by an outside test of the operator's tools.
 
 ## How it showed
 
@@ -10,14 +10,12 @@ A thief read the stick of a box that had the revocation.
 
 A bundle of 0.2.0 has no tabs, so no slot was blanked.
 
-## Fix
+## A fix that was undone
 
-A carrier that holds a revocation hands out no such bundle. Writers outside an organisation give no tabs either, and their mail must still cross, so each new bundle's salt has a mark.
+A carrier that held a revocation handed out no such bundle, and told new ones by a mark in their salt. Any revocation then hid all of that mail, orders and removals too, so that a removed member read on: [I84](bug-an-upgraded-box-withheld-a-removal.md).
 
-## Cost
-
-Such mail waits until its writer, or any member who has it, has upgraded and left it again. The salt has four random bytes fewer.
+Not tried: to withhold only the bundles that came before the revocation, or to serve them only over a link to a colleague.
 
 ## Tests
 
-The case `upgrades/upgraded_box_serves_lost_device`.
+The case `upgrades/upgraded_box_serves_lost_device`, which is expected to fail.

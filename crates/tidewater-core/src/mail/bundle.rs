@@ -31,9 +31,6 @@ pub(crate) const MAX_SLOTS_END: usize = MAX_COVER_BYTES + 2 + 81 * MAX_SLOTS;
 /// What the salt of a bundle of files begins with. So that is known on whichever stick or carrier it has come.
 const FILES_MARK: &[u8] = b"file";
 
-/// What the salt of any bundle ends with whose writer knows of tabs.
-const TABS_MARK: [u8; 4] = *b"tabs";
-
 type Tab = [u8; 4];
 
 /// What a carrier files a bundle under.
@@ -126,7 +123,6 @@ impl Bundle {
         if has_files {
             salt[..FILES_MARK.len()].copy_from_slice(FILES_MARK);
         }
-        *salt.last_chunk_mut().expect("it is longer") = TABS_MARK;
         rng.fill_bytes(&mut *key);
         let label = addressee.label();
         let slot = |&to: &[u8; 32]| {
@@ -172,15 +168,12 @@ impl Bundle {
     }
 
     /// The same bytes with the slots of these people blanked. No signature covers a slot, so the rest still open it.
-    ///
-    /// None for a bundle of release 0.2.0, any of whose slots may be theirs.
     pub(crate) fn shut_out(
         bytes: &[u8],
         organisation: PersonId,
         people: impl Iterator<Item = PersonId>,
     ) -> Option<Vec<u8>> {
         let (mut bundle, tabs) = Bundle::decode_with_tabs(bytes)?;
-        (!tabs.is_empty() || bundle.cover.salt.ends_with(&TABS_MARK)).then_some(())?;
         let theirs = BTreeSet::from_iter(people.map(|it| bundle.cover.tab(organisation, it)));
         for (slot, _) in bundle.slots.iter_mut().zip(tabs).filter(|it| theirs.contains(it.1)) {
             *slot = WrappedKey { encapsulated: [0; 32], ciphertext: [0; 48].into() };

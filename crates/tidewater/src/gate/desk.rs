@@ -162,6 +162,7 @@ impl Recruit {
         desk: Option<&str>,
         known: &Known,
         taken: Option<&Taken>,
+        enrolled: &[Enrolled],
     ) -> Vec<Recruit> {
         let desk = roster.people.iter().find(|it| Some(key(&it.name)) == desk.map(key));
         let is_shared = |group: &&String| desk.is_some_and(|it| it.groups.contains(*group));
@@ -183,9 +184,14 @@ impl Recruit {
         let is_whole = desk.is_some() || taken.is_none();
         let may_be_new =
             |group: &&String| !in_kits.contains_key(group) && taken.is_none_or(|it| !it.has(group));
-        let unsure =
-            BTreeSet::from_iter(people.clone().flat_map(|it| &it.groups).filter(may_be_new));
-        if !is_whole && !unsure.is_empty() {
+        // What the desk founded under 0.2.0 has no mark, and is known only by its enrolments.
+        let old =
+            enrolled.iter().filter(|it| it.is_from_roster.is_none()).flat_map(|it| &it.groups);
+        let old = BTreeSet::from_iter(old.filter(|it| it.id.is_some()).map(|it| key(&it.name)));
+        let is_sure = |group: &&String| is_whole || old.contains(&key(group));
+        let groups = people.clone().flat_map(|it| &it.groups);
+        let unsure = BTreeSet::from_iter(groups.filter(|it| may_be_new(it) && !is_sure(it)));
+        if !unsure.is_empty() {
             roster.notes.push(format!(
                 "This roster lacks the desk's own row, and so may lack others. To have the desk found \
                  any of these groups, give it the whole roster: {}.",
@@ -197,7 +203,12 @@ impl Recruit {
                 name: it.name.clone(),
                 role: it.role.clone(),
                 groups: it.groups.iter().cloned().collect(),
-                founds: it.groups.iter().filter(|it| is_whole && may_be_new(it)).cloned().collect(),
+                founds: it
+                    .groups
+                    .iter()
+                    .filter(|it| is_sure(it) && may_be_new(it))
+                    .cloned()
+                    .collect(),
                 shares: it.groups.iter().filter(is_shared).cloned().collect(),
                 ids: it
                     .groups

@@ -160,7 +160,20 @@ impl Gate {
         if let Err(error) = gate.resume() {
             tracing::warn!("phones are not served as before: {error}");
         }
+        gate.resume_mail();
         gate
+    }
+
+    /// A folder of release 0.2.0 has only its open gate to show that it carried mail, once its store is set aside.
+    fn resume_mail(&self) {
+        if self.status().gate.is_some() && !self.folder.stores_set_aside().is_empty() {
+            let node = self.camp.node.clone();
+            tokio::spawn(async move {
+                if let Err(error) = node.command(|node, now| node.resume_carrying(now)).await {
+                    tracing::warn!("the gate carries no mail: {error}");
+                }
+            });
+        }
     }
 
     fn resume(self: &Arc<Gate>) -> Result<(), Problem> {

@@ -181,11 +181,13 @@ async fn read_roster(
     bytes: Result<Bytes, BytesRejection>,
 ) -> Reply<Recruits> {
     let (desk, known, taken) = (own.user_name().await?, own.known().await?, own.taken()?);
+    let enrolled = own.enrolled()?;
     let read = move || {
         let encoding = options.encoding.as_deref().map(sheet::encoding).transpose();
         let tables = sheet::read(&bytes?, encoding.map_err(anyhow::Error::msg)?)?;
         let mut roster = Roster::read(&tables, options.sheet.as_deref())?;
-        let people = Recruit::all_on(&mut roster, desk.as_deref(), &known, taken.as_ref());
+        let people =
+            Recruit::all_on(&mut roster, desk.as_deref(), &known, taken.as_ref(), &enrolled);
         anyhow::ensure!(
             !people.is_empty(),
             "nobody on this roster has only a phone; write yes for them in a column Phone only"

@@ -200,7 +200,12 @@ impl Here<'_> {
             let listed = Vec::from_iter(listed.map(str::to_owned));
             let clue = if listed.is_empty() { Clue::Nothing } else { Clue::Lists(&listed) };
             let (me, may_be_new) = (self.known.me, listed.is_empty());
-            return match self.known.meant(name, clue) {
+            let mut id = self.known.meant(name, clue);
+            if id.is_none() && may_be_new {
+                let noted = self.founded()?.into_iter().filter(|it| it.founder_id.is_some());
+                id = noted.filter(|it| key(&it.name) == key(name)).find_map(|it| it.id);
+            }
+            return match id {
                 Some(id) => Ok(id),
                 None if !may_be_new || !self.is_unfounded(name, &[me], true) => {
                     bail!(self.doubt(name))
