@@ -291,6 +291,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | loss | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | loss | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| wrong answer | [A refused folder's phones file was rewritten](bug-a-refused-folders-phones-file-was-rewritten.md) |
 | wrong answer | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
 | wrong answer | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | wrong answer | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |

@@ -51,14 +51,13 @@ pub fn run(folder: Folder, flags: Settings) -> Result<()> {
 async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Result<()> {
     let mut socket = addresses::bind_mesh(settings)?;
     let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
-    let listen = socket.address();
+    let (listen, api_at) = (socket.address(), listener.local_addr()?);
     let file = IdentityFile::at(settings.identity_in(&folder));
     let identity = load_identity(&folder, &file, settings)?;
     let phones = Arc::new(Phones::of(&folder, &identity));
     let interfaces = Interfaces::new(listen, settings, &phones);
     socket.follow(interfaces.subscribe());
     let (on_card, surroundings) = (interfaces.for_card(), interfaces.surroundings());
-    let api_at = listener.local_addr()?;
     let mut endpoint = endpoint(claim, api_at, listen)?;
 
     let stop = stop_signal()?;
@@ -68,6 +67,7 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (mut driver, started) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;
+    phones.seal_key();
     tracing::info!(id = %identity.id(), %listen, ?on_card, api = endpoint.url, "started");
 
     let node = driver.handle();

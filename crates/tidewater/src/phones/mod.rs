@@ -96,6 +96,8 @@ struct Saved {
 /// A node's phones. Every change is on the disk before it counts.
 pub struct Phones {
     path: PathBuf,
+    /// Whether the file's key was not sealed when it was read.
+    was_plain: bool,
     identity: Identity,
     folder: Option<Folder>,
     saved: Mutex<Option<Saved>>,
@@ -105,8 +107,15 @@ pub struct Phones {
 impl Phones {
     /// Reads the file at `path`. A damaged one admits no phone, and does not stop the node. Nor does a copy.
     pub fn load(path: PathBuf, identity: &Identity) -> Phones {
-        let phones = Phones {
+        let phones = Phones::read(path, identity);
+        phones.seal_key();
+        phones
+    }
+
+    fn read(path: PathBuf, identity: &Identity) -> Phones {
+        let mut phones = Phones {
             path,
+            was_plain: false,
             identity: identity.clone(),
             folder: None,
             saved: Mutex::default(),
@@ -118,15 +127,12 @@ impl Phones {
             let saved = saved.opened(identity).context("it is another identity's")?;
             phones.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
             let is_copy = saved.origin != Some(Origin::of(&phones.path.metadata()?));
-            // To write a copy with its pairings would make it pass for the original.
-            if !was_sealed && (!is_copy || saved.pairings.phones.is_empty()) {
-                phones.write(&saved).ok();
-            }
-            anyhow::Ok((is_copy, saved))
+            anyhow::Ok((is_copy, was_sealed, saved))
         };
         match phones.path.exists().then(restore).transpose() {
             Ok(None) => {}
-            Ok(Some((is_copy, saved))) => {
+            Ok(Some((is_copy, was_sealed, saved))) => {
+                phones.was_plain = !was_sealed;
                 *phones.saved() = Some(saved);
                 is_copy.then(|| phones.unpair_all());
             }
@@ -137,7 +143,14 @@ impl Phones {
 
     /// Those of a folder that has been claimed. No change is made while its disk is away.
     pub fn of(folder: &Folder, identity: &Identity) -> Phones {
-        Phones { folder: Some(folder.clone()), ..Phones::load(folder.phones(), identity) }
+        Phones { folder: Some(folder.clone()), ..Phones::read(folder.phones(), identity) }
+    }
+
+    /// Seals the key that an earlier release left plain. A node does so once its store is open, since that release can't read it then.
+    pub fn seal_key(&self) {
+        if let Some(saved) = self.saved().as_ref().filter(|_| self.was_plain) {
+            self.write(saved).ok();
+        }
     }
 
     /// For a disk that may have forgotten an unpairing. The certificate is kept.

@@ -4,7 +4,7 @@ did not have. She must get Boats. Control: the first roster to put her in Boats 
 
 import time
 
-from harness.case import CONTROL, ROOT, need, ok, say, show, unless, until, verdict
+from harness.case import CONTROL, ROOT, ok, say, show, unless, until, verdict
 from harness.office import charter, confirm, organisation, provision, replace
 
 base, ben, ana = organisation([("Base", True, "All;Boats"), ("Ben", False, "All;Boats"), ("Ana", False, "All")])

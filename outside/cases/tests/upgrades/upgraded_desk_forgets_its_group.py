@@ -1,6 +1,7 @@
 """I85. Under 0.2.0 the desk founds Boats for Pia, from a list of those with only a phone. It is upgraded, and enrols
 Quim from the same list. He must be put in that Boats. Control: the desk stays on 0.2.0."""
 
+import gzip
 import os
 
 from harness import office
@@ -9,7 +10,9 @@ from harness.node import Node, free_port
 
 OLD, WORDS, port = released("0.2.0"), ["--passphrase-file", "words"], free_port()
 # 0.2.0 opens no desk without these files. No browser asks for them here.
-os.environ["TIDEWATER_PHONE_PROGRAM"] = os.path.dirname(PROGRAM) + "/../share/tidewater/phone"
+os.environ["TIDEWATER_PHONE_PROGRAM"] = str(ROOT)
+for name in ("node.js.gz", "node_bg.wasm.gz"):
+    (ROOT / name).write_bytes(gzip.compress(b""))
 
 
 def enrol(name, program):

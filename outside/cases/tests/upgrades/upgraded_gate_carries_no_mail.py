@@ -1,14 +1,17 @@
 """I86. As U5, but the box ran 0.2.0 when its store was damaged, and is then upgraded. Its gate is open, so it must
 carry mail. Control: it runs this program once before the damage."""
 
+import gzip
 import os
 import time
 
-from harness.case import CONTROL, PROGRAM, released, show, unless, until, verdict
+from harness.case import CONTROL, PROGRAM, ROOT, released, show, unless, until, verdict
 from harness.node import Node
 from harness.office import open_desk
 
-os.environ["TIDEWATER_PHONE_PROGRAM"] = os.path.dirname(PROGRAM) + "/../share/tidewater/phone"
+os.environ["TIDEWATER_PHONE_PROGRAM"] = str(ROOT)
+for name in ("node.js.gz", "node_bg.wasm.gz"):
+    (ROOT / name).write_bytes(gzip.compress(b""))
 box = Node("Box", program=released("0.2.0"))
 open_desk(box)
 assert box.get("/v1/mail")["bag"]
