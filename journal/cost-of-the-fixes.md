@@ -56,7 +56,7 @@ It was a jam of over two minutes before the budget, which just drained in time. 
 | without the rules for being short of air | 0 | 126 |
 | without both | 0 | 90 |
 
-Both lengthen this jam, and why was not traced. They are kept since the collapse that they end never drained. That field has no test yet.
+Both lengthen this jam, and why was not traced. They are kept since the collapse that they end never drained. It was [traced and mended later](network-one-way.md).
 
 ## Earlier figures
 

@@ -130,6 +130,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| late | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
+| loss | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
 | security | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | security | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
 | security | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
@@ -1052,3 +1055,6 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I100 | open | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
 | I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
+| I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
+| I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
+| I153 | fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |

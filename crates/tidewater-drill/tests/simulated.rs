@@ -70,6 +70,12 @@ fn assert_drains_in_five_minutes(seed: u64) {
 }
 
 #[test]
+fn fifty_whose_route_grows_as_losses_begin_do_not_throttle_themselves_for_minutes() {
+    let outlook = swarm::trial(&swarm::scenario(148).parse().unwrap()).outlook;
+    assert!(matches!(outlook, None | Some(Outlook::Late { .. })), "{outlook:?}");
+}
+
+#[test]
 fn a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
     assert_drains_in_five_minutes(148);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{
-    CALM, CONGESTED, Seconds, Slot, age,
+    CALM, CONGESTED, Place, Seconds, Slot, age,
     brake::Brake,
     distance::{LONGEST, NO_ROUTE},
     luck::Luck,
@@ -138,13 +138,14 @@ impl Path {
 
     pub(super) fn delay(&self, Sample { slot, trip, misses, .. }: Sample) -> Delay {
         let (route, jitter) = (self.trips.least, self.trips.spread() / 2.0);
+        let toll = if slot.place == Place::Home { self.toll.at(self.acked_at()) } else { 0.0 };
         // Hardly anything is sent then. A longer route that has passed for a thin link would else stay so for good.
         if self.toll.is_steep() {
-            return Delay { route, delay: trip - route, jitter, misses, may_be_own: false };
+            return Delay { route, delay: trip - route, jitter, misses, may_be_own: false, toll };
         }
         let delay = trip - route - self.own_time(slot.ahead, slot.bytes / 2.0);
         let may_be_own = self.own_time(0.0, slot.flying) > trip - route;
-        Delay { route, delay, jitter, misses, may_be_own }
+        Delay { route, delay, jitter, misses, may_be_own, toll }
     }
 
     /// What is known of the way to people who have been given a new label.

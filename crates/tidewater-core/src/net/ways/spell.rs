@@ -18,6 +18,8 @@ const LEVEL: (f32, Seconds) = (5.0, 1.0);
 const SPILL: (f32, f32) = (0.2, 2.0);
 /// Until then a level delay is taken for one, for so long.
 const FULL_FOR: Seconds = 60.0;
+/// But under this toll, a queue of this length would not stay level for so long.
+const BRAKED: (Seconds, Seconds, Seconds) = (0.4, 0.1, 8.0);
 /// No radio has a shorter round trip.
 const CABLE: Seconds = 0.0012;
 
@@ -38,6 +40,8 @@ pub struct Delay {
     pub misses: Option<f32>,
     /// Whether the node's own bytes on the way may account for much of it.
     pub may_be_own: bool,
+    /// The toll at home, if that is its way. Abroad, most who share a link may not brake at all.
+    pub toll: Seconds,
 }
 
 /// A run of late acks.
@@ -86,7 +90,9 @@ impl Spell {
         // A few can hardly keep a queue full that is far shorter than their route, and lose less than a radio may.
         let is_slight = floor < route / 2.0 && !luck.is_crowd() && !luck.is_past_chance();
         let may_be_full = self.misses > self.acks * spill - SPILL.1 && !is_slight;
-        let wait = (LEVEL.1 + 2.0 * floor).max(FULL_FOR * suspicion * f32::from(may_be_full));
+        let would_have_moved = ack.toll > BRAKED.0 && floor > BRAKED.1.max(2.0 * route);
+        let full_for = if would_have_moved { BRAKED.2 } else { FULL_FOR };
+        let wait = (LEVEL.1 + 2.0 * floor).max(full_for * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
         let is_clear = self.level >= LEVEL.0 && age(now, self.since) > wait;
