@@ -1313,3 +1313,29 @@ Someone who wrote none of them read each change to an existing test, case, judge
 ## Two fixes that were undone
 
 The fixes of I8 and I49 caused I62 and I66. `vacancies::known_issue_the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves`, `vacancies::known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back` and their cases are expected to fail, with the same demands.
+
+## A second reading, from 257ba983 to 23f8ae46
+
+Someone who wrote none of them read each change to an existing test, case or judge. Nothing was run for it. No existing scenario or time limit has changed.
+
+| test or judge | finding |
+|---|---|
+| Two in `vacancies` and their cases (I8, I49), and K57's in `former_holders` | The same stories and demands, but **expected to fail again**, since their fixes were undone |
+| `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | **Gone.** K57's test has a holder who left. No test has one who was removed, so a new fix could miss that form unnoticed |
+| The other two in `former_holders` | As strict. They need no tap any more |
+| The fuzzer's `Nonsense` | Wider, by `Bequest`. It draws once more before a receipt, so an old seed or input may now play another story |
+| `schisms::every_member_says_in_the_end…` | Stricter. Its 32 runs include the three old ones |
+| `subnets::a_node_behind_a_silent_link…` | Stricter, by 40 tries |
+| `camps::both_sides_report_a_schism…`, `recruit_a_later_joiner`, and six of the network's `jams` | Stricter. Each keeps its old story and demands |
+| The verdict's `has_no_way_in` and `removed_for_cause`; `judge.py`; the app's `inspect` and page errors | Stricter. Each excuses less |
+| `links::a_senders_messages_are_shown_in_order…` | As strict: the same seed, and all 200 must be taken and shown |
+| The model, `marks`, `missed_removals`, `out`, `saved`, and the file on a jittery link | As strict. Their stories moved into helpers that new twins share |
+| The new `out::a_settled_removal_holds_although_its_starter_is_removed_without_cause` | It does not demand that any member reads the secret, so it would pass if that were never sent |
+| The model without cause | Its three larger sizes failed and were not kept, not even as expected failures. They have no known issue |
+
+Two earlier ones were changed before their first commit:
+
+| test | finding |
+|---|---|
+| The case `tools/admit_adds_an_offered_replacement` (I44) | As strict. Its first form waited for `group admit` to seat the replacement, which is the bug, and so could not judge a fix that passes her over. If she is not added, Ben now confirms her before the second message. If she is, the story is as before. The verdict is the same, and it also tries a list that is written by hand |
+| `wakes::known_issue_short_wakes_read_a_box_at_a_fifth_of_the_links_rate` (I140) | A new test of 33 short wakes failed. It keeps that limit, and is expected to fail, so the demand is not lost. Its plain twin allows 100, which fits the measured rate: **it shows that wakes add up, and is no test of speed**. Both demand at each second that nothing is sent before the removal is read, and a breach of that can't pass for the expected failure |

@@ -61,6 +61,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
@@ -90,6 +91,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
+| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
@@ -145,7 +149,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
 | security | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | security | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
-| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A stick lacks revocations unless its writer and reader share a group](bug-a-stick-lacks-revocations.md) |
 | security | [A box kept a revocation to itself](bug-a-box-kept-a-revocation-to-itself.md) |
 | security | [A claim to be an admin inherited an older one's hour](bug-a-claim-inherited-an-older-ones-hour.md) |
@@ -300,15 +303,12 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
 | wrong answer | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
 | wrong answer | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
-| wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
 | wrong answer | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
 | wrong answer | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
 | wrong answer | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
-| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | wrong answer | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
 | wrong answer | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
-| wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
 | wrong answer | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
 | wrong answer | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
 | wrong answer | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
@@ -796,15 +796,15 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I30 | fixed | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
 | I31 | fixed | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
 | I21 | fixed | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
-| I22 | fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| I22 | partly fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | I20 | fixed | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
 | I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
 | I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
 | I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
-| I28 | fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| I28 | partly fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
 | I160 | fixed | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
-| I161 | fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
+| I161 | partly fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
 | I162 | fixed | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
 | I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
 | I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
@@ -888,7 +888,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
 | G4 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
-| G6 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| G6 | partly fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
 | A2 | fixed | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
 | A3 | fixed | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |

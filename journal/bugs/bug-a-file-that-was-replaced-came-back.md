@@ -1,6 +1,6 @@
 # A file that was replaced came back
 
-**Fixed.** I22. Wrong answer. Found by an outside test of the clients.
+**Partly fixed.** I22. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ Not mended: a file that was replaced before the upgrade has no row, since no mig
 
 ## Tests
 
-The case `heirs/replaced_file_comes_back`.
+The case `heirs/replaced_file_comes_back`. The case `upgrades/file_replaced_before_the_upgrade` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # A handed-over message could not be forwarded
 
-**Fixed.** I161. Wrong answer. Found by reading the code.
+**Partly fixed.** I161. Wrong answer. Found by reading the code.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ The app has no button for it: there, only a conversation's own messages are forw
 
 ## Tests
 
-The case `heirs/handed_message_is_not_forwarded`.
+The case `heirs/handed_message_is_not_forwarded`. The case `heirs/app_cannot_forward_a_handed_message` shows what is left, and is expected to fail.

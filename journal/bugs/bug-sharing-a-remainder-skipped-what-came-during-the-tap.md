@@ -1,6 +1,6 @@
 # Sharing a remainder skipped what came during the tap
 
-**Fixed.** I28. Wrong answer. Found by an outside test of the clients.
+**Partly fixed.** I28. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ A client that names `messages` still leaves out whatever came since it listed th
 
 ## Tests
 
-The case `heirs/remainder_skips_messages`.
+The case `heirs/remainder_skips_messages`. The case `heirs/listed_remainder_skips_a_message` shows what is left, and is expected to fail.
