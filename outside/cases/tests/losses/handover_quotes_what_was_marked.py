@@ -1,6 +1,6 @@
-"""I70. A stolen phone, cut off with Ben, is reported lost. The thief takes a hazard off, marks a ford and gives an order.
-After the heal Ben marks all that, and his map is right. He then hands over to a relief, who must get none of it, and
-the members' map. Control: Cy, who had the removal first, hands over."""
+"""I70. A stolen phone, cut off with Ben, is reported lost. The thief takes a hazard off, marks a ford and gives an
+order. After the heal Ben marks all that, and his map is right. He then hands over to a relief, who must get none of it,
+and the members' map. Control: Cy, who had the removal first, hands over."""
 
 import time
 

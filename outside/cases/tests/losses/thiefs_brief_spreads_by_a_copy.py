@@ -1,5 +1,5 @@
-"""I73. A stolen phone, cut off with Ben, is reported lost. The thief pins a brief, and Ben adds a relief. After the heal
-all must have the true brief. Control: Ben adds the relief after the heal."""
+"""I73. A stolen phone, cut off with Ben, is reported lost. The thief pins a brief, and Ben adds a relief. After the
+heal all must have the true brief. Control: Ben adds the relief after the heal."""
 
 import time
 

@@ -1,5 +1,6 @@
-"""I74. A relief has a hazard from a handover, and is cut off with a stolen phone, which is reported lost. The thief takes
-the hazard off. After the heal it must be on the relief's map again. Control: it is marked after the relief's join."""
+"""I74. A relief has a hazard from a handover, and is cut off with a stolen phone, which is reported lost. The thief
+takes the hazard off. After the heal it must be on the relief's map again. Control: it is marked after the relief's
+join."""
 
 from harness.air import Air
 from harness.case import CONTROL, need, unless, until, verdict
