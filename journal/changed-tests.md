@@ -1314,13 +1314,13 @@ Someone who wrote none of them read each change to an existing test, case, judge
 
 The fixes of I8 and I49 caused I62 and I66. `vacancies::known_issue_the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves`, `vacancies::known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back` and their cases are expected to fail, with the same demands.
 
-## A second reading, from 257ba983 to 23f8ae46
+## A second reading, from 257ba983 to 541f6524
 
 Someone who wrote none of them read each change to an existing test, case or judge. Nothing was run for it. No existing scenario or time limit has changed.
 
 | test or judge | finding |
 |---|---|
-| Two in `vacancies` and their cases (I8, I49), and K57's in `former_holders` | The same stories and demands, but **expected to fail again**, since their fixes were undone |
+| Two in `vacancies` and their cases (I8, I49), the case `upgrades/upgraded_box_serves_lost_device` (I50), and K57's in `former_holders` | The same stories and demands, but **expected to fail again**, since their fixes were undone |
 | `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | **Gone.** K57's test has a holder who left. No test has one who was removed, so a new fix could miss that form unnoticed |
 | The other two in `former_holders` | As strict. They need no tap any more |
 | The fuzzer's `Nonsense` | Wider, by `Bequest`. It draws once more before a receipt, so an old seed or input may now play another story |
