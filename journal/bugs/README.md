@@ -96,6 +96,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
+| wrong answer | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
@@ -788,6 +789,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
 | I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
 | I76 | partly fixed | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
+| I77 | partly fixed | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
 | I1 | fixed | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
 | I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
 | I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |

@@ -184,7 +184,8 @@ impl Appeals {
     }
 
     /// Takes in a member's copies. One with the word of another than its sender is unmarked. One of this node's own that
-    /// comes without stops counting here, until it comes with that. Returns those that have lost the mark.
+    /// comes without, and that its remover had missed, stops counting here until it comes with that.
+    /// Returns those that have lost the mark.
     pub fn on_copies(
         &mut self,
         desk: &mut Desk,
@@ -209,7 +210,9 @@ impl Appeals {
                 if copy.is_in_time {
                     forget(desk.records, self.group, place);
                     super::heed(desk.records, self.group, &message, place);
-                } else if !is_lost(desk.records, self.group, place) {
+                } else if !is_lost(desk.records, self.group, place)
+                    && was_missed_by_remover(desk.records, &desk.keys.book, &letter)
+                {
                     desk.records.put::<Row>(&key(self.group, place), &LOST);
                     lost.push((place, message));
                 }
@@ -218,6 +221,14 @@ impl Appeals {
         afterwords::undo(desk.records, &desk.keys.book, me, &lost);
         cleared
     }
+}
+
+/// Whether one of a message's readers has ended its sender's seat without having seen it. A later joiner sees none
+/// of the past, so its removal is no sign that anything was late.
+fn was_missed_by_remover(records: &Records, book: &Book, letter: &Letter) -> bool {
+    let Envelope { generation, number, .. } = letter.sealed.envelope;
+    book.all_removals(records, letter.sender(), generation)
+        .any(|it| letter.known.epoch.roster.contains(&it.author) && !it.has_seen(number))
 }
 
 /// When this node last heard that someone's seat had ended.
