@@ -79,7 +79,12 @@ impl Luck {
         self.crowd > 2 * tuning::FEW_PEERS
     }
 
-    /// Whether both hold. No radio loses so much, so a steady delay is then a full queue.
+    /// Whether they are a crowd, but too few to keep it jammed once all of them brake.
+    pub(super) fn is_dozens(&self) -> bool {
+        self.is_crowd() && self.crowd <= 8 * tuning::FEW_PEERS
+    }
+
+    /// Whether a crowd loses more than that luck explains. No radio loses so much, so a steady delay is then a full queue.
     pub(super) fn is_collapse(&self) -> bool {
         self.is_crowd() && self.is_past_chance()
     }

@@ -18,8 +18,8 @@ const LEVEL: (f32, Seconds) = (5.0, 1.0);
 const SPILL: (f32, f32) = (0.2, 2.0);
 /// Until then a level delay is taken for one, for so long.
 const FULL_FOR: Seconds = 60.0;
-/// But under this toll, a queue of this length would not stay level for so long.
-const BRAKED: (Seconds, Seconds, Seconds) = (0.4, 0.1, 8.0);
+/// But among dozens under this toll, a queue of this length would not stay level for so long.
+const BRAKED: (Seconds, Seconds, Seconds) = (0.4, 0.12, 8.0);
 /// No radio has a shorter round trip.
 const CABLE: Seconds = 0.0012;
 
@@ -89,8 +89,11 @@ impl Spell {
         (self.floor, self.level) = (floor.min(delay), self.level + 1.0);
         // A few can hardly keep a queue full that is far shorter than their route, and lose less than a radio may.
         let is_slight = floor < route / 2.0 && !luck.is_crowd() && !luck.is_past_chance();
+        // Within jitter it may be no rise at all, and while nothing is braked it does no harm.
+        let is_slight = is_slight && floor > 2.0 * jitter.max(CALM) && ack.toll > 0.0;
         let may_be_full = self.misses > self.acks * spill - SPILL.1 && !is_slight;
-        let would_have_moved = ack.toll > BRAKED.0 && floor > BRAKED.1.max(2.0 * route);
+        let would_have_moved =
+            luck.is_dozens() && ack.toll > BRAKED.0 && floor > BRAKED.1.max(2.0 * route + jitter);
         let full_for = if would_have_moved { BRAKED.2 } else { FULL_FOR };
         let wait = (LEVEL.1 + 2.0 * floor).max(full_for * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
