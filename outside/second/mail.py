@@ -33,7 +33,7 @@ def identity_private(seed: bytes) -> pyhpke.KEMKeyInterface:
 
 def seal(seed: bytes, letter: tuple[Record, bytes], addressee: Addressee, keys: list[bytes], random: bytes) -> bytes:
     """`random` has 32 bytes, and stands for every draw."""
-    (head, enclosures), salt = letter, random[:12] + b"tabs"
+    (head, enclosures), salt = letter, random[:16]
     prints = [_print(addressee, salt, key) for key in keys]
     cover = {"label": hashed(16, "mail", ADDRESSEE.encode(addressee)), "salt": salt, "prints": prints}
     slots = []
