@@ -58,6 +58,22 @@ It was a jam of over two minutes before the budget, which just drained in time. 
 
 Both lengthen this jam, and why was not traced. They are kept since the collapse that they end never drained. It was [traced and mended later](network-one-way.md).
 
+## After the rules for one way
+
+The same method, eaf4b825 against bbe6e4ce, which lacks [the rules for a longer route](network-one-way.md#a-longer-route-with-losses) and the last fixes to fixes. On the first seed both runs waited long for the host.
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air, MB | `rss_mb` p99 | `cpu_ms_per_s` p50 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1309001 | before | 120 | 327 | 2,993 | 334 | 523.7 | 36.9 | 12.8 |
+| | after | 122 | 317 | 1,877 | 302 | 525.8 | 40.4 | 12.7 |
+| 1309002 | before | 92 | 219 | 1,812 | 194 | 494.8 | 36.8 | 10.9 |
+| | after | 96 | 234 | 1,869 | 203 | 495.0 | 40.0 | 11.0 |
+| 1309003 | before | 95 | 235 | 2,554 | 220 | 514.6 | 36.8 | 11.4 |
+| | after | 97 | 261 | 1,650 | 252 | 515.9 | 40.2 | 11.4 |
+
+Every promise held. The p99 was 7 and 11% worse on the two quiet seeds, which may be a real cost, and a node takes 3.4 MB more.
+Of 90 fresh fields 75 held, against 74. Two left 10,044 readings unshown, against three and 40,073. None broke `agreement` or `order`, against two.
+
 ## Earlier figures
 
 `main.toml` on 1,000 real processes, which share 32 cores and one virtual disk, run alternately with the first design, 35454d65. Each had its own drill, and nothing was tuned on these seeds.

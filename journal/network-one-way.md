@@ -48,6 +48,9 @@ The 13 seeds of the test held too, of which one or two had failed in each run be
 Without the bound on its length, the second rule took `short-queue-is-taken-for-distance` from 122 s to 173. Abroad it took 63000112 from 96 s to 111, so it holds only at home.
 Both were looked for because a kept seed had turned red by chance, and were chosen on other seeds.
 
+**Both were then narrowed until the fault tests passed, and the table is of their first form.** The first had moved the course of `harsh`, and three of its 13 seeds were late: so those still pass by luck (K103). It now takes a toll, and a rise beyond jitter.
+The second left a true queue of 100 ms offered 220%. It now takes 17 to 64 people and 120 ms. A longer true queue among so many may still be taken for the route after 8 s, where it was after 60.
+
 ## What failed
 
 | tried | result |
@@ -57,3 +60,9 @@ Both were looked for because a kept seed had turned red by chance, and were chos
 | A higher toll among few | 10 to 25% in small jams, but only 60 of 120 held where the route had grown |
 | The same only on a slow way; the rules for short air among few | None |
 | Greeting all partners on lossy links; keys only in datagrams of a proven size; quicker probes for keys | None, on 120 to 200 seeds |
+
+## Not traced
+
+- On swarm seed 225 a held guest's tap seems to seat its own author, who says `refused` for 4 s.
+- On seed 6 the returner of `advances` waits over 10 s to write.
+- In one build some members of `schisms` said nothing of a schism after 60 s (K50), and a wiped node of `keepsakes` lacked a block and a deletion. Both passed once the rules above were narrowed.

@@ -16,7 +16,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
-| security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
@@ -29,7 +28,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
-| wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -67,14 +65,12 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
-| security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | security | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
-| security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
@@ -130,13 +126,18 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 | lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
+| hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 
 ## Fixed
 
 | kind | bug |
 |---|---|
+| security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
+| security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
+| security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
-| late | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
+| lateness | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
 | loss | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
 | security | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | security | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
@@ -177,7 +178,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A restored node missed a removal that a dead witness had handed on](bug-removal-outlived-a-witness-who-was-passed-over.md) |
 | security | [A restored node wrote to a revoked device](bug-a-restored-node-forgot-a-revocation.md) |
 | security | [A revocation reached no group in the officer's own camp](bug-a-revocation-stopped-at-silent-contacts.md) |
-| security | [A roster's list and the waiting list let in people who had been put out](lists-let-in-the-distrusted.md) |
 | security | [A stranger could silence a sender's alarms, since a replacement counted in every group](bug-a-replacement-counted-in-every-group.md) |
 | security | [A stranger's group could pass for a colleague's](bug-strangers-group-is-no-request.md) |
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
@@ -464,7 +464,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The API's document gave a number too small a format, and its fuzzer failed now and then](bug-api-document-gave-too-small-a-format.md) |
 | wrong answer | [The app gave a member's old name in every group that was not open](bug-the-app-kept-an-old-name.md) |
 | wrong answer | [The app reversed a restored sender's messages, though the inbox was right](bug-app-reversed-a-restored-senders-messages.md) |
-| wrong answer | [The app's wrong answers: mentions, old alarms, deleted messages, iPhones and some thirty more](the-apps-wrong-answers.md) |
 | wrong answer | [The browser's fix overrode a typed position](bug-a-typed-position-is-overridden.md) |
 | wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
 | wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
@@ -525,7 +524,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
 | hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
 | hang | [A wiped member of a large group, or a roll call, could miss the one relay for over a minute](bug-a-lot-missed-the-one-relay.md) |
-| hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | hang | [A wiped node never tried the one member who heard an outpost](bug-a-silent-guide-was-never-tried.md) |
 | hang | [A wiped node's message waited for minutes, since it could not find a member whom only one other heard](bug-a-wiped-node-never-found-an-outpost.md) |
 | hang | [Acknowledgements and roll calls did not cross the one link between two camps](bug-acknowledgements-did-not-cross-a-bridge.md) |
@@ -604,7 +602,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The verdict judges a removal by the one side whose address its starter must know](bug-verdict-judges-a-word-by-the-side-whose-address-is-known.md) |
 | wrong answer, of the checker | [The verdict missed a removal on a side that had only later joiners left](bug-verdict-missed-a-removal-on-a-side-of-later-joiners.md) |
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
-| late | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
+| lateness | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
+| hang | [Nobody could confirm a replacement whose lost device's removal had no date](bug-nobody-could-date-a-lost-devices-removal.md) |
+| security | [One puppet opened the group of an only admin](bug-a-puppet-opened-a-sole-admins-group.md) |
+| wrong answer | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
+| security | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
+| wrong answer | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
+| security | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
+| security | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 
 ## Open, and once said to have no fix
 
@@ -627,7 +632,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 402 IDs, 287 are fixed, 48 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -655,6 +660,7 @@ Of these 326 IDs, 214 are fixed, 34 partly fixed and 76 open, and 2 were no bugs
 | W | an outside test of the operator's tools |
 | Y | an outside test of fixes |
 | Z | an outside test of fixes |
+| I | later outside tests and simulations, as each file says |
 
 | ID | state | bug |
 |---|---|---|
