@@ -127,6 +127,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 | lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
 | hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
+| hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 
 ## Fixed
 
@@ -136,7 +137,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
-| hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 | lateness | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
 | loss | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
 | security | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
@@ -632,7 +632,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 402 IDs, 287 are fixed, 48 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -1065,4 +1065,4 @@ Of these 402 IDs, 287 are fixed, 48 partly fixed and 65 open, and 2 were no bugs
 | I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
 | I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
 | I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
-| I153 | fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |

@@ -1,6 +1,6 @@
 # A route that grew as losses began passed for a full queue
 
-**Fixed.** I153. Stuck for minutes. Found by the swarm, on seed 148.
+**Partly fixed.** I153. Stuck for minutes. Found by the swarm, on seed 148.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A level delay with much loss was taken for a full queue for at least 60 s, howev
 
 ## Fix
 
-`net/ways/spell.rs` takes it for the route sooner in two cases. A true queue of that kind is then braked less. [The figures](../network-one-way.md#a-longer-route-with-losses).
+`net/ways/spell.rs` takes it for the route sooner in two narrow cases. Other rises are throttled as before, which no test shows. A true queue of that kind is then braked less. [The figures](../network-one-way.md#a-longer-route-with-losses).
 
 ## Tests
 

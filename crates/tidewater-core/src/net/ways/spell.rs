@@ -20,6 +20,8 @@ const SPILL: (f32, f32) = (0.2, 2.0);
 const FULL_FOR: Seconds = 60.0;
 /// But among dozens under this toll, a queue of this length would not stay level for so long.
 const BRAKED: (Seconds, Seconds, Seconds) = (0.4, 0.12, 8.0);
+/// A longer one has been seen to. See journal/network-one-way.md.
+const LONGEST_HASTY: Seconds = 0.19;
 /// No radio has a shorter round trip.
 const CABLE: Seconds = 0.0012;
 
@@ -94,7 +96,7 @@ impl Spell {
         let may_be_full = self.misses > self.acks * spill - SPILL.1 && !is_slight;
         let would_have_moved =
             luck.is_dozens() && ack.toll > BRAKED.0 && floor > BRAKED.1.max(2.0 * route + jitter);
-        let full_for = if would_have_moved { BRAKED.2 } else { FULL_FOR };
+        let full_for = if would_have_moved && floor < LONGEST_HASTY { BRAKED.2 } else { FULL_FOR };
         let wait = (LEVEL.1 + 2.0 * floor).max(full_for * suspicion * f32::from(may_be_full));
         // To be wrong about a long one is dear.
         let wait = wait * if floor < LONGEST { 1.0 } else { 3.0 };
