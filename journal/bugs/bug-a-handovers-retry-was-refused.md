@@ -16,4 +16,4 @@ With a retry key the ID leaves those keys out. Handovers of earlier releases hav
 
 ## Tests
 
-The case `restores/handovers_retry_is_refused`.
+The case `restores/handovers_retry_is_refused`. The second implementation lacked the rule at first, and no vector showed that. Both now make `handover_ids`.

@@ -59,6 +59,17 @@ def messages(epoch):
     )
 
 
+def handover_id(epoch, keys, retry_tag):
+    wrapped = [(bytes([it]) * 32, bytes([it]) * 48) for it in range(keys)]
+    part = protocol.HANDOVER.encode(dict(to=[CAROL], since_unix_s=1_800_000_000, messages=5, keep_s=None, keys=wrapped))
+    body = next(messages(epoch))[0] | dict(retry_tag=retry_tag, extensions=[(6, part)])
+    sealed = epoch.seal_message(
+        SEEDS[1], KEY, body, is_in_time=False, number=dict(run=b"\x05" * 5, count=2),
+        after=("Previous", None), exceptions=[], run_ends=[], urgent=False, is_leftover=False, generation=0,
+    )
+    return epoch.open_message(KEY, sealed)[1]
+
+
 def update(*action):
     return dict(author=ALICE, under=b"\x11" * 20, after=[b"\x22" * 20], action=action, is_in_doubt=False)
 
@@ -131,6 +142,9 @@ class Vectors(unittest.TestCase):
             "full_message_id": epoch.open_message(KEY, full_message)[1],
             "extended_message": extended,
             "extended_message_id": epoch.open_message(KEY, extended)[1],
+            "handover_ids": b"".join(
+                handover_id(epoch, keys, tag) for tag in (b"\x07" * 12, None) for keys in (2, 14, 15)
+            ),
         } | ledger_vectors()
         self.assertEqual(made.keys(), VECTORS.keys())
         for name, data in made.items():

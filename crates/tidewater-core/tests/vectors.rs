@@ -151,6 +151,14 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 3] {
     [(envelope, body), (full_envelope, full_body), extended]
 }
 
+fn handover_id(keys: u8, retry_tag: Option<[u8; 12]>) -> [u8; 16] {
+    let ([_, bob, carol], [(envelope, body), ..]) = (people(), messages(&child()));
+    let keys = Vec::from_iter((0..keys).map(|it| ([it; 32], vec![it; 48])));
+    let bytes = codec::encode(&(vec![carol.id()], 1_800_000_000_u64, 5_u32, None::<u32>, keys));
+    let body = Body { retry_tag, extensions: vec![Part { kind: 6, bytes }], ..body };
+    body.id(GROUP, bob.id(), envelope.number).0
+}
+
 fn child() -> Epoch {
     let listed = people().iter().map(Identity::id).zip([0, 300, 1 << 40]).collect();
     epoch(Some(EpochId { height: 199, hash: EpochHash([0x33; _]) }), listed)
@@ -252,6 +260,12 @@ fn the_node_makes_the_documents_vectors() {
         ("formers", formers()),
         ("extended_message", codec::encode(&extended)),
         ("extended_message_id", extended_id.0.into()),
+        (
+            "handover_ids",
+            [Some([7; _]), None]
+                .map(|tag| [2, 14, 15].map(|it| handover_id(it, tag)).concat())
+                .concat(),
+        ),
     ];
     let made = made.map(|(name, bytes)| (name, HEXLOWER.encode(&bytes)));
     made.iter().for_each(|(name, hex)| println!("{name} {hex}"));
