@@ -45,10 +45,12 @@ pub async fn serve(camp: &Camp, mut socket: WebSocket, ticket: &str, from: IpAdd
         Some(Loan { number, port, replaced }) => {
             let carry = async {
                 let (port, socket) = (&mut *port.lock().await, &mut socket);
+                port.hand_to(Instant::now(), ticket);
                 let (told, card, announced_at) = Default::default();
                 Line { camp, socket, port, number, outlook, told, card, announced_at }.run().await
             };
             tokio::select! {
+                biased;
                 _ = replaced => close_code::NORMAL,
                 ended = carry => return ended,
             }

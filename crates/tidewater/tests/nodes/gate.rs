@@ -11,7 +11,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tidewater::{
     api::gate::{ToGate, ToGuest},
-    gate::{GateStatus, MOST_GUESTS_EACH},
+    gate::{GateStatus, MOST_GUESTS, MOST_GUESTS_EACH},
 };
 use tungstenite::Message;
 
@@ -29,7 +29,7 @@ pub fn start_with_program(data: &std::path::Path, home: &TempDir) -> Node {
     Node::start_as(command, data, &PRIVATE)
 }
 
-fn desk() -> (Node, Installed, TempDir) {
+pub fn desk() -> (Node, Installed, TempDir) {
     let home = TempDir::new().unwrap();
     let desk = start_with_program(&home.path().join("desk"), &home);
     desk.cli(&[&["desk", "open"], &ANY_PORT[..]].concat());
@@ -43,7 +43,7 @@ pub fn address(node: &Node) -> SocketAddr {
     address
 }
 
-fn page(phone: &Installed, (name, host): (&str, &str), at: SocketAddr, path: &str) -> String {
+pub fn page(phone: &Installed, (name, host): (&str, &str), at: SocketAddr, path: &str) -> String {
     let (mut stream, mut page) = (phone.connect(name, at), String::new());
     let asked = write!(stream, "GET {path} HTTP/1.1\r\nhost: {host}\r\nconnection: close\r\n\r\n");
     asked.and_then(|()| stream.read_to_string(&mut page)).map_or_else(|it| it.to_string(), |_| page)
@@ -183,6 +183,22 @@ fn a_ticket_keeps_its_port_and_one_address_gets_only_a_few() {
 
     phone.origin = "https://elsewhere.example".into();
     assert!(phone.dial(at, 0).unwrap_err().contains("403"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_phone_gets_into_a_gate_that_a_few_addresses_have_filled() {
+    let (desk, mut phone, _home) = desk();
+    let (at, mut crowd) = (address(&desk), Vec::new());
+    for ticket in 0..MOST_GUESTS {
+        phone.ip = [127, 0, 1, 1 + (ticket / MOST_GUESTS_EACH) as u8].into();
+        crowd.push(phone.dial(at, ticket).unwrap());
+        // They stay awake. One who has been too slow for that only makes room.
+        let beat = Message::text(serde_json::to_string(&ToGate::Beat).unwrap());
+        crowd.retain_mut(|it| it.line.send(beat.clone()).is_ok());
+    }
+    phone.ip = [127, 0, 2, 1].into();
+    phone.dial(at, 900).expect("the phone is kept out").reaches(desk.api.endpoint().listen);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::{SocketAddr, TcpStream},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -10,6 +10,7 @@ use std::{
 
 use data_encoding::BASE64;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use socket2::{Domain, Socket, Type};
 use tidewater::{
     api::gate::{Datagram, ToGate, ToGuest},
     gate::GateStatus,
@@ -30,6 +31,8 @@ pub fn program_in(home: &std::path::Path) -> PathBuf {
 pub struct Installed {
     pub origin: String,
     pub gate_name: String,
+    /// The address on loopback that it calls from.
+    pub ip: Ipv4Addr,
     trust: Arc<ClientConfig>,
 }
 
@@ -41,6 +44,7 @@ impl Installed {
         Installed {
             origin: desk.link.trim_end_matches('/').to_owned(),
             gate_name: gate.unwrap().names.remove(0),
+            ip: Ipv4Addr::LOCALHOST,
             trust: ClientConfig::builder()
                 .with_root_certificates(roots)
                 .with_no_client_auth()
@@ -49,7 +53,10 @@ impl Installed {
     }
 
     pub fn connect(&self, name: &str, at: SocketAddr) -> Tls {
-        let stream = TcpStream::connect(at).unwrap();
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((self.ip, 0)).into()).unwrap();
+        socket.connect(&at.into()).unwrap();
+        let stream = TcpStream::from(socket);
         stream.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
         let tls = ClientConnection::new(self.trust.clone(), name.to_owned().try_into().unwrap());
         StreamOwned::new(tls.unwrap(), stream)
