@@ -15,9 +15,9 @@ use std::{net::SocketAddr, time::Duration};
 
 use curve25519_dalek::MontgomeryPoint;
 use rand::{CryptoRng, RngExt};
-use snow::{HandshakeState, StatelessTransportState};
+use snow::HandshakeState;
 
-use super::secrets::Handshake;
+use super::secrets::{Handshake, Keys};
 use crate::{
     WIRE_VERSION, codec,
     identity::{Identity, link_key},
@@ -269,7 +269,7 @@ fn read(state: &mut HandshakeState, noise: &[u8]) -> Option<Greeting> {
 
 /// The keys of a finished handshake.
 pub struct Session {
-    keys: StatelessTransportState,
+    keys: Box<Keys>,
     pub index: Index,
     pub remote: Index,
     /// The highest number opened, and a bit for it and each of the 127 before it.
@@ -285,11 +285,10 @@ impl Session {
 
     /// The caller never gives one number twice.
     pub fn seal(&self, number: u32, plaintext: &[u8]) -> Vec<u8> {
-        let mut datagram = vec![0; plaintext.len() + OVERHEAD_BYTES];
-        datagram[..3].copy_from_slice(&self.remote.0);
-        datagram[3..6].copy_from_slice(&number.to_be_bytes()[1..]);
-        let sealed = self.keys.write_message(number.into(), plaintext, &mut datagram[6..]);
-        sealed.expect("the buffer has room for the tag");
+        let number_bytes = &number.to_be_bytes()[1..];
+        let mut datagram = [&self.remote.0, number_bytes, plaintext, &[0; TAG_BYTES]].concat();
+        let (text, tag) = datagram[6..].split_at_mut(plaintext.len());
+        tag.copy_from_slice(&self.keys.seal(number, text));
         datagram
     }
 
@@ -300,9 +299,7 @@ impl Session {
         {
             return None;
         }
-        let mut plaintext = vec![0; ciphertext.len()];
-        let length = self.keys.read_message(number.into(), ciphertext, &mut plaintext).ok()?;
-        plaintext.truncate(length);
+        let plaintext = self.keys.open(number, ciphertext)?;
         if number > self.highest {
             self.opened = self.opened.checked_shl(number - self.highest).unwrap_or(0);
             self.highest = number;

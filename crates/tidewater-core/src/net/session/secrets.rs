@@ -1,15 +1,16 @@
-//! Snow's primitives, such that a session's secrets are erased when it is dropped.
+//! Snow's primitives and a session's keys, such that its secrets are erased when it is dropped.
 //!
 //! Snow erases nothing by itself. Whoever read a freed ephemeral key, chaining key or cipher key
 //! could open all that they had recorded of that session.
 
 use std::ops::{Deref, DerefMut};
 
+use aes_gcm_siv::Aes256GcmSiv;
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce, Tag};
 use curve25519_dalek::MontgomeryPoint;
 use rand::{CryptoRng, RngExt};
 use snow::{
-    Builder, Error, HandshakeState, StatelessTransportState,
+    Builder, Error, HandshakeState,
     params::{CipherChoice, DHChoice, HashChoice},
     resolvers::{CryptoResolver, DefaultResolver},
     types,
@@ -41,22 +42,26 @@ impl Handshake {
         Some(Handshake(Box::new(state.ok()?)))
     }
 
-    pub fn finish(mut self) -> Option<StatelessTransportState> {
-        self.take()?.into_stateless_transport_mode().ok()
+    pub fn finish(mut self) -> Option<Box<Keys>> {
+        self.is_handshake_finished().then_some(())?;
+        let split = Zeroizing::new(self.dangerously_get_raw_split());
+        let (sending, receiving) =
+            if self.is_initiator() { (&split.0, &split.1) } else { (&split.1, &split.0) };
+        Some(Box::new(Keys { sending: Key::new(*sending), receiving: Key::new(*receiving) }))
     }
 
     /// Leaves a state without secrets in its place.
-    fn take(&mut self) -> Option<HandshakeState> {
+    fn erase(&mut self) -> Option<()> {
         let blank = builder("Noise_NN_25519_ChaChaPoly_SHA256", Key::default())?;
-        let state = std::mem::replace(&mut *self.0, blank.build_initiator().ok()?);
+        *self.0 = blank.build_initiator().ok()?;
         std::hint::black_box(&self.0);
-        Some(state)
+        Some(())
     }
 }
 
 impl Drop for Handshake {
     fn drop(&mut self) {
-        self.take();
+        self.erase();
     }
 }
 
@@ -72,6 +77,38 @@ impl DerefMut for Handshake {
     fn deref_mut(&mut self) -> &mut HandshakeState {
         &mut self.0
     }
+}
+
+/// The two keys that a handshake ends with. They stay in one place too.
+///
+/// Their cipher is AES-GCM-SIV, and none of Noise's: a snapshot that is resumed gives its numbers again,
+/// and a listener must then learn no more than which datagrams are the same.
+pub struct Keys {
+    sending: Key,
+    receiving: Key,
+}
+
+impl Keys {
+    /// Encrypts in place, and gives the tag.
+    pub fn seal(&self, number: u32, text: &mut [u8]) -> [u8; 16] {
+        let cipher = Aes256GcmSiv::new((&*self.sending).into());
+        let tag = cipher.encrypt_inout_detached(&nonce(number.into()), &[], text.into());
+        tag.expect("a datagram is far below the cipher's limit").into()
+    }
+
+    pub fn open(&self, number: u32, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        let (text, tag) = ciphertext.split_last_chunk::<16>()?;
+        let (cipher, mut text) = (Aes256GcmSiv::new((&*self.receiving).into()), text.to_vec());
+        let nonce = nonce(number.into());
+        cipher.decrypt_inout_detached(&nonce, &[], text.as_mut_slice().into(), tag.into()).ok()?;
+        Some(text)
+    }
+}
+
+fn nonce(number: u64) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[4..].copy_from_slice(&number.to_le_bytes());
+    nonce
 }
 
 fn builder<'a>(pattern: &str, ephemeral: Key) -> Option<Builder<'a>> {
@@ -186,14 +223,13 @@ impl types::Hash for Hash {
     }
 }
 
+/// The handshake's.
 #[derive(Default)]
 struct Cipher(Key);
 
 impl Cipher {
     fn with_nonce(&self, number: u64) -> (ChaCha20Poly1305, Nonce) {
-        let mut nonce = Nonce::default();
-        nonce[4..].copy_from_slice(&number.to_le_bytes());
-        (ChaCha20Poly1305::new((&*self.0).into()), nonce)
+        (ChaCha20Poly1305::new((&*self.0).into()), nonce(number))
     }
 }
 
