@@ -21,3 +21,4 @@ pub use alone::Alone;
 pub use forger::{Forged, Forger};
 pub use intruder::{Intruder, plain};
 pub use meddler::Meddler;
+pub use raw::with_mac;

@@ -11,7 +11,7 @@ use super::{
     route::{Forward, Hop, Way},
     search::Interest,
     session::{
-        handshakes::Proven,
+        handshakes::{Proven, Refusal},
         noise::{self, Datagram, Index},
     },
     table::Timing,
@@ -46,9 +46,22 @@ impl<T: Clone> Net<T> {
     fn on_datagram(&mut self, now: Instant, way: &Way, bytes: &[u8]) -> Option<()> {
         let (shared, (bytes, held)) = (&mut self.table.shared, noise::take_held(bytes));
         match Datagram::parse(bytes, shared.handshakes.greeting.person)? {
-            Datagram::Opening { version: WIRE_VERSION, from, copy, noise } => {
+            Datagram::Opening { version: WIRE_VERSION, from, copy, noise, cookie } => {
                 let is_taken = |index| shared.owners.contains_key(&index);
-                let mut bytes = shared.handshakes.answer(now, way, (from, noise), is_taken)?;
+                let mut bytes =
+                    match shared.handshakes.answer(now, way, (from, noise, cookie), is_taken) {
+                        Ok(answer) => answer,
+                        Err(Refusal::Silence) => return None,
+                        Err(Refusal::Cookie(cookie)) => {
+                            let bytes = noise::cookie(from, cookie);
+                            shared.enqueue(Parcel {
+                                way: way.clone(),
+                                bytes,
+                                kind: Kind::Handshake,
+                            });
+                            return None;
+                        }
+                    };
                 bytes.push(copy);
                 let answer = Parcel { way: way.clone(), bytes, kind: Kind::Handshake };
                 shared.enqueue_timed(answer, Timing::Reply { came_at: shared.came_at() });
@@ -60,6 +73,9 @@ impl<T: Clone> Net<T> {
                 self.table.events.push_back(Event::OtherVersion(person, version));
                 None
             }
+            Datagram::Cookie { to, cookie } => self
+                .table
+                .change(self.owner(to)?, |peer, _| peer.sessions.take_cookie(to, cookie))?,
             Datagram::Answer { to, from, copy, noise } => {
                 self.on_answer(now, way, (to, from), (copy, noise, held))
             }

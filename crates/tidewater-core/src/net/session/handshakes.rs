@@ -10,8 +10,9 @@ use std::{
 };
 
 use rand::RngExt;
+use zeroize::Zeroizing;
 
-use super::noise::{self, Greeting, Index, Opening, Session};
+use super::noise::{self, Cookie, Greeting, Index, Opening, Session};
 use crate::{
     codec,
     entropy::Entropy,
@@ -30,6 +31,13 @@ pub struct Proven {
     pub greeting: Greeting,
     /// How the other side's half of the handshake came.
     pub way: Way,
+}
+
+/// What an opening gets in place of an answer.
+pub enum Refusal {
+    Silence,
+    /// There are too many, and a copy that shows this has a better chance.
+    Cookie(Cookie),
 }
 
 /// An opening that was answered, and not yet followed by a datagram that proves it fresh.
@@ -54,13 +62,18 @@ pub struct Handshakes {
     repeats: Allowance,
     /// What sources that send few get beyond that, so that another's flood does not keep them out.
     reserve: Allowance,
+    /// And what those get beyond that who show a cookie, so that a flood from forged addresses does not.
+    cookie_reserve: Allowance,
+    cookies: Allowance,
+    cookie_key: Zeroizing<[u8; 32]>,
     sources: Sources,
 }
 
-/// How many openings have been read in the present second, of each host and through each neighbour.
+/// How many openings have been read in the present second, of each host and through each neighbour. Those with a
+/// cookie are counted apart, or a forger could spend a host's share.
 #[derive(Default)]
 struct Sources {
-    counts: BTreeMap<(Option<IpAddr>, Option<Hop>), u32>,
+    counts: BTreeMap<(Option<IpAddr>, Option<Hop>, bool), u32>,
     until: Instant,
 }
 
@@ -68,12 +81,15 @@ impl Handshakes {
     pub fn new(identity: Identity, mut rng: Entropy) -> Handshakes {
         Handshakes {
             greeting: Greeting { person: identity.id(), boot: rng.random(), seen_at: None },
+            cookie_key: identity.derive_key("tidewater cookie"),
             identity,
             rng,
             answered: VecDeque::new(),
             answers: Allowance::per_second(tuning::HANDSHAKES_PER_S),
             repeats: Allowance::per_second(tuning::HANDSHAKES_PER_S / 2),
             reserve: Allowance::per_second(tuning::HANDSHAKES_PER_S / 10),
+            cookie_reserve: Allowance::per_second(tuning::HANDSHAKES_PER_S / 10),
+            cookies: Allowance::per_second(tuning::COOKIES_PER_S),
             sources: Sources::default(),
         }
     }
@@ -89,23 +105,29 @@ impl Handshakes {
         &mut self,
         now: Instant,
         way: &Way,
-        (remote, noise): (Index, &[u8]),
+        (remote, noise, shown): (Index, &[u8], Option<Cookie>),
         is_taken: impl Fn(Index) -> bool,
-    ) -> Option<Vec<u8>> {
+    ) -> Result<Vec<u8>, Refusal> {
         let opening = codec::hash("opening", &noise);
         let mut earlier = self.answered.iter().filter(|it| it.opening == opening).peekable();
         let is_repeat = earlier.peek().is_some();
         let is_same =
             |it: &&Answered| it.unproven.way == *way && it.unproven.session.remote == remote;
         if let Some(known) = earlier.find(is_same) {
-            return Some(known.answer.clone());
+            return Ok(known.answer.clone());
         }
-        let is_of_many = self.afford(now, way, is_repeat)?;
+        let has_cookie = shown.is_some() && shown == self.cookie(now, way);
+        let Some(is_of_many) = self.afford(now, way, is_repeat, has_cookie) else {
+            let would_help = !is_repeat && !has_cookie && self.cookies.take(now);
+            let cookie = would_help.then(|| self.cookie(now, way)).flatten();
+            return Err(cookie.map_or(Refusal::Silence, Refusal::Cookie));
+        };
         let index = self.free_index(is_taken);
         let own = Greeting { seen_at: way.address(), ..self.greeting };
         let (greeting, session, answer) =
-            noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)?;
-        way.may_end_at(greeting.person).then_some(())?;
+            noise::answer(&self.identity, own, index, remote, noise, &mut self.rng)
+                .filter(|(greeting, ..)| way.may_end_at(greeting.person))
+                .ok_or(Refusal::Silence)?;
         if self.answered.len() == tuning::MOST_ANSWERED {
             let repeat = self.answered.iter().rposition(|it| it.is_repeat);
             let suspect = repeat.or_else(|| self.answered.iter().rposition(|it| it.is_of_many));
@@ -119,12 +141,12 @@ impl Handshakes {
             answer: answer.clone(),
             until: now + tuning::OPENING_LIFE,
         });
-        Some(answer)
+        Ok(answer)
     }
 
     /// Whose opening this is, in any version of the wire format.
     pub fn author(&mut self, now: Instant, way: &Way, noise: &[u8]) -> Option<PersonId> {
-        self.afford(now, way, false)?;
+        self.afford(now, way, false, false)?;
         noise::author(&self.identity, noise, &mut self.rng)
     }
 
@@ -148,18 +170,34 @@ impl Handshakes {
         while self.answered.pop_back_if(|oldest| oldest.until <= now).is_some() {}
     }
 
+    /// That of the host at the end of a direct way. A relayed one begins at a neighbour, which can't be forged.
+    fn cookie(&self, now: Instant, way: &Way) -> Option<Cookie> {
+        let period = (now - Instant::default()).as_secs() / tuning::OPENING_LIFE.as_secs();
+        let named = codec::encode(&(self.greeting.boot, period, way.address()?.ip()));
+        Some(codec::prefix(blake3::keyed_hash(&self.cookie_key, &named).as_bytes()))
+    }
+
     /// Pays for reading an opening, if there is enough left for one of its kind. Says whether its source has sent many.
-    fn afford(&mut self, now: Instant, way: &Way, is_repeat: bool) -> Option<bool> {
+    fn afford(
+        &mut self,
+        now: Instant,
+        way: &Way,
+        is_repeat: bool,
+        has_cookie: bool,
+    ) -> Option<bool> {
         if self.sources.until <= now {
             self.sources = Sources { until: now + Duration::from_secs(1), ..Sources::default() };
         }
-        let source =
-            (way.address().map(|it| it.ip()), way.hops().and_then(|it| it.first().copied()));
+        let source = (
+            way.address().map(|it| it.ip()),
+            way.hops().and_then(|it| it.first().copied()),
+            has_cookie,
+        );
         let count = self.sources.counts.get(&source).copied().unwrap_or(0);
         let is_of_many = count >= tuning::HANDSHAKES_PER_SOURCE;
         (!is_repeat || self.repeats.take(now)).then_some(())?;
-        (self.answers.take(now) || !(is_of_many || is_repeat) && self.reserve.take(now))
-            .then_some(())?;
+        let reserve = if has_cookie { &mut self.cookie_reserve } else { &mut self.reserve };
+        (self.answers.take(now) || !(is_of_many || is_repeat) && reserve.take(now)).then_some(())?;
         self.sources.counts.insert(source, count + 1);
         Some(is_of_many)
     }

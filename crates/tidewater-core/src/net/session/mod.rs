@@ -4,7 +4,7 @@ pub mod handshakes;
 pub mod noise;
 mod secrets;
 
-use noise::{Greeting, Index, NUMBER_LIMIT, Opening, Session};
+use noise::{Cookie, Greeting, Index, NUMBER_LIMIT, Opening, Session};
 
 use super::{frames::packet::Packet, tuning};
 use crate::{
@@ -97,6 +97,13 @@ impl Sessions {
         let dial = self.dial.as_mut()?;
         dial.sends = dial.sends.wrapping_add(1);
         Some((dial.sends, dial.opening.copy(to, dial.sends)))
+    }
+
+    /// Has the later copies of the opening show this.
+    pub fn take_cookie(&mut self, index: Index, cookie: Cookie) -> Option<()> {
+        self.dial.as_mut().filter(|dial| dial.opening.index == index)?.opening.cookie =
+            Some(cookie);
+        Some(())
     }
 
     /// Reads the answer to the opening.

@@ -5,6 +5,8 @@
 //! answer    02 to:3 from:3    noise(e, greeting) copy
 //! unknown   03 to:3 padding   "I have no such session": a hint that anyone can forge
 //! knock     04 to:3 mac:2 padding   "Have you this session?": only whoever is meant answers
+//! cookie    05 to:3 cookie:8  "Too many call. Show that you hear at that address."
+//! opening   06 version from:3 noise(e, s, greeting) copy cookie:8 mac:16
 //! sealed    to:3 number:3     ciphertext            (the first byte of an index is 16 or more)
 //! ```
 //!
@@ -58,6 +60,9 @@ impl Index {
     }
 }
 
+/// What a flooded node sends to an opening's source. Whoever forged that does not get it.
+pub type Cookie = [u8; 8];
+
 /// What each side says of itself in the handshake.
 #[derive(Clone, Copy)]
 pub struct Greeting {
@@ -70,7 +75,8 @@ pub struct Greeting {
 
 /// A datagram, taken apart but not yet authenticated.
 pub enum Datagram<'a> {
-    Opening { version: u8, from: Index, copy: u8, noise: &'a [u8] },
+    Opening { version: u8, from: Index, copy: u8, noise: &'a [u8], cookie: Option<Cookie> },
+    Cookie { to: Index, cookie: Cookie },
     Answer { to: Index, from: Index, copy: u8, noise: &'a [u8] },
     Unknown { to: Index },
     Knock { to: Index },
@@ -81,12 +87,19 @@ impl<'a> Datagram<'a> {
     /// An opening from someone who does not know `me` is turned away here, for the price of a hash.
     pub fn parse(bytes: &'a [u8], me: PersonId) -> Option<Datagram<'a>> {
         match *bytes {
-            [1, version, a, b, c, ..] if bytes.len() <= HANDSHAKE_BYTES => {
+            [kind @ (1 | 6), version, a, b, c, ..] if bytes.len() <= HANDSHAKE_BYTES => {
                 let (covered, mac) = bytes.split_last_chunk()?;
                 let noise = covered.get(5..).filter(|_| *mac == opening_mac(me, covered))?;
+                let (noise, cookie) = match kind {
+                    6 => noise.split_last_chunk().map(|(noise, &cookie)| (noise, Some(cookie)))?,
+                    _ => (noise, None),
+                };
                 let has_copy = version >= NUMBERED_COPIES;
                 let (&copy, noise) = if has_copy { noise.split_last()? } else { (&0, noise) };
-                Some(Datagram::Opening { version, from: Index([a, b, c]), copy, noise })
+                Some(Datagram::Opening { version, from: Index([a, b, c]), copy, noise, cookie })
+            }
+            [5, a, b, c, ref cookie @ ..] => {
+                Some(Datagram::Cookie { to: Index([a, b, c]), cookie: cookie.try_into().ok()? })
             }
             [2 | 0x0a, a, b, c, d, e, f, ref noise @ .., copy] => {
                 Some(Datagram::Answer { to: Index([a, b, c]), from: Index([d, e, f]), copy, noise })
@@ -120,6 +133,11 @@ pub fn take_held(bytes: &[u8]) -> (&[u8], Duration) {
         }
         _ => (bytes, Duration::ZERO),
     }
+}
+
+/// The datagram that hands a cookie to the author of an opening.
+pub fn cookie(to: Index, cookie: Cookie) -> Vec<u8> {
+    [&[5], &to.0[..], &cookie].concat()
 }
 
 /// The datagram that says "I have no such session", padded to this `length`.
@@ -180,6 +198,8 @@ pub struct Opening {
     pub index: Index,
     /// Sent again until it is answered, so that a slow answer is still of use.
     datagram: Vec<u8>,
+    /// The latest, which may be forged. A wrong one counts as none.
+    pub cookie: Option<Cookie>,
 }
 
 impl Opening {
@@ -195,12 +215,16 @@ impl Opening {
         let mut state = Handshake::new(identity, Some(&link_key(to)?), rng)?;
         let noise = write(&mut state, greeting)?;
         let datagram = [&[1, WIRE_VERSION], &index.0[..], &noise].concat();
-        Some(Opening { state, index, datagram })
+        Some(Opening { state, index, datagram, cookie: None })
     }
 
     /// Each copy has a number that its answer repeats, so that a late answer can be timed.
     pub fn copy(&self, to: PersonId, number: u8) -> Vec<u8> {
         let mut datagram = [&self.datagram[..], &[number]].concat();
+        if let Some(cookie) = self.cookie {
+            datagram[0] = 6;
+            datagram.extend(cookie);
+        }
         datagram.extend(opening_mac(to, &datagram));
         datagram
     }
