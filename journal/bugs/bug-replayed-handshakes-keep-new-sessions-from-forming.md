@@ -39,4 +39,4 @@ A flood can draw 1,200 answers a second, and not 1,000, and 10,000 cookies of 12
 ## Tests
 
 In `limits`: `replayed_openings_keep_no_new_session_from_forming`, `thousands_of_different_openings_keep_no_new_session_from_forming`, `openings_from_thousands_of_forged_addresses_keep_no_new_session_from_forming`, which was expected to fail,
-and `a_flooders_own_cookie_is_of_no_use_for_the_addresses_that_it_forges`. What is left: `known_issue_a_flooder_who_hears_at_hundreds_of_addresses_keeps_no_new_session_from_forming`.
+and `a_flooders_own_cookie_is_of_no_use_for_the_addresses_that_it_forges`. What is left: `known_issue_a_flooder_who_hears_at_many_addresses_keeps_no_new_session_from_forming`.
