@@ -30,7 +30,7 @@ A cookie has to go to every opening, or the flood uses those up too. So the 500 
 A flooder who hears at over 25 addresses, as anyone on the same radio link can, gets their cookies too. Keys cost nothing, so its openings are then the very input of so many honest newcomers, and a finite node must turn some away.
 Beyond 10,000 a second, each copy of an honest opening has only its share of the cookies.
 
-False signatures in a session are checked without limit, which costs time in proportion to the bytes sent. No limit was tried.
+False signatures in a session are checked without limit, which costs time in proportion to the bytes sent. No limit was tried: a true signature by a new key costs as much to check, so it would have to be a limit on all that a peer sends.
 
 ## Cost
 
