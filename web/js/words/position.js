@@ -68,17 +68,36 @@ function withPoints(text) {
   return text.replace(/(\d+),(\d+)/g, "$1.$2");
 }
 
+/** Notations that have more round their two angles. With `?q=` a link is a search, and its numbers may be anywhere. */
+const WRAPPED = [
+  /^GEO:(-?[\d.]+),(-?[\d.]+)(?:,-?[\d.]+)?(?:;CRS=WGS84)?(?:;U=[\d.]+)?(?:\?Z=[\d.]+)?$/,
+  /^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$/,
+  /^(-?\d\d?[° ]+\d\d?\.\d+)'? +(-?\d{1,3}[° ]+\d\d?\.\d+)'?$/,
+];
+const DASHED =
+  /^\d\d?(-\d\d){1,2}(\.\d+)? ?[NS][,; ]*\d{1,3}(-\d\d){1,2}(\.\d+)? ?[EWO]$/;
+
+/** The same position in a notation that `readAngles` knows. */
+function reworded(text) {
+  const [, lat, lon] = WRAPPED.map((it) => it.exec(text)).find(Boolean) ?? [];
+  if (lat) return `${lat}; ${lon}`;
+  return DASHED.test(text) ? text.replaceAll("-", " ") : text;
+}
+
 /** Reads a position in any of the notations, or in degrees, minutes and seconds. Null if it is none. */
 export function parsePosition(typed) {
-  const text = typed
+  const plain = typed
+    .replace(/[\u200e\u200f\u202a-\u202e\u2066-\u2069\ufeff]/g, "")
+    .replace(/\s/g, " ")
     .trim()
     .toUpperCase()
     .replace(/[′’]/g, "'")
     .replace(/[″”]/g, '"')
-    .replaceAll("º", "°")
+    .replace(/[º˚]/g, "°")
     .replace(/[\u2010-\u2015−]/g, "-")
     .replace(/^[([{]\s*|\s*[)\]}]$/g, "")
     .replace(/(^|[\s,;])\+(?=\d)/g, "$1");
+  const text = reworded(plain);
   const [lat, lon] = readGrid(text) ?? readAngles(withPoints(text)) ?? [];
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? fromDegrees(lat, lon) : null;
 }

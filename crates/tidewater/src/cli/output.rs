@@ -91,9 +91,11 @@ pub fn ago(ms: u64) -> String {
     }
 }
 
-/// Names and messages come from other people, and must not be able to command the terminal.
+/// Names and messages come from other people, and must not be able to command the terminal, or force a
+/// direction on it. The fence that we put round a name forces none.
 fn harmless(text: &str) -> String {
     text.replace(|c| crate::names::breaks_layout(c) && c != '\n' && c != '\t', "\u{fffd}")
+        .replace(|c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}' | '\u{2067}'), "")
 }
 
 #[cfg(test)]
@@ -104,5 +106,6 @@ mod tests {
     fn a_message_cannot_command_the_terminal() {
         assert_eq!(harmless("a\x1b[2J\r\u{9b}b\nc"), "a\u{fffd}[2J\u{fffd}\u{fffd}b\nc");
         assert_eq!(harmless("a\u{2028}b"), "a\u{fffd}b");
+        assert_eq!(harmless("\u{2068}a\u{2069} \u{202e}12\u{2067}"), "\u{2068}a\u{2069} 12");
     }
 }

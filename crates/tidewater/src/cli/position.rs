@@ -5,23 +5,28 @@ use geoconvert::Mgrs;
 use regex_lite::{Captures, Regex};
 use tidewater_core::api::Position;
 
+use crate::names::unfenced;
+
 const ADVICE: &str = "give latitude and longitude in degrees, such as 29.95,-90.07 or \
                       \"29,95; -90,07\", or as \"29 57.0 N, 90 04.2 W\" or \"15R YP 8280 1687\". \
                       Whole degrees need a comma, and a space after the comma";
 /// The grid's bands of latitude, from 80° S.
 const BANDS: &str = "CDEFGHJKLMNPQRSTUVWX";
+/// The marks that come along with pasted text.
+const UNSEEN: [char; 3] = ['\u{200e}', '\u{200f}', '\u{feff}'];
 
 pub fn parse(typed: &str) -> Result<Position, &'static str> {
     let plain = |it: char| match it {
         '\u{2010}'..='\u{2015}' | '−' => '-',
         '′' | '’' => '\'',
         '″' | '”' => '"',
-        'º' => '°',
+        'º' | '˚' => '°',
         _ if it.is_whitespace() => ' ',
         _ => it.to_ascii_uppercase(),
     };
-    let text = String::from_iter(typed.chars().map(plain));
+    let text = String::from_iter(unfenced(typed).replace(UNSEEN, "").chars().map(plain));
     let text = text.trim_start_matches([' ', '(', '[', '{']).trim_end_matches([' ', ')', ']', '}']);
+    let text = &reworded(text).unwrap_or_else(|| text.to_owned());
     let signed = || halves(text).and_then(|(lat, lon)| angle(lat).zip(angle(lon)));
     grid(text).or_else(|| lettered(text)).or_else(signed).and_then(from_degrees).ok_or(ADVICE)
 }
@@ -34,6 +39,17 @@ pub fn from_degrees((lat, lon): (f64, f64)) -> Option<Position> {
 
 fn parts<'a>(pattern: &str, text: &'a str) -> Option<Captures<'a>> {
     Regex::new(pattern).expect("the tests try each pattern").captures(text)
+}
+
+/// The two angles of a notation that has more round them, or between their parts, as `lat; lon`.
+fn reworded(text: &str) -> Option<String> {
+    // With `?q=` a link is a search, and its numbers may be anywhere.
+    let link = r"^GEO:(-?[\d.]+),(-?[\d.]+)(?:,-?[\d.]+)?(?:;CRS=WGS84)?(?:;U=[\d.]+)?(?:\?Z=[\d.]+)?$";
+    let labelled = r"^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$";
+    let minutes = r"^([-+]?\d\d?[° ]+\d\d?\.\d+)'? +([-+]?\d{1,3}[° ]+\d\d?\.\d+)'?$";
+    let dashed = r"^(\d\d?(?:-\d\d){1,2}(?:\.\d+)? ?[NS])[,; ]*(\d{1,3}(?:-\d\d){1,2}(?:\.\d+)? ?[EWO])$";
+    let pair = |pattern| parts(pattern, text).map(|it| format!("{}; {}", &it[1], &it[2]));
+    [link, labelled, minutes].into_iter().find_map(pair).or_else(|| Some(pair(dashed)?.replace('-', " ")))
 }
 
 /// The middle of the square that a grid reference names, if that is a kilometre wide or less.

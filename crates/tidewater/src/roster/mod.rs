@@ -298,7 +298,12 @@ impl<'a> Reader<'a> {
         let (place, kinds) = (*place, &self.headings.kinds);
         let differs = |other: &Row, at: usize| {
             let [one, other] = [row, other].map(|it| key(it.cell(at)));
-            kinds[at] != Some(Kind::Groups) && !one.is_empty() && !other.is_empty() && one != other
+            match kinds[at] {
+                Some(Kind::Groups) => false,
+                // An empty cell says no.
+                Some(Kind::Officer | Kind::PhoneOnly) => read_yes(&one, "") != read_yes(&other, ""),
+                _ => !one.is_empty() && !other.is_empty() && one != other,
+            }
         };
         let difference = rows
             .iter()
@@ -310,8 +315,6 @@ impl<'a> Reader<'a> {
         };
         known.address = known.address.or(person.address);
         known.site = known.site.take().or(person.site);
-        known.is_officer |= person.is_officer;
-        known.has_only_phone |= person.has_only_phone;
         if known.role.is_empty() {
             known.role = person.role;
         }

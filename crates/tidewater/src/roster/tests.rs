@@ -160,6 +160,16 @@ fn one_name_on_two_rows_is_one_person_unless_the_rows_differ() {
 }
 
 #[test]
+fn two_rows_of_one_name_differ_if_only_one_says_yes() {
+    for heading in ["Officer", "Phone only"] {
+        let error = refusal(&format!("Name,{heading},Groups\nAna,x,a\nAna,,b"));
+        assert!(error.contains(&format!("differ in column B ({heading})")), "{error}");
+        let roster = read(&format!("Name,{heading},Groups\nAna,x,a\nAna,yes,b"));
+        assert_eq!(listed(&roster), ["Ana: a b"]);
+    }
+}
+
+#[test]
 fn every_column_of_groups_counts() {
     let roster = read("Groups,Name,Groups,Group 3,Group leader\na,Ana,b,c,Luis\n,Luis,,,");
     assert_eq!(listed(&roster), ["Ana: a b c", "Luis: "]);
