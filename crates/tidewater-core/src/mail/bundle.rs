@@ -1,6 +1,6 @@
 //! A bundle: a letter under a fresh key, and a *slot* with that key for each reader.
 //!
-//! In an organisation a *tab* for each slot follows it, by which a carrier finds those of a revoked device.
+//! If its writer or a reader is in an organisation, a *tab* for each slot follows it, by which a carrier finds those of a revoked device.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +32,9 @@ pub(crate) const MAX_SLOTS_END: usize = MAX_COVER_BYTES + 2 + 81 * MAX_SLOTS;
 const FILES_MARK: &[u8] = b"file";
 
 type Tab = [u8; 4];
+
+/// What a blanked slot begins with. No sealing gives it.
+const BLANK: [u8; 32] = [0; 32];
 
 /// What a carrier files a bundle under.
 pub type Label = [u8; 16];
@@ -155,14 +158,14 @@ impl Bundle {
     /// What follows its bytes. These are the people to whom it was sealed, each with that key.
     pub(crate) fn tabs(
         &self,
-        organisation: PersonId,
+        organisation_of: impl Fn(PersonId) -> PersonId,
         (addressee, readers): (Addressee, &[(PersonId, [u8; 32])]),
     ) -> Vec<u8> {
         let (cover, mut prints) = (&self.cover, self.cover.prints.iter().peekable());
         let with_slots = readers
             .iter()
             .filter(|it| prints.next_if_eq(&&addressee.print(cover.salt, it.1)).is_some());
-        let tabs = Vec::from_iter(with_slots.map(|it| cover.tab(organisation, it.0)));
+        let tabs = Vec::from_iter(with_slots.map(|it| cover.tab(organisation_of(it.0), it.0)));
         debug_assert_eq!(tabs.len(), self.slots(), "each slot has a tab");
         tabs.into_flattened()
     }
@@ -176,9 +179,14 @@ impl Bundle {
         let (mut bundle, tabs) = Bundle::decode_with_tabs(bytes)?;
         let theirs = BTreeSet::from_iter(people.map(|it| bundle.cover.tab(organisation, it)));
         for (slot, _) in bundle.slots.iter_mut().zip(tabs).filter(|it| theirs.contains(it.1)) {
-            *slot = WrappedKey { encapsulated: [0; 32], ciphertext: [0; 48].into() };
+            *slot = WrappedKey { encapsulated: BLANK, ciphertext: [0; 48].into() };
         }
         Some([&codec::encode(&bundle), tabs.as_flattened()].concat())
+    }
+
+    /// Whether a carrier has blanked this slot.
+    pub(crate) fn is_shut(&self, slot: usize) -> bool {
+        self.slots.get(slot).is_some_and(|it| it.encapsulated == BLANK)
     }
 
     /// How many slots it has.

@@ -59,10 +59,10 @@ pub enum Charge {
 }
 
 impl Group {
-    /// Whether a bundle seems to be for one of this node's mail keys.
-    pub fn has_slot_in(&self, cover: &Cover) -> bool {
+    /// The slot of a bundle that seems to be for one of this node's mail keys.
+    pub fn slot_in(&self, cover: &Cover) -> Option<usize> {
         let mut keys = self.common.keys.leaves.mail_keys.all();
-        keys.any(|it| cover.slot_for(Addressee::Group(self.id()), it.public).is_some())
+        keys.find_map(|it| cover.slot_for(Addressee::Group(self.id()), it.public))
     }
 
     /// Opens such a one.

@@ -140,7 +140,11 @@ impl Group {
             (addressee, &keys),
             &mut cx.rng,
         );
-        let tabs = cx.organisation.id().map(|it| bundle.tabs(it, (addressee, &readers)));
+        let theirs = organisations(common, readers.iter().map(|it| it.0));
+        let usual = cx.organisation.id().or(theirs.values().next().copied());
+        let tabs = usual.map(|usual| {
+            bundle.tabs(|it| theirs.get(&it).copied().unwrap_or(usual), (addressee, &readers))
+        });
         let bytes = [codec::encode(&bundle), tabs.unwrap_or_default()].concat();
         it.room = it.room.saturating_sub(bytes.len());
         Some(Written { bytes, is_standing, has_files, given_to })
@@ -150,6 +154,20 @@ impl Group {
     pub fn may_hand_over(&self, cx: &Context, written: &Written) -> bool {
         self.may_write(cx) && written.given_to.iter().all(|&it| is_reader(cx, &self.common, it))
     }
+}
+
+/// Whose revocation would be of each of these people. What the ledger has counts first, since a thief can't change it.
+fn organisations(
+    common: &Common,
+    people: impl Iterator<Item = PersonId>,
+) -> BTreeMap<PersonId, PersonId> {
+    let (book, people, mut all) = (&common.keys.book, BTreeSet::from_iter(people), BTreeMap::new());
+    for profile in book.named().chain(book.profiles()).filter(|it| people.contains(&it.person)) {
+        if let Some(organisation) = profile.organisation() {
+            all.entry(profile.person).or_insert(organisation);
+        }
+    }
+    all
 }
 
 /// The notices, updates and leaves that one class lacks.

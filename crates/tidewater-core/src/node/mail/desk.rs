@@ -31,9 +31,14 @@ impl Desk<'_> {
 
     /// Whether a bundle is worth fetching.
     pub fn has_slot_in(&self, addressee: Addressee, cover: &Cover) -> bool {
-        let has_mail_key = |id| self.groups.get(id).is_ok_and(|it| it.has_slot_in(cover));
-        self.own_slot(addressee, cover).is_some()
-            || matches!(addressee, Addressee::Group(id) if has_mail_key(id))
+        self.slot_in(addressee, cover).is_some()
+    }
+
+    fn slot_in(&self, addressee: Addressee, cover: &Cover) -> Option<usize> {
+        self.own_slot(addressee, cover).or_else(|| match addressee {
+            Addressee::Group(id) => self.groups.get(id).ok()?.slot_in(cover),
+            _ => None,
+        })
     }
 
     /// Opens a bundle. One that there is nothing to read in is counted at once.
@@ -50,7 +55,9 @@ impl Desk<'_> {
         let groups = self.groups().into_iter().map(Addressee::Group);
         let mut all = groups.chain([Addressee::Newcomer(self.cx.me)]);
         let addressee = all.find(|it| it.label() == bundle.cover.label);
-        let Some(addressee) = addressee.filter(|&it| self.has_slot_in(it, &bundle.cover)) else {
+        let is_open =
+            |&it: &_| self.slot_in(it, &bundle.cover).is_some_and(|at| !bundle.is_shut(at));
+        let Some(addressee) = addressee.filter(is_open) else {
             loaded.not_for_you += 1;
             return None;
         };

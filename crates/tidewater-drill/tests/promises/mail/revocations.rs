@@ -29,6 +29,26 @@ fn a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since
 }
 
 #[test]
+fn an_outsiders_mail_is_shut_to_a_revoked_device_and_not_called_damaged() {
+    let (mut mesh, [writer, lost, far, carrier]) = (start(4), [0, 1, 2, 3]);
+    mesh.enrol(1..4, [carrier]);
+    let (mut mesh, group) = super::team(mesh, 3);
+    appoint(&mut mesh, carrier, [writer]);
+    mesh.partition([vec![writer, carrier], vec![lost], vec![far]].map(super::NodeSet::from_iter));
+    mesh.send(writer, group, "secret");
+    mesh.run_for(secs(90));
+    let person = mesh.person(carrier);
+    mesh.call(writer, |node, _| node.forget_carrier(person));
+    mesh.revoke(carrier, lost, 100);
+    let file = write(&mut mesh, carrier);
+    load(&mut mesh, far, &file);
+    assert!(has(&mesh, far, group, "secret"));
+    assert_eq!(super::goods_in(&super::opened_by(&mesh, lost, group, &bundles_in(&file))), (0, 0));
+    let loaded = load(&mut mesh, lost, &file);
+    assert!(loaded.damaged == 0 && loaded.not_for_you > 0, "{loaded:?}");
+}
+
+#[test]
 fn a_stick_tells_a_colleague_of_a_revocation_though_they_share_no_group() {
     let mut mesh = start(3);
     mesh.enrol(0..3, [0]);
