@@ -252,6 +252,17 @@ fn a_power_cut_at_a_reader_brings_back_nobody_who_has_hidden_and_gone() {
 }
 
 #[test]
+fn someone_who_is_alone_in_a_group_is_on_their_own_map_until_they_hide() {
+    let (mut mesh, group) = settled(2, 1);
+    share(&mut mesh, 0, group, 1);
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(40));
+    assert_eq!((seen(&mesh, 0, group), map(&mesh, 0, group).members[0].age_s), (vec![7], 40));
+    mesh.command(0, |node, now| node.hide_location(now, group));
+    assert!(seen(&mesh, 0, group).is_empty());
+}
+
+#[test]
 fn word_of_hiding_ends_once_no_map_can_have_the_location() {
     let (mut mesh, group) = located(2);
     mesh.command(0, |node, now| node.hide_location(now, group));

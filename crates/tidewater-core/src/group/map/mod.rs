@@ -22,6 +22,12 @@ impl Group {
         members
             .retain(|it| self.common.clears(it.person) && !cx.organisation.is_revoked(it.person));
         members.retain(|it| it.person != cx.me || !self.sharing.is_hiding);
+        // No fix leaves before a member has answered, and so none would come to someone who is alone.
+        if self.common.keys.book.seats().standing() == [cx.me]
+            && let Some(own) = self.sharing.unsent(cx.me, now.instant)
+        {
+            members = vec![own];
+        }
         GroupMap { members, markers: markers::list(self.common.present(cx)) }
     }
 

@@ -11,7 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::sightings;
 use crate::{
-    api::Location,
+    api::{Located, Location},
     context::Context,
     group::{common::Common, post},
     ids::{GroupId, Number, PersonId},
@@ -103,6 +103,11 @@ impl Sharing {
     /// The latest location that it has been given.
     pub fn here(&self) -> Option<Location> {
         self.here.map(|it| it.0)
+    }
+
+    /// The same as a map would have it.
+    pub fn unsent(&self, person: PersonId, now: Instant) -> Option<Located> {
+        self.here.map(|(location, at)| Located { person, location, age_s: (now - at).as_secs() })
     }
 
     pub fn left(&self, now: Instant) -> Option<Duration> {
