@@ -122,21 +122,27 @@ impl Certificates {
 
     /// TLS 1.3 only: every browser that can run the app has it.
     pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
-        self.config_with(WebPkiClientVerifier::no_client_auth())
+        self.config_with(builder()?, WebPkiClientVerifier::no_client_auth())
     }
 
-    /// The same, for clients of its own authority alone.
+    /// For clients of its own authority alone, which are no browsers, and may have only TLS 1.2.
     pub fn private_server_config(&self) -> Result<Arc<ServerConfig>> {
         let mut roots = RootCertStore::empty();
         roots.add(BASE64.decode(self.authority.as_bytes())?.into())?;
         self.config_with(
+            ServerConfig::builder_with_provider(provider())
+                .with_safe_default_protocol_versions()?,
             WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?,
         )
     }
 
-    fn config_with(&self, clients: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>> {
+    fn config_with(
+        &self,
+        builder: ConfigBuilder<ServerConfig, WantsVerifier>,
+        clients: Arc<dyn ClientCertVerifier>,
+    ) -> Result<Arc<ServerConfig>> {
         let own = Arc::new(SingleCertAndKey::from(self.certified_key()?));
-        Ok(Arc::new(builder()?.with_client_cert_verifier(clients).with_cert_resolver(own)))
+        Ok(Arc::new(builder.with_client_cert_verifier(clients).with_cert_resolver(own)))
     }
 
     fn certified_key(&self) -> Result<CertifiedKey> {

@@ -19,7 +19,7 @@ if not CONTROL:
 base.do("withdraw", river, crossing, "Washed out")
 base.do("map", "mark", river, "29.75,-95.36", "Bridge out", "--symbol", "hazard")
 need(lambda: cara.markers(river) == ["Bridge out"])
-right = ["Bridge out"] + ["Drill casualty"] * CONTROL
+right = ["(MAY NO LONGER HOLD) Drill casualty"] * CONTROL + ["Bridge out"]
 until(lambda: atak.names() == right, 20)
 new = feed.connect()
 until(new.names, 5)

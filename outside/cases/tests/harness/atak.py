@@ -34,9 +34,10 @@ class Feed:
         unlock = ["openssl", "pkcs12", "-nodes", "-passin", "pass:atakatak"]
         self.keys.write_bytes(subprocess.check_output(unlock, input=locked))
 
-    def connect(self, keys=None):
+    def connect(self, keys=None, version=ssl.TLSVersion.TLSv1_3):
         """With its own package. One who brings another's keys does not check the feed's."""
         tls = ssl.create_default_context(cafile=self.keys)
+        tls.maximum_version = version
         if keys:
             tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         tls.load_cert_chain(keys or self.keys)
