@@ -108,6 +108,20 @@ fn a_damaged_identity_is_restored_in_place_by_its_own_backup_alone() {
 }
 
 #[test]
+fn an_identity_that_root_restores_belongs_to_the_owner_of_its_folder() {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt, chown};
+    let (office, node) = (Office::open(), Node::start());
+    let service = office.0.path().join("service");
+    fs::DirBuilder::new().mode(0o700).create(&service).unwrap();
+    // Only root can give it away.
+    chown(&service, Some(4747), None).ok();
+    succeeds(&mut identity(&office, &node.data, &BACK_UP));
+    succeeds(&mut identity(&office, &service, &RESTORE));
+    let owner = |it: &Path| it.metadata().unwrap().uid();
+    assert_eq!(owner(&service.join("identity")), owner(&service));
+}
+
+#[test]
 fn a_damaged_token_is_replaced() {
     let mut ana = Node::start();
     for damaged in [&[0; 32][..], b"a"] {
