@@ -87,6 +87,8 @@ pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
 #[cfg(unix)]
 pub use header::FORMAT_VERSION;
 #[cfg(unix)]
+pub use origin::own_since_unix_ns;
+#[cfg(unix)]
 pub use recovery::mark_as_restored;
 pub use rusqlite;
 #[cfg(unix)]

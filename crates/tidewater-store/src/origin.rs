@@ -14,7 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use crate::database::Folded;
 use crate::error::{At, Error};
-use crate::folder::open_private;
+use crate::folder::{STORE, open_private};
 use crate::tuning::TIME_STAMP_SLACK;
 use crate::{database, header, journal};
 
@@ -39,6 +39,12 @@ impl Origin {
         let journal = birth(&about(&journal::file_path(dir, file))?);
         Ok(blake3::keyed_hash(self.0.as_bytes(), journal.as_flattened()).into())
     }
+}
+
+/// When the store of a data folder was made, copied, or marked as restored. A change of mode counts too.
+pub fn own_since_unix_ns(data: &Path) -> Result<i128, Error> {
+    let header = about(&data.join(STORE).join(header::FILE_NAME))?;
+    Ok(changed_ns(&header))
 }
 
 /// Whether a journal has been given the time of a backup's. A write sets both of its times alike.

@@ -44,6 +44,11 @@ impl Client {
         Ok(Client { agent, endpoint, folder: folder.clone(), claim: Arc::new(folder.watch()?) })
     }
 
+    /// The node's data folder.
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
     /// Where the node is.
     pub fn endpoint(&self) -> &Endpoint {
         &self.endpoint

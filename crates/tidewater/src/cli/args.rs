@@ -392,6 +392,12 @@ pub struct ProvisionArgs {
     /// No new name is that of someone whom the roster no longer lists
     #[arg(long)]
     pub not_renamed: bool,
+    /// A desk has founded this group, which no earlier kit knows. It may be repeated
+    #[arg(long, value_name = "GROUP")]
+    pub at_desk: Vec<String>,
+    /// No desk has founded any other of the new groups
+    #[arg(long)]
+    pub not_at_desk: bool,
     /// The workbook's sheet [default: the one that has the headings]
     #[arg(long, value_name = "NAME")]
     pub sheet: Option<String>,

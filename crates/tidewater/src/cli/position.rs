@@ -44,12 +44,18 @@ fn parts<'a>(pattern: &str, text: &'a str) -> Option<Captures<'a>> {
 /// The two angles of a notation that has more round them, or between their parts, as `lat; lon`.
 fn reworded(text: &str) -> Option<String> {
     // With `?q=` a link is a search, and its numbers may be anywhere.
-    let link = r"^GEO:(-?[\d.]+),(-?[\d.]+)(?:,-?[\d.]+)?(?:;CRS=WGS84)?(?:;U=[\d.]+)?(?:\?Z=[\d.]+)?$";
-    let labelled = r"^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$";
+    let link =
+        r"^GEO:(-?[\d.]+),(-?[\d.]+)(?:,-?[\d.]+)?(?:;CRS=WGS84)?(?:;U=[\d.]+)?(?:\?Z=[\d.]+)?$";
+    let labelled =
+        r"^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$";
     let minutes = r"^([-+]?\d\d?[° ]+\d\d?\.\d+)'? +([-+]?\d{1,3}[° ]+\d\d?\.\d+)'?$";
-    let dashed = r"^(\d\d?(?:-\d\d){1,2}(?:\.\d+)? ?[NS])[,; ]*(\d{1,3}(?:-\d\d){1,2}(?:\.\d+)? ?[EWO])$";
+    let dashed =
+        r"^(\d\d?(?:-\d\d){1,2}(?:\.\d+)? ?[NS])[,; ]*(\d{1,3}(?:-\d\d){1,2}(?:\.\d+)? ?[EWO])$";
     let pair = |pattern| parts(pattern, text).map(|it| format!("{}; {}", &it[1], &it[2]));
-    [link, labelled, minutes].into_iter().find_map(pair).or_else(|| Some(pair(dashed)?.replace('-', " ")))
+    [link, labelled, minutes]
+        .into_iter()
+        .find_map(pair)
+        .or_else(|| Some(pair(dashed)?.replace('-', " ")))
 }
 
 /// The middle of the square that a grid reference names, if that is a kilometre wide or less.

@@ -16,7 +16,7 @@ use tidewater_core::{GroupId, PersonId};
 
 use crate::{
     draft,
-    folder::{read_if_there, write_private},
+    folder::{create_private_dir, read_if_there, write_private},
     roster::joins::Listing,
     tables::{any_case, read_csv, write_csv},
 };
@@ -25,6 +25,7 @@ const PEOPLE: &str = "register.csv";
 const GROUPS: &str = "groups.csv";
 const REVOKED: &str = "revoked";
 const ABANDONED: &str = "abandoned.csv";
+const BEFORE: &str = "before-last-kit";
 const UNDO: &str = "unfinished.json";
 
 /// Someone who has been given a kit, or a certificate.
@@ -124,6 +125,12 @@ impl Register {
     pub fn save(&self, folder: &Path) -> Result<()> {
         write_csv(&folder.join(GROUPS), &self.groups)?;
         write_csv(&folder.join(PEOPLE), &self.people)
+    }
+
+    /// Keeps a copy to go back to, should the next kit be lost before it is handed out.
+    pub fn save_before_kit(&self, folder: &Path) -> Result<()> {
+        create_private_dir(&folder.join(BEFORE))?;
+        self.save(&folder.join(BEFORE))
     }
 
     pub fn save_revocation(folder: &Path, lost: PersonId, notice: &str) -> Result<()> {

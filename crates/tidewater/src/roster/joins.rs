@@ -30,9 +30,9 @@ pub struct Join {
     /// For a group with neither, in one of its rows: whom rosters had in it before any register knew of it, as a [`Listing`].
     #[serde(default)]
     pub listed: Listing,
-    /// When the list was made, if a kit has it.
+    /// When the list was made, by RFC 3339, if a kit has it.
     #[serde(default)]
-    pub made_unix_s: Option<u64>,
+    pub made: String,
 }
 
 /// People, parted by semicolons. Each is the start of an ID, a space and a name, since either can change.
@@ -104,6 +104,13 @@ impl Known {
             [(_, only)] => Some(only.id),
             _ => None,
         }
+    }
+
+    /// Whether more than its name and its people show a group to be a roster's.
+    pub fn is_a_rosters(&self, id: GroupId) -> bool {
+        let Origins { kit, foundings } = &self.origins;
+        kit.iter().any(|it| it.id == Some(id))
+            || foundings.iter().any(|it| it.group == id && it.is_for_roster)
     }
 
     /// A node that has lost data may have founded a roster's group before.

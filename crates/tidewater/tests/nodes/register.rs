@@ -81,6 +81,24 @@ fn a_provision_into_a_folder_that_is_there_is_whole_once_it_has_been_run_again()
 }
 
 #[test]
+fn a_kit_that_is_lost_before_it_is_handed_out_is_made_again_and_its_keys_stay_revoked() {
+    let office = Office::open();
+    let folder = office.0.path();
+    fs::write(folder.join("people.csv"), "Name,Groups\nBase,All").unwrap();
+    succeeds(&mut office.run(&PROVISION));
+    let lost = register(folder).lines().nth(1).unwrap().split(',').nth(4).unwrap().to_owned();
+    fs::remove_dir_all(folder.join("kit")).unwrap();
+    succeeds(&mut office.run(&["charter", "relief", "revoke", "Base"]));
+    for file in ["register.csv", "groups.csv"] {
+        let before = folder.join("relief/before-last-kit").join(file);
+        fs::copy(before, folder.join("relief").join(file)).unwrap();
+    }
+    assert!(succeeds(&mut office.run(&PROVISION)).contains("All: 1 members"));
+    assert_eq!(identities(folder), [folder.join("kit/0001-base/identity")]);
+    assert!(fs::read_to_string(folder.join("relief/revoked")).unwrap().starts_with(&lost));
+}
+
+#[test]
 fn a_damaged_register_holds_up_no_revocation() {
     let office = Office::open();
     let (made, _) = office.kit("kit", ["Ana,,,"]);

@@ -331,3 +331,32 @@ fn someone_who_comes_as_another_goes_gets_a_folder_on_the_users_word() {
     let made = roster.made(&["--out", "kit2", "--earlier", "kit", "--not-renamed"]);
     assert_eq!(made["people"][0]["name"], "Luis");
 }
+
+#[test]
+fn a_later_kit_founds_a_group_with_phones_only_on_the_users_word() {
+    let office = Office::open();
+    let (roster, _nodes) = team(&office);
+    let rows = "Name,Phone only,Groups\nCy,,Boats;Vans\nPia,yes,Boats;Vans";
+    fs::write(office.0.path().join("people.csv"), rows).unwrap();
+    let with = |more: &[&'static str]| [&chartered("kit2")[..], more].concat();
+    fails_saying(&mut roster.provision(&with(&[])), "already: Boats, Vans.");
+    fails_saying(&mut roster.provision(&with(&["--at-desk", "Bots"])), "nobody with only a phone");
+    fails_saying(&mut roster.provision(&with(&["--at-desk", "boats"])), "already: Vans.");
+    let made = roster.made(&with(&["--at-desk", "boats", "--not-at-desk"]));
+    assert_eq!(made["to_add"], json!({ "Boats": ["Cy"] }));
+    assert_eq!(
+        (&made["groups"][0]["name"], &made["groups"][1]["is_a_desks"]),
+        (&json!("Vans"), &json!(true))
+    );
+}
+
+#[test]
+fn a_list_with_no_id_seats_nobody_in_another_teams_group() {
+    let (office, stranger) = (Office::open(), Node::start());
+    let (_roster, [ana, _ben, _base]) = team(&office);
+    let file = office.0.path().join("joins.csv");
+    let rows = format!("group,group_id,founds,name,card\nAll,,false,Pia,{}", stranger.me().card);
+    fs::write(&file, rows).unwrap();
+    refuses(&ana, &["group", "admit", file.to_str().unwrap()], "none of those groups");
+    assert_eq!(sizes(&ana), [3]);
+}

@@ -1,11 +1,12 @@
 """An organisation: its charter, kits, replacements and desk."""
 
+import csv
 import http.client
 import json
 import subprocess
 import time
 
-from .case import HOST, PROGRAM, ROOT, STARTED, need, ok, run
+from .case import HOST, PROGRAM, ROOT, STARTED, need, ok, run, show
 from .node import Node, free_port
 
 
@@ -13,15 +14,28 @@ def charter(*words):
     return run("charter", "relief", "--passphrase-file", "words", *words)
 
 
-def provision(roster, out, has_charter=True):
+def provision(roster, out, has_charter=True, words=()):
     (ROOT / f"{out}.csv").write_text(roster)
     signer = ["--charter", "relief", "--passphrase-file", "words"] if has_charter else []
-    return run("provision", f"{out}.csv", "--out", out, *signer)
+    return run("provision", f"{out}.csv", "--out", out, *signer, *words)
 
 
 def folder_of(kit, name):
     [found] = (ROOT / kit).glob("????-" + "".join(c if c.isalnum() else "-" for c in name.lower()))
     return found
+
+
+def admit_with_id(node, file, group):
+    """Runs `group admit`. If that asks which group is meant, and offers this one, its ID is written in the file."""
+    done = show(node.cli("group", "admit", file))
+    if "group_id" in done.stdout and group in done.stdout:
+        with open(ROOT / file, newline="") as text:
+            rows = list(csv.DictReader(text))
+        with open(ROOT / file, "w", newline="") as text:
+            writer = csv.DictWriter(text, rows[0])
+            writer.writeheader()
+            writer.writerows(it | {"group_id": group} for it in rows)
+        show(node.cli("group", "admit", file))
 
 
 def organisation(rows, charter_too=True, more=""):

@@ -17,7 +17,7 @@ else:
     desk, cy = organisation([("Desk", True, ""), ("Cy", False, "")])
     ports, roster = {it: free_port() for it in ("Ana", "Ben")}, "kit2.csv"
     rows = "".join(f"{it},{HOST}:{ports[it]},,Boats,\n" for it in ports) + "Pia,,,Boats,yes\n"
-    ok(provision((ROOT / "kit.csv").read_text() + rows, "kit2"))
+    ok(provision((ROOT / "kit.csv").read_text() + rows, "kit2", words=["--not-at-desk"]))
     ana, ben = (Node(data=folder_of("kit2", it), port=ports[it]) for it in ports)
     need(lambda: ben.is_in("Boats"))
 boats, private = ana.view("Boats")["id"], desk.found("Boats", cy)

@@ -3,9 +3,9 @@ Cy. Control: no new name."""
 
 import time
 
-from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, say, show, unless, until, verdict
+from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, say, unless, until, verdict
 from harness.node import Node, free_port
-from harness.office import folder_of
+from harness.office import admit_with_id, folder_of
 
 old = released("0.2.0")
 port = {name: free_port() for name in ("Base", "Ana", "Ben", "Cy")}
@@ -34,5 +34,5 @@ say(ana.members("Medics"), ben.members("Medics"))
 provision([*rows, ("Cy", "Medics")], PROGRAM, "kit3", "--earlier", "kit2")
 cy = Node(data=folder_of("kit3", "Cy"), port=port["Cy"])
 for node in ana, ben:
-    show(node.cli("group", "admit", "kit3/joins.csv"))
+    admit_with_id(node, "kit3/joins.csv", ben.view("Medics")["id"])
 verdict(unless(until(lambda: cy.is_in("Medics"), 10), "no node puts Cy into Medics"))

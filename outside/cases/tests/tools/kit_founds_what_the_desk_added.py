@@ -15,10 +15,12 @@ open_desk(desk)
 pia, quim = (enrol(desk, it, "--roster", "more.csv") for it in ("Pia", "Quim"))
 need(lambda: pia.is_in("Boats") and quim.is_in("Boats"))
 boats = pia.view("Boats")["id"]
-show(provision(roster + f"Cy,{HOST}:{port},,All;Boats,\n", "kit2"))
+roster += f"Cy,{HOST}:{port},,All;Boats,\n"
+if "--at-desk" in show(provision(roster, "kit2")).stderr and "Boats" in desk.do("desk", "list"):
+    show(provision(roster, "kit2", words=["--at-desk", "Boats"]))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 show(desk.cli("group", "admit", "kit2/joins.csv"))
 until(lambda: cy.is_in("All") and cy.is_in("Boats"))
 pia.send(boats, "Leave the river")
 is_read = cy.comes_to_read("Leave the river", 12)
-verdict(unless(is_read or not cy.view("Boats"), f"two groups Boats: {pia.members(boats)} and {cy.members('Boats')}"))
+verdict(unless(is_read, f"two groups Boats: {pia.members(boats)} and {cy.members('Boats')}"))

@@ -4,7 +4,7 @@ group, and is listed first."""
 
 from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, show, unless, until, verdict
 from harness.node import Node, free_port
-from harness.office import folder_of
+from harness.office import admit_with_id, folder_of
 
 old = released("0.2.0")
 port = {name: free_port() for name in ("Base", "Ana", "Ben", "Cy")}
@@ -33,7 +33,7 @@ provision([*rows, ("Cy", "Medics")], PROGRAM, "kit3", "--earlier", "kit2")
 cy = Node(data=folder_of("kit3", "Cy"), port=port["Cy"])
 (ROOT / "kit3/joins.csv").rename(ROOT / "joins.csv")
 for node in ana, ben:
-    show(node.cli("group", "admit", "joins.csv"))
+    admit_with_id(node, "joins.csv", ben.view("Medics")["id"])
 verdict(
     unless(until(lambda: cy.is_in("Medics"), 40), "no node puts Cy into Medics")
     + unless(not ana.lists(own, cy), "Cy is in Ana's private group")

@@ -3,7 +3,7 @@ takes kit3's file, and Dee's own group of that name gains nobody. Control: Medic
 
 from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, show, unless, until, verdict
 from harness.node import Node, free_port
-from harness.office import folder_of
+from harness.office import admit_with_id, folder_of
 
 old = released("0.2.0")
 port = {name: free_port() for name in ("Ana", "Ben", "Dee", "Cy")}
@@ -29,8 +29,8 @@ for node in nodes:
     node.start(PROGRAM)
 cy = Node(data=folder_of("kit3", "Cy"), port=port["Cy"])
 again = show(ana.cli("group", "admit", "kit2/joins.csv"))
-for node in ben, dee:
-    show(node.cli("group", "admit", "kit3/joins.csv"))
+for node in dee, ben:
+    admit_with_id(node, "kit3/joins.csv", ben.view("Medics")["id"])
 verdict(
     unless(until(lambda: cy.is_in("Medics"), 40), "no node puts Cy into Medics")
     + unless(not dee.lists(own, cy), "Cy is in Dee's private group")

@@ -8,11 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tidewater_core::{
     GroupId, PersonId,
     api::{Colleague, Group},
+    identity::Card,
 };
 
 use super::plan::Plan;
@@ -87,7 +89,7 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             card: people[place].card.clone(),
             founder_id,
             listed: std::mem::take(&mut listed),
-            made_unix_s: jiff::Timestamp::now().as_second().try_into().ok(),
+            made: Timestamp::now().to_string(),
         }));
     }
     if joins.iter().any(|it| it.founds) {
@@ -200,14 +202,20 @@ impl Here<'_> {
             let listed = Vec::from_iter(listed.map(str::to_owned));
             let clue = if listed.is_empty() { Clue::Nothing } else { Clue::Lists(&listed) };
             let (me, may_be_new) = (self.known.me, listed.is_empty());
-            let mut id = self.known.meant(name, clue);
+            let likely = self.known.meant(name, clue);
+            // An earlier release's private group looks just like a roster's, and so does another team's.
+            let mut id =
+                likely.filter(|&it| self.known.is_a_rosters(it) && self.are_colleagues(joins));
             if id.is_none() && may_be_new {
                 let noted = self.founded()?.into_iter().filter(|it| it.founder_id.is_some());
                 id = noted.filter(|it| key(&it.name) == key(name)).find_map(|it| it.id);
             }
             return match id {
                 Some(id) => Ok(id),
-                None if !may_be_new || !self.is_unfounded(name, &[me], true) => {
+                None if likely.is_some()
+                    || !may_be_new
+                    || !self.is_unfounded(name, &[me], true) =>
+                {
                     bail!(self.doubt(name))
                 }
                 None if is_told => self.found(name, me),
@@ -235,15 +243,30 @@ impl Here<'_> {
             (None, Some((_, first)))
                 if self.is_unfounded(name, &founders, founder_id.is_some()) =>
             {
+                let made: Option<Timestamp> = first.made.parse().ok();
                 ensure!(
-                    is_told || self.were_lost_before(&founders, first.made_unix_s)?,
+                    is_told || self.were_lost_before(&founders, made)?,
                     "the device that this one replaces may have founded it. Ask its people: if they \
                      have it, one of them confirms this device; if not, give --found {name:?}"
+                );
+                let own_since = tidewater_store::own_since_unix_ns(self.client.folder().path())?;
+
+                ensure!(
+                    is_told || made.is_none_or(|it| own_since <= it.as_nanosecond()),
+                    "this node's data has been made, moved or put back since the list was, and it may \
+                     have founded the group before. Ask its people: if they have it, bring this node \
+                     in their reach; if not, give --found {name:?}"
                 );
                 self.found(name, founder)
             }
             _ => bail!(self.doubt(name)),
         }
+    }
+
+    /// Whether all on a list are in this node's organisation, in which rosters have one group of each name.
+    fn are_colleagues(&self, joins: &[(PersonId, Join)]) -> bool {
+        let theirs = |it: &Join| Card::from_text(&it.card).ok()?.profile.organisation();
+        self.known.organisation.is_some_and(|own| joins.iter().all(|it| theirs(&it.1) == Some(own)))
     }
 
     /// The group in which all of a new group's people have had a seat, so that it gains nobody.
@@ -266,7 +289,8 @@ impl Here<'_> {
     }
 
     /// Whether all these devices but this one were lost by the time that the list was made, and so never ran it.
-    fn were_lost_before(&self, devices: &[PersonId], made_unix_s: Option<u64>) -> Result<bool> {
+    fn were_lost_before(&self, devices: &[PersonId], made: Option<Timestamp>) -> Result<bool> {
+        let made_unix_s = made.and_then(|it| it.as_second().try_into().ok());
         let Membership { organisation } = self.client.get("/v1/organisation")?;
         let mut lost =
             organisation.iter().flat_map(|it| &it.lost).filter(|it| devices.contains(&it.person));

@@ -74,7 +74,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     args.map.as_deref().map(crate::tiles::check).transpose()?;
     let Some(into) = args.out.as_deref().filter(|_| !args.preview) else {
         let register = earlier_register(&args)?;
-        return preview(&Plan::of(roster, &register, false)?, &register, out);
+        return preview(&Plan::of(roster, &register, &args)?, &register, out);
     };
     ensure!(
         !Draft::resume(into)?,
@@ -92,7 +92,7 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
     let open = |folder| Charter::open(folder, Passphrase(args.passphrase_file.as_deref()));
     let charter = args.charter.as_deref().map(open).transpose()?;
     let register = earlier_register(&args)?;
-    let plan = Plan::of(roster, &register, !args.not_renamed)?;
+    let plan = Plan::of(roster, &register, &args)?;
     let mut made = Outcome::of(&plan, &register, Vec::new(), Vec::new());
     if !plan.newcomers.is_empty() || !plan.groups.is_empty() || !plan.desks.is_empty() {
         let (draft, signatory) = (Draft::begin(into)?, charter.as_ref().map(|it| &it.signatory));
@@ -146,6 +146,7 @@ fn make(
     }
     let hold =
         |is_whole| args.charter.iter().try_for_each(|it| earlier.hold_for(it, kit, is_whole));
+    args.charter.iter().try_for_each(|it| earlier.save_before_kit(it))?;
     hold(false)?;
     register.save(args.charter.as_deref().unwrap_or(kit))?;
     folders::give_keys(&folders, kit)?;
@@ -199,7 +200,7 @@ fn describe_made(made: &Outcome<MadePerson, Founded>, plan: &Plan, into: &Path) 
         );
     }
     for name in &plan.desks {
-        _ = write!(text, "\n  {name}: only phones, so the desk founds it");
+        _ = write!(text, "\n  {name}: left to the desk, which founds a group of phones");
     }
     text += &made.describe_earlier();
     if !made.to_add.is_empty() {

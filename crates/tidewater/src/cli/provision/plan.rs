@@ -9,7 +9,10 @@ use anyhow::{Result, ensure};
 use tidewater_core::identity::Card;
 
 use crate::{
-    cli::register::{Entry, Register},
+    cli::{
+        args::ProvisionArgs,
+        register::{Entry, Register},
+    },
     names::likeness,
     roster::{Person, Roster, key, some_of},
 };
@@ -21,7 +24,7 @@ pub struct Plan {
     /// The names of those who have had one.
     pub known: Vec<String>,
     pub groups: BTreeMap<String, Seats>,
-    /// The new groups in which everyone has only a phone.
+    /// The new groups that are left to a desk: everyone in them has only a phone, or it has founded them.
     pub desks: BTreeSet<String>,
     pub notes: Vec<String>,
 }
@@ -39,8 +42,10 @@ pub struct Seats {
 }
 
 impl Plan {
-    pub fn of(roster: Roster, register: &Register, may_be_renamed: bool) -> Result<Plan> {
-        let mut desks = BTreeSet::from_iter(roster.people.iter().flat_map(|it| it.groups.clone()));
+    /// What only the user can know is asked for by a refusal, unless `args` has it or is for a preview.
+    pub fn of(roster: Roster, register: &Register, args: &ProvisionArgs) -> Result<Plan> {
+        let phones = roster.people.iter().filter(|it| it.has_only_phone);
+        let mut desks = BTreeSet::from_iter(phones.flat_map(|it| it.groups.clone()));
         let Roster { people, notes } = roster.without_phones();
         let mut places = HashMap::<_, Vec<_>>::new();
         places.extend(register.people.iter().map(|it| (key(&it.name), Vec::new())));
@@ -49,14 +54,21 @@ impl Plan {
         }
         let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
         let of_desks = register.groups.iter().filter(|it| it.is_a_desks).map(|it| &*it.name);
-        let earlier = BTreeSet::from_iter(earlier.into_iter().chain(of_desks).map(key));
+        let mut earlier = BTreeSet::from_iter(earlier.into_iter().chain(of_desks).map(key));
         // What a lost device had is no gain for its replacement: the person may have been removed since.
         let mut groups_of = HashMap::<_, BTreeSet<_>>::new();
         for entry in &register.people {
             groups_of.entry(key(&entry.name)).or_default().extend(entry.groups().map(key));
         }
-        people.iter().flat_map(|it| &it.groups).for_each(|it| _ = desks.remove(it));
+        for name in &args.at_desk {
+            let has_phones = desks.iter().any(|it| key(it) == key(name));
+            ensure!(has_phones, "the roster has nobody with only a phone in a group {name:?}");
+        }
         desks.retain(|it| !earlier.contains(&key(it)));
+        earlier.extend(args.at_desk.iter().map(|it| key(it)));
+        let with_folders = BTreeSet::from_iter(people.iter().flat_map(|it| &it.groups));
+        let is_the_kits = |it: &String| with_folders.contains(it) && !earlier.contains(&key(it));
+        let unsure = some_of(Vec::from_iter(desks.extract_if(.., is_the_kits)));
 
         let mut plan = Plan { desks, notes, ..Plan::default() };
         for person in people {
@@ -93,7 +105,17 @@ impl Plan {
             }
             plan.known.push(person.name);
         }
-        plan.check_newcomers(register, may_be_renamed)?;
+        plan.check_newcomers(register, !args.not_renamed && !args.preview)?;
+        // A desk founds a group of phones from any roster, and no register hears of that.
+        if !unsure.is_empty() && !register.people.is_empty() && !args.not_at_desk {
+            let question = format!(
+                "has new groups with people who have only a phone, which a desk may have founded \
+                 already: {unsure}. Give --at-desk GROUP for each that `tidewater desk list` shows, \
+                 and --not-at-desk for the rest"
+            );
+            ensure!(args.preview, "nothing was made, since this roster {question}");
+            plan.notes.push(format!("This roster {question}."));
+        }
         Ok(plan)
     }
 
