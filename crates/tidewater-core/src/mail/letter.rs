@@ -12,7 +12,7 @@ use crate::{
     ids::{FileId, GroupId, PersonId, UpdateId},
     ledger::{LedgerDigest, Offer},
     lives::RunMark,
-    messages::sealed::Sealed,
+    messages::{appeals::Removal, sealed::Sealed, twins::Place},
     organisation::notice::Notice,
 };
 
@@ -55,6 +55,10 @@ pub enum Enclosure {
     File(FileId, Vec<Bytes>),
     /// The ledgers that the writer has read whole and would not take, and the heads of its own. It is none of the goods.
     Refused(Vec<LedgerDigest>, Vec<UpdateId>),
+    /// Messages that the writer has marked for lack of a member's word, and their senders' removals. Nor is this.
+    Appeal(Vec<Place>, Vec<Removal>),
+    /// Those of such messages that count for the writer in spite of these removals, each with a hash of it. Nor this.
+    InTime(Vec<(Place, [u8; 16])>, Vec<Removal>),
 }
 
 /// A letterhead, and some enclosures.

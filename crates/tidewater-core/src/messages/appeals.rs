@@ -46,6 +46,8 @@ pub struct Appeals {
     pub giver: Option<PersonId>,
     /// Whether one has been noted since this was last taken.
     pub has_new: bool,
+    /// What others have asked by mail in this run, the latest first. Each letter of theirs asks again.
+    pub mailed: Vec<(Vec<Place>, Vec<Removal>)>,
 }
 
 impl Appeals {
@@ -59,6 +61,7 @@ impl Appeals {
             answered: BTreeSet::new(),
             giver: None,
             has_new: false,
+            mailed: Vec::new(),
         }
     }
 

@@ -75,6 +75,8 @@ pub const MOST_CORRESPONDENTS: usize = 64;
 pub const INVENTORY_LIFE_S: u64 = 24 * 3600;
 /// The disks of one writer whose serials are remembered.
 pub const CARDS_REMEMBERED: usize = 4;
+/// The pages of marked messages that a letter asks about, or answers for: some 20 KB in all.
+pub const APPEALS_MAILED: usize = 8;
 /// The messages of which one visit remembers that they lie in that bag already: 3 MB.
 pub const MOST_LYING: usize = 1 << 16;
 

@@ -189,7 +189,7 @@ pub fn on_tip(cx: &mut Context, common: &mut Common, peer: PersonId, names: &Nam
 }
 
 /// Takes marks off, and passes word of that on.
-fn judge(cx: &mut Context, common: &mut Common, answer: Option<(PersonId, &[Sealed])>) {
+pub fn judge(cx: &mut Context, common: &mut Common, answer: Option<(PersonId, &[Sealed])>) {
     let cleared = common.mail.on_copies(&mut cx.records, cx.now, &mut common.keys, answer);
     if !cleared.is_empty() {
         common.emit(cx, GroupOutput::Cleared(answer.map_or(cx.me, |it| it.0), cleared));

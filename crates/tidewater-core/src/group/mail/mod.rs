@@ -11,9 +11,11 @@
 //! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
 //! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
 //! | [`refusals`] | Has a lone member drop what the others have said that they refuse |
+//! | [`appeals`] | Asks for, and gives, a member's word that a marked message was in time |
 //!
-//! All that it knows is on the disk or with its caller, so a group without mail pays nothing.
+//! All that it has to keep is on the disk or with its caller, so a group without mail pays nothing.
 
+mod appeals;
 mod bag_files;
 pub(crate) mod correspondents;
 mod left_files;

@@ -6,6 +6,7 @@
 //! are cleared, in the very seat that they name.
 
 use super::{
+    appeals,
     correspondents::{self, Word},
     mail_key,
     plan::{self, Left},
@@ -165,6 +166,14 @@ impl Group {
             Enclosure::Inventory(inventory) => take_inventory(cx, common, &head, &inventory),
             Enclosure::Refused(ledgers, heads) => {
                 Taken::news_if(refusals::take(cx, common, &head, (&ledgers, heads)))
+            }
+            Enclosure::Appeal(page, removals) => {
+                appeals::take_question(cx, common, &head, (page, removals));
+                Taken::Nothing
+            }
+            Enclosure::InTime(words, removals) => {
+                appeals::take_word(cx, common, &head, (&words, &removals));
+                Taken::Nothing
             }
             Enclosure::Epoch(proof, key) => {
                 common.keys.learn_carried(&cx.local(), &proof, &key);

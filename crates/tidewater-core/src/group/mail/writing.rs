@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    LeftFiles, identity_keys, is_reader, mail_key,
+    LeftFiles, appeals, identity_keys, is_reader, mail_key,
     plan::{Class, Left},
     refusals,
 };
@@ -127,6 +127,7 @@ impl Group {
         } else {
             let (to, inventory) = it.last_inventory.insert(it.inventory.take()?).clone();
             refusals::enclosure(cx, common).inspect(|it| letter.enclose(it));
+            appeals::enclosures(cx, common).iter().for_each(|it| letter.enclose(it));
             letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
             is_standing = true;
             // The writer's own slot is for an old image of its disk.

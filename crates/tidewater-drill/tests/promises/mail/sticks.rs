@@ -357,9 +357,7 @@ fn an_officers_return_after_a_theft_crosses_by_mail() {
 }
 
 #[test]
-#[should_panic(expected = "the camps differ")]
-fn known_issue_what_a_restarted_member_wrote_before_its_removal_counts_in_a_camp_that_has_only_mail()
- {
+fn what_a_restarted_member_wrote_before_its_removal_counts_in_a_camp_that_has_only_mail() {
     let (mut mesh, group) = team(start(6), 6);
     crate::save(&mut mesh, 5, group, "cross");
     mesh.run_for(secs(2));
@@ -374,4 +372,22 @@ fn known_issue_what_a_restarted_member_wrote_before_its_removal_counts_in_a_camp
     }
     let [west, east] = [0, 3].map(|at| crate::marks::marked(&mesh, at, group));
     assert_eq!(west, east, "the camps differ");
+    assert!((0..5).all(|at| crate::marks::marked(&mesh, at, group).is_empty()));
+}
+
+#[test]
+fn what_came_after_a_removal_for_cause_stays_marked_in_both_camps_by_mail() {
+    let (mut mesh, group) = team(start(6), 6);
+    crate::save(&mut mesh, 5, group, "cross");
+    mesh.run_for(secs(2));
+    mesh.partition([0..3, 3..6]);
+    mesh.remove_for_cause(0, group, 5);
+    mesh.run_for(secs(60));
+    mesh.send(5, group, "do not");
+    mesh.run_for(secs(60));
+    for _ in 0..3 {
+        cross(&mut mesh, 3, 0);
+        cross(&mut mesh, 0, 3);
+    }
+    assert!((0..5).all(|at| crate::marks::marked(&mesh, at, group).len() == 1));
 }
