@@ -398,6 +398,9 @@ pub struct ProvisionArgs {
     /// No desk has founded any other of the new groups
     #[arg(long)]
     pub not_at_desk: bool,
+    /// The devices that the charter has revoked under an earlier release are still lost
+    #[arg(long, requires = "charter")]
+    pub still_lost: bool,
     /// The workbook's sheet [default: the one that has the headings]
     #[arg(long, value_name = "NAME")]
     pub sheet: Option<String>,

@@ -135,15 +135,14 @@ pub fn cards(register: &Register) -> Result<Vec<Card>> {
     register.in_use().map(read).collect()
 }
 
-/// A notice for each revoked device. Where the folder has kept none, a new one dates the loss now, so that
+/// Signs a notice for each revoked device of which the folder has kept none. It dates the loss now, so that
 /// the first still holds wherever it is known.
-pub fn revocations(signatory: &Signatory, register: &Register) -> Result<Vec<String>> {
-    let mut all = Vec::from_iter(register.revoked.values().flatten().cloned());
-    for (&lost, _) in register.revoked.iter().filter(|it| it.1.is_empty()) {
+pub fn revoke_again(Charter { signatory, register, .. }: &Charter, folder: &Path) -> Result<()> {
+    for lost in register.revoked_without_notice() {
         let order = Order::Revoke { at_unix_s: unix_s()?, age_s: 0, upheld: None };
-        all.push(signatory.announce(lost, order)?.to_text());
+        Register::save_revocation(folder, lost, &signatory.announce(lost, order)?.to_text())?;
     }
-    Ok(all)
+    Ok(())
 }
 
 pub fn run(
@@ -208,6 +207,8 @@ pub fn run(
             // A folder that can't be written to must not hold up a revocation.
             if let Err(error) = Register::save_revocation(&folder, lost, &notice) {
                 eprintln!("The folder will not remember this revocation: {error:#}");
+            } else {
+                out.note("It takes effect once a node has it, and every later kit has it.");
             }
             out.show(json!({ "notice": notice }), |_| notice.clone())
         }

@@ -121,6 +121,11 @@ impl Register {
         self.people.iter().enumerate().filter(|it| !self.revoked.contains_key(&it.1.id))
     }
 
+    /// The devices that an earlier release has revoked. Its user may never have given the notice out.
+    pub fn revoked_without_notice(&self) -> impl Iterator<Item = PersonId> {
+        self.revoked.iter().filter(|it| it.1.is_empty()).map(|it| *it.0)
+    }
+
     /// The people go last: a group counts as made only once an entry names it.
     pub fn save(&self, folder: &Path) -> Result<()> {
         write_csv(&folder.join(GROUPS), &self.groups)?;

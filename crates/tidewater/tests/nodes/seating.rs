@@ -125,7 +125,9 @@ fn a_later_kit_knows_of_a_revocation_whose_notice_was_not_kept() {
     let lost = "ab".repeat(32);
     fs::write(office.0.path().join("relief/revoked"), format!("{lost}\n")).unwrap();
     roster.write(&["Cruz,,North"]);
-    let kit = roster.made(&chartered("kit"));
+    fails_saying(&mut roster.provision(&chartered("kit")), "--still-lost");
+    let kit = roster.made(&[&chartered("kit")[..], &["--still-lost"]].concat());
+    roster.made(&chartered("kit2"));
     assert!(roster.start(0, &kit["people"][0]).cli(&["org", "revocations"]).contains(&lost[..8]));
 }
 

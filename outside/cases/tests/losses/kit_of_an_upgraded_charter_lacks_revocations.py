@@ -18,7 +18,9 @@ old(*signed, "create", "Relief")
 (ROOT / "1.csv").write_text("name,groups\nBase,Team\nAna,Team\n")
 old("provision", "1.csv", "--out", "kit", "--charter", *signed[1:])
 old(*signed, "revoke", "Ana", "--since", "1h")
-show(provision("name,groups\nBase,Team\nAna,Team;Boats\nZed,Boats\nYan,Boats\n", "kit2"))
+roster = "name,groups\nBase,Team\nAna,Team;Boats\nZed,Boats\nYan,Boats\n"
+if "--still-lost" in show(provision(roster, "kit2")).stderr:
+    show(provision(roster, "kit2", words=["--still-lost"]))
 zed, thief = Node(data=folder_of("kit2", "Zed")), Node(data=folder_of("kit", "Ana"))
 show(zed.cli("org", "revocations"))
 if (ROOT / "kit2/joins.csv").exists():

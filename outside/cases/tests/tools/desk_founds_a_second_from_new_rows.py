@@ -3,7 +3,7 @@ on a roster of only the new rows, as the guide allows. The desk must not found a
 roster is whole."""
 
 from harness.case import CONTROL, ROOT, run, show, unless, verdict
-from harness.office import enrol, open_desk, organisation
+from harness.office import admit_with_id, enrol, open_desk, organisation
 
 desk, ana, ben = organisation([("Desk", False, ""), ("Ana", False, "Boats"), ("Ben", False, "Boats")], False)
 boats, rows = ana.view("Boats")["id"], (ROOT / "kit.csv").read_text().splitlines(True)
@@ -13,7 +13,7 @@ open_desk(desk)
 pia = enrol(desk, "Pia", "--roster", "kit2.csv")
 show(desk.cli("desk", "list"))
 if not show(desk.cli("desk", "joins", "left.csv")).returncode:
-    show(ana.cli("group", "admit", "left.csv"))
+    admit_with_id(ana, "left.csv", boats)
 pia.comes_to_read("nothing", 5)
 ana.send(boats, "Leave the river")
 seen = [(it["name"], pia.members(it["id"])) for it in pia.groups()]

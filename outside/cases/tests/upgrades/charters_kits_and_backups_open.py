@@ -3,7 +3,7 @@ adds to the organisation with that charter. Control: this program writes them to
 
 from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, unless, until, verdict
 from harness.node import Node, free_port
-from harness.office import folder_of
+from harness.office import admit_with_id, folder_of
 
 WORDS, faults = ["--passphrase-file", "words"], []
 for version in "0.1.0", "0.2.0":
@@ -24,7 +24,7 @@ for version in "0.1.0", "0.2.0":
     cruz = Node(data=folder_of(later, "Cruz"), port=port["Cruz"])
     need(lambda: ana.is_in("River") and ben.is_in("River"))
     river = ana.view("River")["id"]
-    ana.do("group", "admit", f"{later}/joins.csv")
+    admit_with_id(ana, f"{later}/joins.csv", river)
     faults += unless(until(lambda: cruz.is_in(river), 60), f"{version}: the later kit's member is not in")
     ana.send(river, "All here")
     faults += [f"{version}: {it} reads nothing" for it in (ben, cruz) if not it.comes_to_read("All here", 60)]

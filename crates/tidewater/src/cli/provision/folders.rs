@@ -76,7 +76,7 @@ pub fn make(
     let taken = leave_to_desks(plan, register);
 
     let cards = charter::cards(register)?;
-    let revocations = signatory.map(|it| charter::revocations(it, register)).transpose()?;
+    debug_assert!(register.revoked_without_notice().next().is_none(), "a kit has every revocation");
     let (earlier, new) = cards.split_at(cards.len() - recipes.len());
     let anchors =
         new.iter().chain(earlier).filter(|it| !it.profile.whereabouts.addresses.is_empty());
@@ -107,7 +107,7 @@ pub fn make(
                 if let Some(signatory) = signatory {
                     let (entry, place) = (&register.people[first + at], earlier.len() + at);
                     node.enrol(now, &charter::enrolment(signatory, entry, place, &cards, true)?)?;
-                    for notice in revocations.iter().flatten() {
+                    for notice in register.revoked.values().flatten() {
                         node.take_notice(now, notice)?;
                     }
                 }

@@ -22,7 +22,7 @@ use tidewater_core::{PersonId, organisation::notice::Signatory};
 
 use super::{
     args::ProvisionArgs,
-    charter::Charter,
+    charter::{self, Charter},
     output::Output,
     register::{Founded, Register},
 };
@@ -91,6 +91,11 @@ pub fn run(args: ProvisionArgs, out: Output) -> Result<()> {
 
     let open = |folder| Charter::open(folder, Passphrase(args.passphrase_file.as_deref()));
     let charter = args.charter.as_deref().map(open).transpose()?;
+    if let Some((charter, folder)) =
+        charter.as_ref().zip(args.charter.as_ref()).filter(|_| args.still_lost)
+    {
+        charter::revoke_again(charter, folder)?;
+    }
     let register = earlier_register(&args)?;
     let plan = Plan::of(roster, &register, &args)?;
     let mut made = Outcome::of(&plan, &register, Vec::new(), Vec::new());
@@ -193,7 +198,7 @@ fn describe_made(made: &Outcome<MadePerson, Founded>, plan: &Plan, into: &Path) 
             format!("Made {count} data folders in {}, listed in people.csv.", into.display())
         }
     };
-    for Founded { name, founder, members, .. } in &made.groups {
+    for Founded { name, founder, members, .. } in made.groups.iter().filter(|it| !it.is_a_desks) {
         _ = write!(
             text,
             "\n  {name}: {members} members, invited once the node of {founder} is in reach"

@@ -11,6 +11,7 @@ use tidewater_core::identity::Card;
 use crate::{
     cli::{
         args::ProvisionArgs,
+        output::short,
         register::{Entry, Register},
     },
     names::likeness,
@@ -108,15 +109,30 @@ impl Plan {
         plan.check_newcomers(register, !args.not_renamed && !args.preview)?;
         // A desk founds a group of phones from any roster, and no register hears of that.
         if !unsure.is_empty() && !register.people.is_empty() && !args.not_at_desk {
-            let question = format!(
-                "has new groups with people who have only a phone, which a desk may have founded \
+            plan.ask(args, format!(
+                "this roster has new groups with people who have only a phone, which a desk may have founded \
                  already: {unsure}. Give --at-desk GROUP for each that `tidewater desk list` shows, \
                  and --not-at-desk for the rest"
-            );
-            ensure!(args.preview, "nothing was made, since this roster {question}");
-            plan.notes.push(format!("This roster {question}."));
+            ))?;
+        }
+        let old = some_of(register.revoked_without_notice().map(|id| {
+            let name = register.people.iter().find(|it| it.id == id).map(|it| &*it.name);
+            format!("{} ({})", short(id), name.unwrap_or("not in the register"))
+        }));
+        if !old.is_empty() {
+            plan.ask(args, format!(
+                "a kit would put in force, for good, what an earlier release has revoked: {old}. Delete \
+                 the line of any device that is in use from the charter's file `revoked`, and give \
+                 --still-lost for the rest"
+            ))?;
         }
         Ok(plan)
+    }
+
+    fn ask(&mut self, args: &ProvisionArgs, question: String) -> Result<()> {
+        ensure!(args.preview, "nothing was made, since {question}");
+        self.notes.push(format!("To be settled first: {question}."));
+        Ok(())
     }
 
     /// Someone whose name has been respelled must not get a second identity unnoticed.
