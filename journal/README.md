@@ -74,6 +74,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [phone](phone.md) | How does the app get onto a phone, safely and with no internet? |
 | | [gate](gate.md) | How does a node in a browser reach the mesh, and nothing else; and how does it enrol? |
 | | [sleepers](sleepers.md) | What must the mesh know of members who are awake a tenth of the time? |
+| | [leads of the tools](leads-of-the-tools.md) | What became of the leads about the tools and outside formats? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
 | attacks | [hostile peers](hostile-peers.md) | What does a lying peer get away with? |

@@ -1295,6 +1295,18 @@ That wait [was undone](bugs/bug-a-wiped-node-waited-for-one-leaver.md), and all 
 ## A quoted file in the swarm of shifts
 Its judge let a quoted file go with its own message. It now demands it for as long as the handover is kept.
 
+## Tools that now ask
+
+Each keeps its story and its verdict, and answers the new question as a user would. None has had a second reader.
+
+| test | change |
+|---|---|
+| `upgrades/admit_guesses_founder`, `joins_file_opens` and `charters_kits_and_backups_open`; `tools/admit_after_upgrade_renamed` and `desk_founds_a_second_from_new_rows`; `readers/desk_joins_seats_lost_phone` | If `group admit` asks, and offers the right group, its ID is written in the file. **They no longer demand that it is found unasked**, which was O1 |
+| `readers/desk_seats_in_a_namesake`, `tools/desk_leaves_own_group` | Their second kit is given `--not-at-desk` |
+| `tools/kit_founds_what_the_desk_added` | It gives `--at-desk` if that is asked for. Stricter: Cy must read the message, where having no group also passed |
+| `losses/kit_of_an_upgraded_charter_lacks_revocations`, `seating::a_later_kit_knows_of_a_revocation_whose_notice_was_not_kept` | They give `--still-lost` |
+| `atak/atak_feed_freezes` | In its control, the marker of the group that was left must be marked as doubtful |
+
 ## A second reading, up to 69abc8cb
 
 Someone who wrote none of them read each change to an existing test, case, judge or scenario since 6a8f7791. Nothing was run for it. No scenario, seed or time limit has changed, and no test is gone.

@@ -53,7 +53,7 @@ If it came later, that member marks it and undoes it. If not, its word takes the
 
 **Costs.** A removal is 5 bytes longer, and there is a new request and a new event. What an honest member wrote on one side of a split is undone there if it came after the other's removal for cause, or after a removal and a restart. The texts stay, marked.
 Undoing a pin or an end reads the group's whole log once, in one step. A message that a member saves is first marked for those who fetch it, and cleared some seconds later.
-That asking needs a link, and goes to eight members in a run. So by mail alone, or if few of a large group had it, it can stay marked for some.
+That asking goes to eight members in a run, or [by mail](bugs/bug-by-mail-camps-can-differ-on-last-words.md). So if few of a large group had it, it can stay marked for some.
 
 ## The swarm
 

@@ -18,13 +18,11 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
-| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
-| wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
@@ -58,7 +56,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
@@ -66,6 +63,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
+| security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
@@ -98,7 +96,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | wrong answer | [A schism can go unreported for minutes](bug-a-schism-can-go-unreported-for-minutes.md) |
 | wrong answer | [After a lost disk, a sender's old messages can be shown after its new ones if no holder was in reach](bug-order-when-no-holder-is-in-reach.md) |
-| wrong answer | [Small things of typed input](bug-small-things-of-typed-input.md) |
 | wrong answer | [The mark *ahead* stays for good if an earlier message is lost with every disk](bug-the-mark-ahead-stays.md) |
 | wrong answer | [A deleted group was left a second time, which put out the leaver's guests](bug-a-deleted-group-was-left-twice.md) |
 | wrong answer | [A restored node's leave put out everyone whom it had invited since the backup](bug-a-leave-from-a-backup-put-out-its-guests.md) |
@@ -183,6 +180,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
+| security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
+| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
 | security | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
@@ -219,7 +218,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [Upholding a name took back the revocation of that person's second device](bug-upholding-a-name-let-a-second-thief-in.md) |
 | security | [`direct` took a stranger's name](bug-direct-took-a-strangers-name.md) |
 | security | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
-| security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | security | [`tidewater lost NAME` revoked a thief's guest, and the thief stayed](bug-lost-revoked-a-namesake.md) |
 | security | [`tidewater lost NAME` said "Revoked", and left that person's present device in](bug-a-name-revoked-the-old-device-again.md) |
 | security | [`tidewater send NAME` wrote in a stranger's request of that name](bug-send-wrote-in-a-request-of-that-name.md) |
@@ -398,6 +396,12 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
 | wrong answer | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
+| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| wrong answer | [Small things of typed input](bug-small-things-of-typed-input.md) |
+| wrong answer | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
+| wrong answer | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
+| wrong answer | [A removed member's feed gave old markers as current](bug-a-removed-feeder-gave-old-markers.md) |
+| wrong answer | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | wrong answer | [A retry key was forgotten with a lost disk or an expiry, and the message went out twice](bug-a-retry-key-was-forgotten.md) |
 | wrong answer | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
 | wrong answer | [A returner marks someone's last messages](bug-a-returner-marks-someones-last-messages.md) |
@@ -522,6 +526,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A stranger's hellos were kept whole, outside any bound](bug-hellos-kept-their-lists.md) |
 | hang | [A task could die unnoticed](bug-a-task-died-unnoticed.md) |
 | hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
+| hang | [The feed for ATAK refused TLS 1.2](bug-the-feed-refused-tls-1-2.md) |
+| hang | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
+| hang | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
 | hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
 | hang | [A wiped member of a large group, or a roll call, could miss the one relay for over a minute](bug-a-lot-missed-the-one-relay.md) |
 | hang | [A wiped node never tried the one member who heard an outpost](bug-a-silent-guide-was-never-tried.md) |
@@ -816,7 +823,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I162 | fixed | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
 | I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
 | I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
-| I130 | open | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
+| I130 | fixed | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | I132 | fixed | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
 | J2 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
@@ -856,9 +863,17 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
 | I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
-| I141 | partly fixed | [Small things of typed input](bug-small-things-of-typed-input.md) |
+| I141 | fixed | [Small things of typed input](bug-small-things-of-typed-input.md) |
+| I230 | fixed | [A removed member's feed gave old markers as current](bug-a-removed-feeder-gave-old-markers.md) |
+| I231 | fixed | [The feed for ATAK refused TLS 1.2](bug-the-feed-refused-tls-1-2.md) |
+| I232 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
+| I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
+| I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
+| I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
+| I345 | fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
-| O1 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
 | O4 | fixed | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
@@ -896,7 +911,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | G3 | fixed | [A replacement erased a person's answers](bug-a-replacement-erased-answers.md) |
 | G4 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | G5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
-| G6 | partly fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| G6 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | A1 | fixed | [A message was "on their device" without its file](bug-a-message-had-reached-those-who-lacked-its-file.md) |
 | A2 | fixed | [A handover lacks what came after its hours were picked](bug-a-handover-leaves-out-the-newest-messages.md) |
 | A3 | fixed | [A joiner passes no shared hours on](bug-a-handover-cant-be-passed-on.md) |
@@ -1040,7 +1055,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| I82 | open | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| I82 | fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |

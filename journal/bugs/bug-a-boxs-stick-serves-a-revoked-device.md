@@ -1,6 +1,6 @@
 # A box's stick has mail that a revoked device can read
 
-**Partly fixed.** G6. Leak. Found by an outside test of lost devices.
+**Fixed.** G6. Leak. Found by an outside test of lost devices.
 
 A box writes its whole bag to a stick, with bundles that were sealed for a device before its revocation. The thief needs the stick too.
 
@@ -10,6 +10,8 @@ At first no fix was built. A box could not tell whose slots a bundle has, and th
 
 **Cost.** Four bytes a reader. Whoever has a bundle and someone's card can tell that they are among its readers. A copy that was made before the revocation, and a bundle of 0.2.0, which has no tabs, open as before.
 
-**Left.** A writer outside the organisation adds no tabs, so a carrier can't blank a slot in its bundles.
+**An outsider's mail.** At first a writer outside the organisation added no tabs. Now each tab is made with its reader's organisation, as the ledger first has it, so a thief can't shake it off by a new profile.
 
-**Tests.** `revocations::a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since`, and the case `readers/box_stick_serves_lost_device`. The case `readers/box_stick_has_an_outsiders_mail` shows what is left, and is expected to fail.
+**Called damaged (I232).** The revoked device's load called the blanked bundles damaged, and advised a new copy. They now count as not for it.
+
+**Tests.** `revocations::a_boxs_stick_opens_for_all_its_readers_but_the_one_who_has_been_revoked_since`, the one after it, and the cases `readers/box_stick_serves_lost_device` and `readers/box_stick_has_an_outsiders_mail`.

@@ -1,6 +1,6 @@
 # A kit founds a group that only the desk knew of
 
-**Open.** I82. Wrong answer. Found by an outside test of fixes.
+**Fixed.** I82. Wrong answer. Found by an outside test of fixes.
 
 ## How it showed
 
@@ -10,10 +10,15 @@ Phones were added to the roster with no run of `provision`, and the desk founded
 
 The register learns of a desk's groups only from rosters that `provision` is given. It is what is left of [I42](bug-a-desk-and-a-kit-founded-the-same-group.md).
 
-## Why it is open
+## Fix
 
-No fix was tried. A later kit could ask before it founds a group that also lists phones.
+A later kit is refused if it would found a group that also lists phones. With `--at-desk GROUP` it leaves that group to `group admit`, and `--not-at-desk` answers for the rest.
+To leave all such groups to the desk unasked was ruled out: that seats the desk's user in groups that the roster does not give them.
+
+## Cost
+
+One flag for such a kit. A roster of only new rows, with none of the phones, shows nothing to ask about: the register has to have been given them.
 
 ## Tests
 
-The case `tools/kit_founds_what_the_desk_added`, which is expected to fail.
+The case `tools/kit_founds_what_the_desk_added`, and `seating::a_later_kit_founds_a_group_with_phones_only_on_the_users_word`.

@@ -1,6 +1,6 @@
 # `group admit` went by a group's name
 
-**Fixed.** O1, O2, O18. Leak. Found by an outside test of the operator's tools.
+**Partly fixed.** O1, O2, O18. Leak. Found by an outside test of the operator's tools.
 
 A roster's new group of people who all had folders had no ID in `joins.csv`. The command took any group of that name, so people landed in someone's private one. After a rename it founded a second, with a member who had been removed for cause. If the founder's device had been replaced, no node founded it. The desk matched a roster's names in the same way.
 
@@ -53,3 +53,14 @@ O2: a list says when it was made. A replacement founds its group unasked only if
 What is left, by reasoning. A private group of 0.2.0 has the very founding and members that a roster's would, so any rule takes both or neither, and to take neither fails `upgrades/admit_guesses_founder`.
 A restored founder who has heard all whom it knows, with an old copy of the kit, has the disk and the file that it had before the first run. Only a question at every founding after any restore would tell.
 The cases are `upgrades/admit_takes_an_old_private_group` and `tools/restored_founder_founds_again`.
+
+## The fifth fix
+
+O1 is fixed by taking neither. A list with no ID and no founder is taken only for a group that a kit or a mark shows to be a roster's, and only if all on it are in the node's organisation. Otherwise the command lists the groups that may be meant.
+That costs one ID, written by hand, for each group of 0.1.0, each that 0.2.0's `group admit` founded, and a desk's file outside an organisation. To go by whether the desk shares a group with the node was ruled out: teams that work together do.
+
+O2: a node whose store was made, copied or marked as restored after the list was made founds nothing without `--found`. That covers a replacement whose loss was dated early too. It compares two devices' clocks: a slow one at the node lets the old bug through.
+
+What is left is a desk's old copy. It has no dated list, and every desk from a kit begins as a copy, so the same rule would have each desk ask before each group.
+
+The tests are those two cases, and `seating::a_list_with_no_id_seats_nobody_in_another_teams_group`. The case `tools/desks_old_copy_founds_again` is expected to fail.

@@ -14,7 +14,17 @@ A bundle of 0.2.0 has no tabs, so no slot was blanked.
 
 A carrier that held a revocation handed out no such bundle, and told new ones by a mark in their salt. Any revocation then hid all of that mail, orders and removals too, so that a removed member read on: [I84](bug-an-upgraded-box-withheld-a-removal.md).
 
-Not tried: to withhold only the bundles that came before the revocation, or to serve them only over a link to a colleague.
+## Why a box can't do better
+
+A bundle of 0.2.0 shows its readers only by prints, each a hash of the group's ID and a reader's key. A box has neither that ID nor any mail key, by design. So it can't find the slot, and can only hand out the bundle whole or hold it back.
+
+| narrower ways to hold it back | |
+|---|---|
+| Only what came before the revocation | Those are just the bundles that the thief can open, and the others need. A removal among them is I84 again |
+| Only under labels that the revoked device has used | The same, for that device's own groups, where a removal matters most |
+| Only over a link to a colleague | A stick is the only way to the far camp, and the writer takes the mail for left |
+
+That is reasoning from the format. A member could tell the box the prints, but that is a new request for mail that lasts a fortnight, and helps only where a member calls before the stick is written.
 
 ## Tests
 

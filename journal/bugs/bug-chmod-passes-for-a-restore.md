@@ -20,6 +20,12 @@ At first the note was also written if the times had changed while the store was 
 
 It is written again now, but only if no fold has found another journal or another fold's database among the files, the last fold is the engine's own, and all rows match its digest.
 
+## Why the rest has no fix
+
+Two histories were played on one folder. In one the node is halted and has its modes set. In the other it is backed up at that moment, confirms another message, is killed, and gets the backup by `rsync -aI --inplace --delete`.
+All seven entries of the store came out with the same inode, time of birth, time of writing, size and bytes. Only the times of change differ, and in both they are that of the operator's command. So no rule at the next start can pass the first and catch the second, which must be caught: it may have forgotten a removal.
+A note that the running node writes on seeing the `chmod` would miss one that comes just before the kill, as in the case, or after it.
+
 ## Cost
 
 One more file in the store, written at each stop. A stop after a `chmod` reads the whole store.

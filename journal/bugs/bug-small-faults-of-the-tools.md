@@ -11,4 +11,4 @@
 | A `--data` that begins with `file:` was taken for a URI | The path is given with `./` | None |
 | `fetch --out` did not sync | It does | None |
 
-Two stay as they are. A finished kit that is deleted can't be made again under the same names, since nothing shows that its keys are gone. And a message's own marks of direction reach the terminal, within its line.
+[The table of leads](../leads-of-the-tools.md) has the rest.

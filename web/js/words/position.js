@@ -74,8 +74,7 @@ const WRAPPED = [
   /^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$/,
   /^(-?\d\d?[° ]+\d\d?\.\d+)'? +(-?\d{1,3}[° ]+\d\d?\.\d+)'?$/,
 ];
-const DASHED =
-  /^\d\d?(-\d\d){1,2}(\.\d+)? ?[NS][,; ]*\d{1,3}(-\d\d){1,2}(\.\d+)? ?[EWO]$/;
+const DASHED = /^\d\d?(-\d\d){1,2}(\.\d+)? ?[NS][,; ]*\d{1,3}(-\d\d){1,2}(\.\d+)? ?[EWO]$/;
 
 /** The same position in a notation that `readAngles` knows. */
 function reworded(text) {
