@@ -527,6 +527,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A task could die unnoticed](bug-a-task-died-unnoticed.md) |
 | hang | [A way that grew 20 ms longer was taken for a full buffer](bug-longer-way-taken-for-a-full-buffer.md) |
 | hang | [The feed for ATAK refused TLS 1.2](bug-the-feed-refused-tls-1-2.md) |
+| hang | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
 | hang | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
 | hang | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
 | hang | [A wiped member of a large group listed shelves for ever, and fetched nothing](bug-wiped-member-listed-shelves-for-ever.md) |
@@ -871,6 +872,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
 | I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
 | I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
+| I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
 | I345 | fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
 | O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |

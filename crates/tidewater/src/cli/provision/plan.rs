@@ -107,9 +107,20 @@ impl Plan {
             plan.known.push(person.name);
         }
         plan.check_newcomers(register, !args.not_renamed && !args.preview)?;
+        plan.ask_about_the_past(register, args, &unsure)?;
+        Ok(plan)
+    }
+
+    /// `unsure` names the new groups that have both phones and folders.
+    fn ask_about_the_past(
+        &mut self,
+        register: &Register,
+        args: &ProvisionArgs,
+        unsure: &str,
+    ) -> Result<()> {
         // A desk founds a group of phones from any roster, and no register hears of that.
         if !unsure.is_empty() && !register.people.is_empty() && !args.not_at_desk {
-            plan.ask(args, format!(
+            self.ask(args, format!(
                 "this roster has new groups with people who have only a phone, which a desk may have founded \
                  already: {unsure}. Give --at-desk GROUP for each that `tidewater desk list` shows, \
                  and --not-at-desk for the rest"
@@ -120,13 +131,13 @@ impl Plan {
             format!("{} ({})", short(id), name.unwrap_or("not in the register"))
         }));
         if !old.is_empty() {
-            plan.ask(args, format!(
+            self.ask(args, format!(
                 "a kit would put in force, for good, what an earlier release has revoked: {old}. Delete \
                  the line of any device that is in use from the charter's file `revoked`, and give \
                  --still-lost for the rest"
             ))?;
         }
-        Ok(plan)
+        Ok(())
     }
 
     fn ask(&mut self, args: &ProvisionArgs, question: String) -> Result<()> {
