@@ -162,9 +162,9 @@ fn one_name_on_two_rows_is_one_person_unless_the_rows_differ() {
 #[test]
 fn two_rows_of_one_name_differ_if_only_one_says_yes() {
     for heading in ["Officer", "Phone only"] {
-        let error = refusal(&format!("Name,{heading},Groups\nAna,x,a\nAna,,b"));
+        let error = refusal(format!("Name,{heading},Groups\nAna,x,a\nAna,,b"));
         assert!(error.contains(&format!("differ in column B ({heading})")), "{error}");
-        let roster = read(&format!("Name,{heading},Groups\nAna,x,a\nAna,yes,b"));
+        let roster = read(format!("Name,{heading},Groups\nAna,x,a\nAna,yes,b"));
         assert_eq!(listed(&roster), ["Ana: a b"]);
     }
 }

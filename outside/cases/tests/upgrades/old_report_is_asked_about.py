@@ -1,4 +1,4 @@
-"""I346. Under 0.1.0 Ana, who is no admin, reports Lou's device lost, and it keeps its seat in Ops. After the upgrade she
+"""I346. Under 0.1.0 Ana, who is no admin, reports Lou's device lost, and it stays in Ops. After the upgrade she
 is asked about it, as the changelog says, and her message must go once an admin has removed it. Control: the admin
 does so before the upgrade."""
 
