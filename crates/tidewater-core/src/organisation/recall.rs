@@ -5,6 +5,9 @@
 //! heard it from, are its contacts and the colleagues in its groups. So each of them must show that it
 //! has no notice which this node lacks, or be passed over by the user.
 //!
+//! What it holds already needs less, or one dead colleague would keep that from everyone: it is given to a peer
+//! once any other colleague is accounted for.
+//!
 //! A wiped node learns of its groups one by one, so more can be added until it first seals a message,
 //! or has long waited for nobody.
 
@@ -30,6 +33,8 @@ pub(crate) struct Recall {
     is_open: bool,
     owed: BTreeSet<PersonId>,
     done: BTreeSet<PersonId>,
+    /// Those of them who are colleagues, and so have a row.
+    witnesses: BTreeSet<PersonId>,
     /// When it last began or ceased to wait.
     since: Instant,
     /// Who was asked last, when the next are, and how long it is to those after them.
@@ -50,6 +55,7 @@ impl Recall {
             // Whoever was not heard after an earlier loss still has to be.
             if is_open && of == loss && is_done {
                 self.done.insert(person);
+                self.witnesses.insert(person);
             } else if is_open {
                 self.owed.insert(person);
             }
@@ -82,12 +88,33 @@ impl Recall {
         if self.owed.remove(&person) {
             self.wait = Duration::ZERO;
             self.since = if self.owed.is_empty() { now } else { self.since };
-            records.put(&rows_key().and(person.0), &(person, loss, true));
+            self.add_witness(records, loss, person);
         } else if self.done.len() >= tuning::MOST_TOLD {
             // Anyone can make up keys.
             return;
         }
         self.done.insert(person);
+    }
+
+    /// This peer has shown the same notices, whether or not it was waited for. Two such speak for everyone.
+    pub fn on_same_notices(&mut self, records: &mut Records, person: PersonId) {
+        let is_needed = self.is_waiting() && self.witnesses.len() < 2;
+        if let Some(loss) = self.open_loss().filter(|_| is_needed) {
+            self.add_witness(records, loss, person);
+        }
+    }
+
+    fn add_witness(&mut self, records: &mut Records, loss: CardTag, person: PersonId) {
+        debug_assert!(!self.owed.contains(&person), "nobody who is waited for is a witness");
+        self.done.insert(person);
+        if self.witnesses.insert(person) {
+            records.put(&rows_key().and(person.0), &(person, loss, true));
+        }
+    }
+
+    /// Whether this peer may be revoked, for all that any other colleague has said since the loss.
+    pub fn doubts(&self, peer: PersonId) -> bool {
+        self.owed.iter().any(|&it| it != peer) && self.witnesses.iter().all(|&it| it == peer)
     }
 
     /// Whether nothing may be sealed.

@@ -159,3 +159,74 @@ fn known_issue_a_wiped_node_waits_for_a_contact_whom_it_had_only_just_heard() {
         "the revoked device has read it"
     );
 }
+
+/// Node 1 is stolen and off while node 2 writes. Node 0 is backed up, and put back after the revocation.
+/// Only those two run then.
+fn restored_beside_the_revoked(write: impl FnOnce(&mut Script, GroupId)) -> (Script, GroupId) {
+    let (mut mesh, group) = organised(5, 4);
+    (0..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    write(&mut mesh, group);
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.revoke(4, 1, 0);
+    mesh.wait_for(secs(10), |mesh| !mesh.roster(0, group).contains(1));
+    mesh.run_for(secs(5));
+    (2..5).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Restore);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+#[test]
+fn a_restored_node_gives_a_revoked_device_no_message_also_after_a_restart() {
+    let (mut mesh, group) = restored_beside_the_revoked(|mesh, group| {
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.send(2, group, "after the theft");
+    });
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(0, group), ["after the theft"]);
+    assert!(mesh.inbox(1, group).is_empty(), "the revoked device has read it");
+}
+
+#[test]
+fn a_restored_node_gives_a_revoked_device_no_file() {
+    let mut id = None;
+    let (mut mesh, group) = restored_beside_the_revoked(|mesh, group| {
+        // It is too large to come unasked.
+        let sent = mesh.command(0, |node, now| {
+            let file = node.sealer(group, None)?.seal("plan", &[], &vec![0; 3_000_000])?;
+            node.send_file(now, file, Default::default(), &[], None)
+        });
+        mesh.wait_for(secs(5), |mesh| mesh.node(1).unwrap().0.file(group, sent).is_ok());
+        mesh.inflict(1, NodeFault::Kill);
+        id = Some(sent);
+    });
+    mesh.command(1, |node, now| node.fetch_file(now, group, id.unwrap()));
+    mesh.run_for(secs(120));
+    let read = mesh.call(1, |node, now| node.read_file(now, group, id.unwrap(), 0)).unwrap();
+    assert!(read.is_err(), "the revoked device has it");
+}
+
+#[test]
+fn a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over() {
+    for is_heard in [true, false] {
+        let (mut mesh, group) = organised(5, 4);
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.send(2, group, "hello");
+        mesh.run_for(secs(10));
+        mesh.inflict(0, NodeFault::Backup);
+        (2..5).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.restart(0, NodeFault::Restore);
+        mesh.inflict(1, NodeFault::Start);
+        mesh.run_for(secs(60));
+        // The officer is in no group, and has no message.
+        let dead = mesh.person(2);
+        match is_heard {
+            true => mesh.inflict(4, NodeFault::Start),
+            false => mesh.command(0, |node, now| node.pass_over(now, group, dead)),
+        }
+        mesh.wait_for(secs(60), |mesh| mesh.inbox(1, group) == ["hello"]);
+    }
+}

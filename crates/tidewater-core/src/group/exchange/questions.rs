@@ -97,6 +97,11 @@ fn reply(
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
         Request::Past(at) => return past::serve(cx, common, peer, &admit(common, peer, at)?),
+        Request::Messages(..) | Request::Named(..) | Request::Word(..) | Request::Twins(_)
+            if common.may_be_revoked(cx, peer) =>
+        {
+            Answer::Busy
+        }
         // A thief and its puppet can make an heir, who is removed with them in a moment.
         _ if common.losses.is_exposed(&keys.book)
             && !keys.keyring.heirs.forebears(peer).is_empty() =>

@@ -58,6 +58,9 @@ pub fn on_want(
     let Some(entry) = served(cx, common, peer, id).filter(has_all) else {
         return say(cx, peer, common.id, id, FileTalk::Excuse(first, Excuse::Unknown));
     };
+    if common.may_be_revoked(cx, peer) {
+        return say(cx, peer, common.id, id, FileTalk::Excuse(first, Excuse::Busy));
+    }
     let (piece, excuse) = match (give(cx, peer, &entry.label, pieces), fetches) {
         (Ok(()), _) if is_repeat => (first, Excuse::Queued),
         (Ok(()), _) => return,

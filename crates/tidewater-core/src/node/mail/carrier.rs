@@ -55,6 +55,8 @@ impl Carrier {
 
     /// Drops what is too old, and offers itself on its own subnet. Mail is not for crossing thin links.
     pub fn poll(&mut self, cx: &mut Context) {
+        // A box may have no group to do that.
+        cx.review_recall();
         self.offered_at.retain(|&person, (at, pause)| {
             // It may have been lost, and a courier does not stay for long.
             if cx.now - *at >= tuning::MAIL_LOOK && cx.view().heard_at(person) < Some(*at) {
@@ -92,8 +94,11 @@ impl Carrier {
         user: PersonId,
         (id, errand): (u32, Errand),
         is_colleague: impl Fn(&Context, Option<&Signed<Profile>>) -> bool,
-    ) -> Reply {
-        match errand {
+    ) -> Option<Reply> {
+        cx.review_recall();
+        Some(match errand {
+            // `Busy` would have a lone visitor wait here for good, and send nothing meanwhile.
+            Errand::Get(..) if cx.recall.doubts(user) => return None,
             Errand::List(labels) => Reply::Listings(self.list(cx, user, &labels)),
             Errand::Get(..) if !cx.view().has_room(Demand::Pieces(user)) => Reply::Busy,
             Errand::Get(spans) => {
@@ -102,7 +107,7 @@ impl Carrier {
             }
             Errand::Put(piece) => {
                 if let Some((_, reply)) = self.taken.iter().find(|it| it.0 == (user, id)) {
-                    return reply.clone();
+                    return Some(reply.clone());
                 }
                 self.used_at = Some(cx.now);
                 let is_stranger = !is_colleague(cx, piece.profile.as_deref());
@@ -113,7 +118,7 @@ impl Carrier {
                 self.taken.push_front(((user, id), reply.clone()));
                 reply
             }
-        }
+        })
     }
 
     /// A page in all.

@@ -222,8 +222,9 @@ impl Node {
                 // The two may share no group, and so never say hello.
                 organisation::on_hello(cx, peer);
                 let serve = |it: &mut Carrier| it.serve(cx, peer, (id, errand), is_colleague);
-                let reply = post.carrier.as_mut().map_or(Reply::Closed, serve);
-                say(cx, peer, MailTalk::Answer(id, reply));
+                if let Some(reply) = post.carrier.as_mut().map_or(Some(Reply::Closed), serve) {
+                    say(cx, peer, MailTalk::Answer(id, reply));
+                }
             }
             MailTalk::Ask(..) => {}
             MailTalk::Answer(id, reply) => {

@@ -1,6 +1,7 @@
 //! What a carrier does with a revocation.
 
-use tidewater_core::forensics::bundles_in;
+use tidewater_core::{GroupId, forensics::bundles_in};
+use tidewater_drill::{scenario::NodeFault, sim::Script};
 
 use super::{appoint, cross, load, start, write};
 use crate::{has, organised, secs};
@@ -57,4 +58,52 @@ fn a_stick_tells_a_colleague_of_a_revocation_though_they_share_no_group() {
     mesh.revoke(0, 2, 0);
     assert_eq!(cross(&mut mesh, 0, 1).taken, 1);
     assert_eq!(mesh.node(1).unwrap().0.revocations().len(), 1);
+}
+
+/// Node 0 leaves mail for 1 and 2, who are away. The box, node 3, is backed up, and put back when node 1 has been revoked.
+fn restored_box() -> (Script, GroupId) {
+    let ((mut mesh, group), carrier) = (organised(5, 3), 3);
+    appoint(&mut mesh, carrier, 0..3);
+    [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.send(0, group, "secret");
+    mesh.run_for(secs(90));
+    mesh.inflict(carrier, NodeFault::Backup);
+    mesh.revoke(4, 1, 0);
+    mesh.run_for(secs(10));
+    [0, 4].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(carrier, NodeFault::Restore);
+    (mesh, group)
+}
+
+#[test]
+fn a_restored_box_hands_its_first_visitor_nothing() {
+    let (mut mesh, group) = restored_box();
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(600));
+    assert!(!has(&mesh, 1, group, "secret"), "the revoked device has read it");
+}
+
+#[test]
+fn a_restored_box_that_has_heard_an_officer_serves_a_lone_visitor_also_after_a_restart() {
+    let (mut mesh, group) = restored_box();
+    mesh.inflict(4, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.inflict(4, NodeFault::Kill);
+    mesh.restart(3, NodeFault::Kill);
+    [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.wait_for(secs(30), |mesh| has(mesh, 2, group, "secret"));
+    mesh.run_for(secs(60));
+    assert!(!has(&mesh, 1, group, "secret"));
+}
+
+#[test]
+#[should_panic(expected = "the revoked device has read it")]
+fn known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing() {
+    let (mut mesh, group) = restored_box();
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(600));
+    assert!(!has(&mesh, 1, group, "secret"), "the revoked device has read it");
 }
