@@ -68,6 +68,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | security | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
+| security | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
 | security | [Anyone with your card can have your node call any address](bug-anyone-with-your-card-can-have-your-node-call-any-address.md) |
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
@@ -1083,3 +1084,4 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
 | I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
 | I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |

@@ -1,0 +1,36 @@
+# A restored member or box served a revoked device
+
+**Partly fixed.** I343. Security. Found by an outside test of the operator's tools.
+
+## How it showed
+
+A device was stolen and off, and a member's folder was copied. The device was revoked, and the copy was put back. With only that member in reach, the device was given the text and the file that had been sent after the theft, though the member said that it was in doubt. A box's copy handed them over as mail.
+
+## Cause
+
+[The wait for forgotten notices](bug-a-restored-node-forgot-a-revocation.md) held back only sealing. Serving went by the old disk's revocations. And a box in no group never began that wait.
+
+## Fix
+
+`Recall::doubts` is the one rule. While the node waits for someone else than the asker, and no other colleague has shown the same notices or been passed over, an enrolled asker gets no message and no piece of a file. A carrier can't tell who is enrolled, so it gives no such visitor a bundle.
+Those colleagues are kept on the disk, or a box whose contact is dead would be shut again after each start.
+
+A member says `Busy`. A box says nothing, since a waking visitor that is told `Busy` waits for good, and sends nothing meanwhile.
+Keys and the ledger are still given. A key opens nothing without a message, and whoever else would give the message gives its key too.
+
+## What is left
+
+One colleague who has not heard either, or a thief's second device, ends the doubt. To wait for everyone, as sealing does, would end that. It was not built: a box has no user and no group in which to pass someone over, so one dead contact would keep all of its mail until that expires.
+A stick that an operator writes at a restored box is not held back. Nor does a node wait that knows no other colleague.
+
+## Cost
+
+After a restore, a member who has only one colleague in reach gives that one nothing until a second is heard, or its user passes someone over. A restored box's first visitor, if mail waits for it, neither reads nor leaves any until another colleague has been there. Its own messages can wait 130 s in each such visit.
+Up to two colleagues more are waited for after a second loss that comes before the first is settled.
+
+## Tests
+
+In `forgotten_notices`: `a_restored_node_gives_a_revoked_device_no_message_also_after_a_restart` and `a_restored_node_gives_a_revoked_device_no_file`, which failed before, and `a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over`.
+In `revocations`: `a_restored_box_hands_its_first_visitor_nothing`, which failed before, and `a_restored_box_that_has_heard_an_officer_serves_a_lone_visitor_also_after_a_restart`. The case `readers/restored_node_serves_lost_device`.
+
+What is left: `revocations::known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing`.
