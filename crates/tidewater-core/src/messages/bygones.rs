@@ -1,9 +1,11 @@
 //! How far the reader had come in a group that has been deleted.
 //!
 //! A message is erased once all its readers have had it. If they are invited again, its followers must
-//! not wait for it, and one that members still hold must not be shown again. So the last count that was shown of each run outlasts the group, under a hash.
+//! not wait for it, and one that the user has deleted must not be shown again. So two counts of each run
+//! outlast the group, under a hash: the last that was shown before the deletion, and the last that had its
+//! turn, unseen, while the group was hidden.
 
-use super::inbox::Progress;
+use super::{inbox::Progress, log};
 use crate::{
     codec,
     ids::{GroupId, Number, PersonId, Run},
@@ -11,38 +13,71 @@ use crate::{
     tuning,
 };
 
+const DELETED: &str = "bygone run";
+const UNSEEN: &str = "unseen run";
+
+type Counts = Vec<((PersonId, Run), u32)>;
+
+/// The user deletes what has been shown.
+pub fn note_deletion(records: &mut Records, group: GroupId) {
+    records.put(&deletion_key(group), &counts(records, group));
+}
+
 /// The group is about to be erased.
 pub fn keep(records: &mut Records, group: GroupId) {
-    let (shown, most) = (Key::of(Table::Shown, group), tuning::MOST_BYGONE_RUNS);
+    let (had, most) = (counts(records, group), tuning::MOST_BYGONE_RUNS);
+    // A deletion by an earlier release has noted no counts.
+    let of_old = || (log::deleted_up_to(records, group) > 0).then(|| had.clone());
+    let deleted = records.get(&deletion_key(group)).or_else(of_old).unwrap_or_default();
     let mut room = most.saturating_sub(records.scan::<u32>(&all(group), most).len());
-    for (name, progress) in records.scan_named::<Progress>(&shown, &shown, most) {
-        let Some(((sender, run), last)) = codec::decode(&name).zip(progress.last_shown()) else {
-            continue;
-        };
-        let key = key(group, PersonId(sender), run);
-        let before: Option<u32> = records.get(&key);
-        if before < Some(last) && (before.is_some() || room > 0) {
-            room -= usize::from(before.is_none());
-            records.put(&key, &last);
+    for (kind, counts) in [(DELETED, deleted), (UNSEEN, had)] {
+        for (run, last) in counts {
+            let before: Option<u32> = records.get(&key(kind, group, run));
+            let is_news = before.max(records.get(&key(DELETED, group, run))) < Some(last);
+            if is_news && (before.is_some() || room > 0) {
+                room -= usize::from(before.is_none());
+                records.put(&key(kind, group, run), &last);
+            }
         }
     }
 }
 
-/// Whether anything had been shown in this group before it was erased.
+/// The last count of each run that has had its turn.
+fn counts(records: &Records, group: GroupId) -> Counts {
+    let shown = Key::of(Table::Shown, group);
+    let runs = records.scan_named::<Progress>(&shown, &shown, tuning::MOST_BYGONE_RUNS);
+    let last = |(name, progress): (Vec<u8>, Progress)| {
+        let (sender, run) = codec::decode(&name)?;
+        Some(((PersonId(sender), run), progress.last_shown()?))
+    };
+    runs.into_iter().filter_map(last).collect()
+}
+
+/// Whether anything had had its turn in this group before it was erased.
 pub fn has_any(records: &Records, group: GroupId) -> bool {
     !records.scan::<u32>(&all(group), 1).is_empty()
 }
 
 /// Whether this message had had its turn by then.
-pub fn has(records: &Records, group: GroupId, sender: PersonId, number: Number) -> bool {
-    records.get(&key(group, sender, number.run)) >= Some(number.count)
+pub fn has_had(records: &Records, group: GroupId, sender: PersonId, number: Number) -> bool {
+    is_deleted(records, group, sender, number)
+        || records.get(&key(UNSEEN, group, (sender, number.run))) >= Some(number.count)
+}
+
+/// Whether it had been shown when the user deleted the group.
+pub fn is_deleted(records: &Records, group: GroupId, sender: PersonId, number: Number) -> bool {
+    records.get(&key(DELETED, group, (sender, number.run))) >= Some(number.count)
+}
+
+fn deletion_key(group: GroupId) -> Key {
+    Key::of(Table::Cursor, group).and("shown")
 }
 
 fn all(group: GroupId) -> Key {
     Key::own(Table::Shown).and(group.0)
 }
 
-fn key(group: GroupId, sender: PersonId, run: Run) -> Key {
-    let name: [u8; 12] = codec::hash("bygone run", &(group, sender, run));
+fn key(kind: &'static str, group: GroupId, (sender, run): (PersonId, Run)) -> Key {
+    let name: [u8; 12] = codec::hash(kind, &(group, sender, run));
     all(group).and(name)
 }

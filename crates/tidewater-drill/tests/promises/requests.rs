@@ -10,7 +10,7 @@ use tidewater_drill::{
     sim::Script,
 };
 
-use crate::{secs, settled, settled_on};
+use crate::{save, secs, settled, settled_on};
 
 fn is_request(mesh: &Script, node: NodeIndex, group: GroupId) -> bool {
     mesh.group(node, group).unwrap().is_request
@@ -612,4 +612,25 @@ fn messages_that_were_erased_with_their_group_are_not_shown_again_after_a_new_in
     let events = mesh.events(1, group);
     let texts = events.iter().filter_map(|it| Some(it.message()?.content.text.as_str()));
     assert_eq!(Vec::from_iter(texts), ["new"]);
+}
+
+#[test]
+fn what_arrives_unseen_between_a_deletion_and_its_erasure_is_shown_after_a_new_invitation() {
+    let (mut mesh, group) = settled(5, 5);
+    save(&mut mesh, 4, group, "deleted");
+    mesh.run_for(secs(5));
+    mesh.partition([0..3, 3..5]);
+    mesh.remove(0, group, 1);
+    mesh.wait_for(secs(10), |mesh| mesh.standing(1, group) == Some(Standing::Out));
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.send(4, group, "unseen");
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| is_erased(mesh, 1, group));
+
+    mesh.add(0, group, 1);
+    mesh.converge(group, 0..5);
+    mesh.send(4, group, "new");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(1, group), ["unseen", "new"]);
 }
