@@ -11,6 +11,7 @@ use super::{
     consent::{self, Consent},
     enrolled,
     groups::Groups,
+    lone_removals,
     placed_marks::{self, Marked, PlacedMarks},
     safe::{Safe, say},
 };
@@ -71,7 +72,8 @@ impl Node {
 type Trustees = BTreeMap<PersonId, (Life, CopyId)>;
 
 /// What a copy has.
-type Contents = ((PersonId, Keepsake, Heard), Marks, PlacedMarks, enrolled::List);
+type Contents =
+    ((PersonId, Keepsake, Heard), Marks, PlacedMarks, enrolled::List, lone_removals::List);
 
 /// This node's keepsake, and those of others.
 pub struct Keepsakes {
@@ -150,7 +152,13 @@ impl Keepsakes {
     }
 
     /// Takes what any frame has for it.
-    pub fn on_frame(&mut self, cx: &mut Context, groups: &Groups, peer: PersonId, frame: &Frame) {
+    pub fn on_frame(
+        &mut self,
+        cx: &mut Context,
+        groups: &mut Groups,
+        peer: PersonId,
+        frame: &Frame,
+    ) {
         match frame {
             Frame::Talk(_, Talk::Hello(Hello { reminder: Some(it), .. })) => {
                 let life = it.run.life();
@@ -193,6 +201,9 @@ impl Keepsakes {
         for (id, generation) in consent.seats_given_up() {
             self.note(cx, id, Notes { given_up: Some(generation), ..Notes::default() });
         }
+        if lone_removals::poll(cx, groups, |id| self.is_kept(id)) {
+            self.hasten(cx.now);
+        }
         if !self.witnesses.is_empty() {
             // One trustee may serve an old copy, and one who has not been heard may have a newer.
             let is_sure = self.witnesses.len() > 1 && !groups.iter().any(|it| it.is_in_doubt());
@@ -212,7 +223,7 @@ impl Keepsakes {
     fn on_deposit(
         &mut self,
         cx: &mut Context,
-        groups: &Groups,
+        groups: &mut Groups,
         (peer, life): (PersonId, Life),
         deposit: &Deposit,
     ) -> Option<Deposit> {
@@ -224,7 +235,7 @@ impl Keepsakes {
             }
             // A copy names its trustee, so that one can't pass for several.
             Deposit::Yours(copy) => {
-                let ((trustee, copy, heard), marks, mut placed, people) = open(cx, copy)?;
+                let ((trustee, copy, heard), marks, mut placed, people, ended) = open(cx, copy)?;
                 (trustee == peer).then(|| self.merge(cx, copy))?;
                 // The papers may be from before it had first heard them.
                 let mut met = papers::strangers(&cx.records);
@@ -238,6 +249,8 @@ impl Keepsakes {
                 placed.retain(|&group, _| self.is_kept(group));
                 placed_marks::keep(&mut cx.records, placed);
                 enrolled::recall(&mut cx.records, people);
+                lone_removals::recall(&mut cx.records, ended);
+                lone_removals::poll(cx, groups, |id| self.is_kept(id));
                 self.witnesses.insert(peer);
                 return Some(Deposit::Taken);
             }
@@ -345,13 +358,17 @@ impl Keepsakes {
         let taken = codec::encode(&(&own, &marks)).len() + size_of::<u16>();
         let people = enrolled::some(&cx.records, tuning::MOST_KEEPSAKE_BYTES.saturating_sub(taken));
         let rest = (marks, people);
-        let has_no_rest = rest == Default::default();
+        let ended = lone_removals::some(&cx.records);
+        let has_no_rest = rest == Default::default() && ended.is_empty();
         let has_any = own != Keepsake::default() || !has_no_rest;
         let copy_for = |cx: &Context, trustee| match has_no_rest {
             true => Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard))),
-            false => {
+            false if ended.is_empty() => {
                 Bytes::from(cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &rest)))
             }
+            false => Bytes::from(
+                cx.identity.seal_for_self("keepsake", &(trustee, &own, &heard, &rest, &ended)),
+            ),
         };
         let is_fit = |it| {
             groups.is_with(cx.me, it)
@@ -397,7 +414,12 @@ fn open(cx: &Context, copy: &Bytes) -> Option<Contents> {
         let (start, marks) = cx.identity.open_own("keepsake", copy).or_else(unmarked)?;
         Some((start, marks, PlacedMarks::new(), Vec::new()))
     };
-    cx.identity.open_own("keepsake", copy).or_else(unplaced)
+    let without_removals = || {
+        let (start, marks, placed, people) =
+            cx.identity.open_own("keepsake", copy).or_else(unplaced)?;
+        Some((start, marks, placed, people, Vec::new()))
+    };
+    cx.identity.open_own("keepsake", copy).or_else(without_removals)
 }
 
 fn id_of(copy: &Bytes) -> CopyId {

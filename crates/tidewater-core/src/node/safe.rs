@@ -50,7 +50,8 @@ impl Safe {
         let most_bytes = tuning::MOST_KEEPSAKE_BYTES
             + size_of::<PersonId>()
             + crate::identity::SEAL_BYTES
-            + MOST_HEARD_BYTES;
+            + MOST_HEARD_BYTES
+            + super::lone_removals::MOST_BYTES;
         if copy.len() > most_bytes
             || records.spare_bytes() == 0
             || records.is_backed_up()
