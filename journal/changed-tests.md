@@ -1351,3 +1351,13 @@ Two earlier ones were changed before their first commit:
 |---|---|
 | The case `tools/admit_adds_an_offered_replacement` (I44) | As strict. Its first form waited for `group admit` to seat the replacement, which is the bug, and so could not judge a fix that passes her over. If she is not added, Ben now confirms her before the second message. If she is, the story is as before. The verdict is the same, and it also tries a list that is written by hand |
 | `wakes::known_issue_short_wakes_read_a_box_at_a_fifth_of_the_links_rate` (I140) | A new test of 33 short wakes failed. It keeps that limit, and is expected to fail, so the demand is not lost. Its plain twin allows 100, which fits the measured rate: **it shows that wakes add up, and is no test of speed**. Both demand at each second that nothing is sent before the removal is read, and a breach of that can't pass for the expected failure |
+
+## What the second readings found looser
+
+| test | now |
+|---|---|
+| `out::a_settled_removal_holds_although_its_starter_is_removed_without_cause` | A member must read the secret. In two of its ten stories that takes an answer about node 4, who must read nothing after it either |
+| `lost::known_issue_…without_a_ruling_revokes_nobody` | The others must agree, before it fails for the victim |
+| `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | Back |
+| `own-damage.test.js`, "…costs no confirmed message" | It also blanks the whole log, whatever its length |
+| The model without cause (T7) | It has the step by which a member holds whom it doubts, and runs at all five sizes. Three of its properties follow [the rules](membership.md) for that cause, and are unchanged for the other: a guest whom their own ledger does not clear waits for a tap; a join beside its inviter's removal may list its guests, but must not be sound; and a removed member's leave or invitation may be held, but not their removal of another. Two sizes then still break convergence, which is [K73](bugs/bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md). In three, a removal by a removed member or their guest is carried in by a third person, which is [K36](bugs/bug-removed-member-acts-through-the-unaware.md) and K37. Each of those two properties has a test that is expected to fail, and every size must keep the other four |

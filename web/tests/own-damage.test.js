@@ -82,8 +82,13 @@ for (const [what, name, spoil] of [
   });
 }
 
-test("a bad page in the store's log costs no confirmed message", async (t) => {
-  const scene = await reopenAfter(t, "rows.db-wal", wipeAPage, writeAlone);
-  await until("it has started", () => has(scene, "Before"));
-  assert.ok(await has(scene, "Confirmed"), "the message is gone");
-});
+for (const [what, spoil] of [
+  ["a bad page in the store's log", wipeAPage],
+  ["a wholly blank log", (it) => it.fill(0, HEAD)],
+]) {
+  test(`${what} costs no confirmed message`, async (t) => {
+    const scene = await reopenAfter(t, "rows.db-wal", spoil, writeAlone);
+    await until("it has started", () => has(scene, "Before"));
+    assert.ok(await has(scene, "Confirmed"), "the message is gone");
+  });
+}

@@ -55,6 +55,8 @@ pub enum Step {
     Ask(Person, Change),
     /// A member commits only a new key.
     Refresh(Person),
+    /// A member has those whom it doubts wait for a tap.
+    Hold(Person),
     /// A member commits the difference between its ledger and its head.
     Commit(Person),
     /// A person hears another's ledger.
@@ -73,6 +75,7 @@ pub struct Group {
     pub limits: Limits,
     /// The names of the [situations](properties::SITUATIONS) that have to come up.
     expected: Vec<&'static str>,
+    pub invariants: Vec<properties::Condition>,
     first: Node,
     rules: Mutex<Rules>,
 }
@@ -82,7 +85,8 @@ impl Group {
         let (mut rules, ledger) = Rules::new(limits.people, limits.founders);
         rules.cause = cause;
         let first = Node { ledger, head: Some(rules.commit(0, None, ledger)), lost: None };
-        Group { limits, expected: expected.to_vec(), first, rules: Mutex::new(rules) }
+        let invariants = properties::INVARIANTS.to_vec();
+        Group { limits, expected: expected.to_vec(), invariants, first, rules: Mutex::new(rules) }
     }
 
     pub fn rules(&self) -> MutexGuard<'_, Rules> {
@@ -111,7 +115,7 @@ impl State {
     /// The steps that change heads without anyone asking.
     pub fn rebases(&self) -> impl Iterator<Item = Step> + use<> {
         let follows = self.pairs().map(|(me, peer)| Step::Follow { me, peer });
-        follows.chain(self.people().map(Step::Commit))
+        follows.chain(self.people().flat_map(|me| [Step::Hold(me), Step::Commit(me)]))
     }
 
     /// The join by which `whom` stands in `viewer`'s ledger.
@@ -128,6 +132,12 @@ impl State {
                 self.nodes[me].head = Some(rules.commit(me, Some(head?), ledger));
                 self.updates_left -= 1;
                 Some(())
+            }
+            Step::Hold(me) => {
+                let ledger = self.nodes[me].ledger;
+                rules.ledger(ledger).seats().to_hold(rules.ids[me]).first()?;
+                let (ledger, _) = rules.draft(me, ledger, Change::Hold);
+                self.change_ledger(rules, me, ledger)
             }
             Step::Commit(me) => self.commit(rules, me),
             Step::Fetch { me, peer } => self.fetch(rules, me, peer, self.seat(rules, peer, peer)),
@@ -168,6 +178,7 @@ impl State {
         let is_needed = match change {
             Change::Invite(whom) => self.seat(rules, me, whom).is_none(),
             Change::Remove(whom) => self.seat(rules, me, whom).is_some(),
+            Change::Hold => unreachable!("no user asks for a hold"),
         };
         is_needed.then_some(())?;
         let (ledger, update) = rules.draft(me, self.nodes[me].ledger, change);
@@ -287,7 +298,7 @@ impl Model for Group {
             let (_, comes_up) = properties::SITUATIONS.iter().find(|(n, _)| *n == name).unwrap();
             Property::sometimes(name, *comes_up)
         };
-        let always = properties::INVARIANTS.map(|(name, holds)| Property::always(name, holds));
+        let always = self.invariants.iter().map(|&(name, holds)| Property::always(name, holds));
         self.expected.iter().map(sometimes).chain(always).collect()
     }
 }

@@ -190,6 +190,7 @@ impl Theft {
                 state.group.seat(rules, me, whom)?;
                 state.dismissed.extend((!is_enemy).then_some(whom));
             }
+            Change::Hold => unreachable!("no user asks for a hold"),
         }
         state.updates_left -= 1;
         let (ledger, _) = rules.draft(me, state.group.nodes[me].ledger, change);

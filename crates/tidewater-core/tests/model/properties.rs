@@ -9,7 +9,7 @@ use tidewater_core::{
     epochs::gate,
     ledger::{
         Ledger,
-        update::{Action, SignedUpdate},
+        update::{Action, Cause, SignedUpdate},
     },
 };
 
@@ -18,18 +18,21 @@ use crate::{
     rules::{Change, Person, Rules},
 };
 
-type Condition = (&'static str, fn(&Group, &State) -> bool);
+pub type Condition = (&'static str, fn(&Group, &State) -> bool);
 
 /// A heal that takes more rounds than this is going in circles.
 const MOST_ROUNDS: usize = 12;
 
+pub const CONVERGENCE: &str = "a heal ends in one epoch or a schism";
+pub const POWERLESS: &str = "a removed member alone can do nothing";
+
 pub const INVARIANTS: [Condition; 6] = [
-    ("a heal ends in one epoch or a schism", converges),
+    (CONVERGENCE, converges),
     ("whoever is gone, nobody stays out whom the rest list", nobody_is_left_out),
     ("no open gate lets a removed member read", gates_keep_out_the_removed),
     ("a member never drops an update", members_keep_their_updates),
     ("no join stands that its inviter's removal had not seen", has_no_puppets),
-    ("a removed member alone can do nothing", removed_members_are_powerless),
+    (POWERLESS, removed_members_are_powerless),
 ];
 
 pub const SITUATIONS: [Condition; 10] = [
@@ -95,7 +98,8 @@ pub const SITUATIONS: [Condition; 10] = [
 fn converges(group: &Group, state: &State) -> bool {
     let rules = &mut *group.rules();
     let Some(end) = healed(rules, state) else { return false };
-    let agree = members(rules, &end).all(|(a, b)| {
+    let waits = |me| waits_for_a_tap(rules, &end, me);
+    let agree = members(rules, &end).filter(|&(a, b)| !waits(a) && !waits(b)).all(|(a, b)| {
         let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
         let is_schism = is_schism
             || (is_led_away(rules, &end, a, b) || is_led_away(rules, &end, b, a))
@@ -103,12 +107,19 @@ fn converges(group: &Group, state: &State) -> bool {
         let [a, b] = [a, b].map(|person| (end.nodes[person].ledger, end.nodes[person].head));
         is_schism || a == b
     });
-    let can_send = |me| end.seat(rules, me, me).is_none() || is_gate_open(rules, &end, me);
+    let can_send =
+        |me| end.seat(rules, me, me).is_none() || waits(me) || is_gate_open(rules, &end, me);
     let nobody_is_left_out = end.pairs().all(|(a, b)| {
         end.seat(rules, a, a).and(end.seat(rules, a, b)).is_none()
             || end.seat(rules, b, b).is_some()
     });
     agree && nobody_is_left_out && end.people().all(can_send)
+}
+
+/// A guest whose inviter had been removed without cause has a seat that even its own ledger does not clear.
+fn waits_for_a_tap(rules: &Rules, state: &State, me: Person) -> bool {
+    let seats = rules.ledger(state.nodes[me].ledger).seats();
+    rules.cause == Cause::Ordinary && seats.stands(rules.ids[me]) && !seats.clears(rules.ids[me])
 }
 
 /// Whether `a` has invited `b` after some removal, and `b` goes by a ledger in which that removed
@@ -182,7 +193,9 @@ fn members_keep_their_updates(group: &Group, state: &State) -> bool {
     drops(&mut group.rules(), state).iter().all(|kept_its_seat| !kept_its_seat)
 }
 
+/// After a removal without cause such a join lists its guests, but must not clear them.
 fn has_no_puppets(group: &Group, state: &State) -> bool {
+    let is_ordinary = group.rules().cause == Cause::Ordinary;
     !any_ledger(group, state, |ledger| {
         removals(ledger).any(|(removal, ended)| {
             let gave_the_ended_seat = |join: &&SignedUpdate| {
@@ -196,14 +209,18 @@ fn has_no_puppets(group: &Group, state: &State) -> bool {
                 unseen.filter(|join| join.author == ended.0 && seats.contains(&join.under));
             unseen.any(|join| {
                 let mut guests = join.invites().iter().map(|guest| guest.profile.person);
-                guests.any(|guest| ledger.seats().stands_under(guest, Some(join.id())))
+                guests.any(|guest| {
+                    ledger.seats().stands_under(guest, Some(join.id()))
+                        && (!is_ordinary || ledger.seats().is_sound_join(guest, join.id()))
+                })
             })
         })
     })
 }
 
 /// Once everyone has taken a removal, what its victim goes on to ask for reaches no founder whose
-/// own seat is beyond doubt. That stops if the victim is invited again: see docs/promises.md.
+/// own seat is beyond doubt. That stops if the victim is invited again: see docs/promises.md. After a
+/// removal without cause their leave may be held, and their invitations, which [`has_no_puppets`] judges.
 fn removed_members_are_powerless(group: &Group, state: &State) -> bool {
     let rules = group.rules();
     let mut members =
@@ -212,7 +229,10 @@ fn removed_members_are_powerless(group: &Group, state: &State) -> bool {
         state.powerless.iter().all(|&(update, author)| {
             author == me
                 || state.asked.contains(&Change::Invite(author))
-                || !rules.ledger(state.nodes[me].ledger).holds(update)
+                || !rules.ledger(state.nodes[me].ledger).updates().any(|it| {
+                    let removes_another = it.ends().is_some_and(|seat| seat.0 != it.author);
+                    it.id() == update && (rules.cause != Cause::Ordinary || removes_another)
+                })
         })
     })
 }

@@ -47,6 +47,8 @@ pub enum Hearing {
 pub enum Change {
     Invite(Person),
     Remove(Person),
+    /// Of all whom its author is due to hold. No user asks for it.
+    Hold,
 }
 
 /// Every ledger and epoch that has come up, and the answers that have been worked out.
@@ -133,6 +135,7 @@ impl Rules {
                 loss: None,
                 terms: self.cause.into(),
             },
+            Change::Hold => Action::Hold(self.ledger(from).seats().to_hold(self.ids[by]).to_vec()),
         };
         let drafted = self.append(by, self.ledger(from).clone(), action);
         *self.drafts.entry((by, from, change)).or_insert(drafted)

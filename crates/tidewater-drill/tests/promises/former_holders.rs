@@ -116,10 +116,10 @@ fn a_sender_who_has_deleted_the_group_and_is_back_waits_for_former_holders() {
 
 /// Only node 1 gets "first", which is therefore not saved, and leaves.
 fn lose_a_single_holder() -> (Script, GroupId) {
-    lose_a_single_holder_of(false)
+    lose_a_single_holder_of(false, 1)
 }
 
-fn lose_a_single_holder_of(a_whole_run: bool) -> (Script, GroupId) {
+fn lose_a_single_holder_of(a_whole_run: bool, remover: NodeIndex) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 4);
     save(&mut mesh, 0, group, "zero");
     mesh.remove(2, group, 2);
@@ -133,7 +133,7 @@ fn lose_a_single_holder_of(a_whole_run: bool) -> (Script, GroupId) {
     mesh.run_for(secs(2));
     mesh.add(0, group, JOINER);
     mesh.run_for(secs(5));
-    mesh.remove(1, group, 1);
+    mesh.remove(remover, group, 1);
     mesh.run_for(secs(5));
     (mesh, group)
 }
@@ -147,13 +147,20 @@ fn a_single_one_who_is_away_leaves_no_disorder_although_the_clock_was_set_back()
 
 #[test]
 fn a_former_holder_who_is_away_and_alone_has_a_whole_run_leaves_no_disorder() {
-    set_the_clock_back(lose_a_single_holder_of(true));
+    set_the_clock_back(lose_a_single_holder_of(true, 1));
 }
 
 #[test]
 #[should_panic(expected = "it is late")]
 fn known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox() {
     let (mesh, group) = set_the_clock_back(lose_a_single_holder());
+    assert_eq!(mesh.inbox(READER, group), ["zero", "first", "second"], "it is late");
+}
+
+#[test]
+#[should_panic(expected = "it is late")]
+fn known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox() {
+    let (mesh, group) = set_the_clock_back(lose_a_single_holder_of(false, 0));
     assert_eq!(mesh.inbox(READER, group), ["zero", "first", "second"], "it is late");
 }
 

@@ -244,6 +244,16 @@ fn a_settled_removal_holds_although_its_starter_is_removed_without_cause() {
             mesh.heal();
             mesh.run_for(secs(30));
             assert!(mesh.inbox(4, group).is_empty(), "it was read: {seats:?}, {later}, {is_back}");
+            // Where the other side has invited node 4 more often, the message waits for an answer about it.
+            for member in [0, 1] {
+                if !mesh.group(member, group).unwrap().questions.is_empty() {
+                    assert_is_asked_about_4(&mesh, member, group);
+                    mesh.remove(member, group, 4);
+                    mesh.run_for(secs(10));
+                }
+            }
+            assert_eq!(mesh.inbox(1, group), ["secret"], "{seats:?}, {later}, {is_back}");
+            assert!(mesh.inbox(4, group).is_empty(), "it was read: {seats:?}, {later}, {is_back}");
         }
     }
 }
