@@ -1,6 +1,6 @@
-"""I343. Lou's device is stolen, and is off. Ops talks on, and Ana makes a copy of her folder. An officer revokes the device,
-and all hear of it. Ana's copy is put back, and her node knows that it is one. The revoked device is switched on within her reach
-alone, and must be given nothing. With --box it is a box's copy; with --all everyone is in reach.
+"""I343. Lou's device is stolen, and is off. Ops talks on, and Ana makes a copy of her folder. An officer revokes the
+device, and all hear of it. Ana's copy is put back, and her node knows that it is one. The revoked device is switched on
+within her reach alone, and must be given nothing. With --box it is a box's copy; with --all everyone is in reach.
 Control: the node is only restarted."""
 
 import sys

@@ -49,6 +49,7 @@ pub fn answer(
     if common.has_room_for(cx, peer)
         && !(is_backlog && yields)
         && is_informed(cx, common, peer, request)
+        && !(is_for_others_messages(request) && common.may_be_revoked(cx, peer))
     {
         answer = reply(cx, common, presence, peer, request).unwrap_or(Answer::Nothing);
     }
@@ -63,6 +64,13 @@ pub fn answer(
         (answer, class) = (Answer::Busy, if common.seats(peer) { Class::Keys } else { class });
     }
     cx.emit(Output::Say(peer, class, common.id, Talk::Answer(id, answer)));
+}
+
+fn is_for_others_messages(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Messages(..) | Request::Named(..) | Request::Word(..) | Request::Twins(_)
+    )
 }
 
 /// Of these messages, those that count here, and the peer's own, which it has to know of either way.
@@ -97,11 +105,6 @@ fn reply(
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
         Request::Past(at) => return past::serve(cx, common, peer, &admit(common, peer, at)?),
-        Request::Messages(..) | Request::Named(..) | Request::Word(..) | Request::Twins(_)
-            if common.may_be_revoked(cx, peer) =>
-        {
-            Answer::Busy
-        }
         // A thief and its puppet can make an heir, who is removed with them in a moment.
         _ if common.losses.is_exposed(&keys.book)
             && !keys.keyring.heirs.forebears(peer).is_empty() =>
