@@ -59,16 +59,21 @@ impl Entry {
         if entry.messages.len() < tuning::MOST_MESSAGES_OF_A_FILE {
             entry.messages.push((new.message, new.origin));
             records.put(&message_key(group, new.message), &label.id());
-            records.put(&group_key(label.id()), &group);
             if let Origin::Quoted(_) = new.origin {
                 records.put(
                     &quoted_key(group, new.message),
                     &Extension::File(new.file.clone()).part(),
                 );
             }
-            entry.save(records);
+            entry.enter(records);
         }
         entry
+    }
+
+    /// Saves one that may be new.
+    pub fn enter(&self, records: &mut Records) {
+        records.put(&group_key(self.label.id()), &self.label.group);
+        self.save(records);
     }
 
     pub fn save(&self, records: &mut Records) {

@@ -15,7 +15,7 @@ use serde_bytes::Bytes;
 use zeroize::Zeroizing;
 
 use crate::{
-    api::{Error, File, FileKey, Handover},
+    api::{Error, File, FileKey, Handover, MAX_FILE_BYTES},
     codec,
     epochs::roster::Roster,
     ids::{FileHash, FileId, GroupId, PersonId},
@@ -54,6 +54,11 @@ impl Label {
     /// What the file is called on the wire and on the disk.
     pub fn id(&self) -> FileId {
         FileId(codec::hash("file id", self))
+    }
+
+    /// Whether a message of this group could have it.
+    pub(crate) fn is_possible(&self, group: GroupId) -> bool {
+        self.group == group && self.size as usize <= MAX_FILE_BYTES
     }
 
     /// How many pieces it has.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Piece;
-use crate::codec::Bytes;
+use super::{Label, Piece};
+use crate::{codec::Bytes, messages::twins::Place};
 
 /// One frame about one file. None has a key, or a byte that opens without one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum FileTalk {
     IsItThere,
     /// The answer, if so.
     ItIsHere,
+    /// Like `Keep`, to someone who can't read it: "This is its label, and my handover in this place quotes it."
+    KeepQuoted(u64, Box<(Label, Place)>),
 }
 
 /// Why a piece has not come.
@@ -72,7 +74,7 @@ impl FileTalk {
             FileTalk::Want { .. } => "want",
             FileTalk::Piece(..) => "piece",
             FileTalk::Excuse(..) => "excuse",
-            FileTalk::Keep(_) => "keep",
+            FileTalk::Keep(_) | FileTalk::KeepQuoted(..) => "keep",
             FileTalk::Holding(..) => "holding",
             FileTalk::IsItThere => "is it there",
             FileTalk::ItIsHere => "it is here",

@@ -41,6 +41,8 @@ pub const SOURCES_TRIED: usize = 4;
 pub const FETCHES_AT_ONCE: usize = 4;
 /// The files of one group that wait their turn in memory. One sender has a quarter. A review finds the rest.
 pub const MOST_FETCHES: usize = 512;
+/// So many of those may rest only on one sharer's word that its handover quotes them. An honest one names a few at a time.
+pub const MOST_QUOTED_FETCHES: usize = 4 * AUDITS_AT_ONCE;
 /// Those who are remembered as waiting for one file's pieces.
 pub const MOST_FILE_WAITERS: usize = 16;
 /// After such a silence a question about a file is asked again.

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
-use super::{audits, claims::Claims, handovers, ranks, rest::Rest, serving::say};
+use super::{audits, claims::Claims, handovers, quoted, ranks, rest::Rest, serving::say};
 use crate::{
     context::Context,
     copies::{self, Stake},
     files::{FileTalk, Holding, catalogue::Entry},
     group::{accounts, common::Common},
     ids::{FileId, PersonId},
+    messages::twins::Place,
     seam::{Class, GroupView, Output, Reach, View},
     time::{Instant, earliest},
     tuning,
@@ -25,6 +26,8 @@ use crate::{
 pub enum Aim {
     /// Two near readers are to hold this node's own file, so that its message can be saved.
     Save,
+    /// Two members are to hold a file that this node's handover in this place quotes, so that that can be saved.
+    Quote(Place),
     /// The first three by rank who can are to hold it.
     Audit,
     /// The same, and if all three rank before this node and have filed it, this copy goes.
@@ -41,6 +44,8 @@ pub struct Canvasses {
     due_at: Option<Instant>,
     /// The files of a deleted group that the rule has let go in this run.
     released: BTreeSet<FileId>,
+    /// The quoted files that have lately found their holders.
+    held: BTreeSet<(Place, FileId)>,
 }
 
 #[derive(Default)]
@@ -50,7 +55,7 @@ struct Canvass {
     /// One for saving rests, and begins again. So does an audit that found too few with room, or one at work.
     rest: Rest,
     is_resting: bool,
-    has_released: bool,
+    has_succeeded: bool,
 }
 
 /// What one reader has been asked, and has said.
@@ -109,6 +114,11 @@ impl Canvasses {
         self.all[&(Aim::Save, id)].questions.get(&holder).is_some_and(|it| it.is_filed(now))
     }
 
+    /// Those that have since the last call.
+    pub fn take_held(&mut self) -> BTreeSet<(Place, FileId)> {
+        std::mem::take(&mut self.held)
+    }
+
     pub fn on_word(
         &mut self,
         cx: &mut Context,
@@ -117,8 +127,7 @@ impl Canvasses {
         nonce: u64,
         word: Holding,
     ) {
-        for aim in [Aim::Save, Aim::Audit, Aim::Evict, Aim::Yield, Aim::Leave] {
-            let Some(canvass) = self.all.get_mut(&(aim, id)) else { continue };
+        for (&(aim, _), canvass) in self.all.iter_mut().filter(|it| it.0.1 == id) {
             let question = canvass.questions.get_mut(&peer).filter(|it| it.nonce == nonce);
             let Some(question) = question else { continue };
             audits::on_answer(&mut cx.records, common.id, peer);
@@ -165,7 +174,11 @@ impl Canvasses {
                 it.due_at <= cx.now && it.poll(cx, common, subject).is_none()
             };
             for ((aim, id), canvass) in Vec::from_iter(self.all.extract_if(.., is_over)) {
-                self.released.extend(canvass.has_released.then_some(id));
+                match aim {
+                    _ if !canvass.has_succeeded => {}
+                    Aim::Quote(place) => _ = self.held.insert((place, id)),
+                    _ => _ = self.released.insert(id),
+                }
                 // Only a holder's question passes over the keepers who are full.
                 if aim == Aim::Save && cx.vault.is_keeper(id) {
                     self.begin(cx.now, id, Aim::Audit);
@@ -187,21 +200,35 @@ impl Canvass {
         }
         (aim != Aim::Leave || common.is_dismissed).then_some(())?;
         let claims = (aim == Aim::Leave).then(|| Claims::on(cx, common, &entry));
-        let readers = self.order(cx, common, &entry, (aim, claims.as_ref()));
-        let wanted = match aim {
-            Aim::Save => readers.len().min(tuning::KEEPERS - 1),
-            Aim::Audit | Aim::Evict | Aim::Yield | Aim::Leave => tuning::KEEPERS,
+        let order = || self.order(cx, common, &entry, (aim, claims.as_ref()));
+        let ([readers, onlookers], wanted) = match aim {
+            Aim::Save => {
+                let readers = order();
+                let wanted = readers.len().min(tuning::KEEPERS - 1);
+                ([readers, Vec::new()], wanted)
+            }
+            Aim::Quote(place) => {
+                let mut holders = quoted::holders(cx, common, &entry, place)?;
+                // Of hundreds who have to be told, those who are known to answer go first.
+                holders.0[1].sort_by_key(|&it| (self.standing(cx, it), cx.view().reach(it)));
+                holders
+            }
+            Aim::Audit | Aim::Evict | Aim::Yield | Aim::Leave => {
+                ([order(), Vec::new()], tuning::KEEPERS)
+            }
         };
+        let occasion = if let Aim::Quote(place) = aim { Some(place) } else { None };
+        let onlookers = onlookers.into_iter().map(|it| (it, occasion));
         let (mut seats, mut is_keeper) = (Vec::new(), false);
         self.due_at = cx.now + tuning::FILE_REPEAT / 4;
-        for peer in readers {
+        for (peer, occasion) in readers.into_iter().map(|it| (it, None)).chain(onlookers) {
             if seats.len() + usize::from(is_keeper) == wanted || is_keeper && aim == Aim::Evict {
                 break;
             } else if peer == cx.me {
                 is_keeper = true;
                 continue;
             }
-            let standing = self.ask(cx, &entry, peer);
+            let standing = self.ask(cx, &entry, peer, occasion);
             let is_excused = (aim, standing) == (Aim::Audit, Standing::Silent)
                 && audits::silence(cx, common.id, peer) < tuning::KEEPER_PATIENCE;
             if standing <= Standing::Awaited || is_excused {
@@ -220,7 +247,12 @@ impl Canvass {
                 cx.vault.erase(id, copies::may_go(false, stakes)?);
             }
             Aim::Leave => return self.leave(cx, common, &entry, &claims?),
-            Aim::Save => {}
+            Aim::Quote(_) if seats.len() == wanted => {
+                debug_assert!(seats.iter().all(|&it| it == Standing::Filed));
+                self.has_succeeded = true;
+                return None;
+            }
+            Aim::Save | Aim::Quote(_) => {}
         }
         // Whoever refuses for want of room then makes some, and whoever is fetching may yet run out of it.
         let may_gain = seats.contains(&Standing::Fetching)
@@ -229,7 +261,7 @@ impl Canvass {
         self.rest.begin(cx.now);
         (self.is_resting, self.due_at) = (true, self.rest.until);
         let is_sooner = self.due_at < cx.now + tuning::AUDIT_INTERVAL;
-        (aim == Aim::Save || aim == Aim::Audit && may_gain && is_sooner).then_some(())
+        (aim < Aim::Audit || aim == Aim::Audit && may_gain && is_sooner).then_some(())
     }
 
     /// The members have answered. Erases this copy if it may go, or asks those who are out if their word would do.
@@ -250,7 +282,7 @@ impl Canvass {
         };
         if let Some(permit) = claims.permit(cx, common, is_filed, said) {
             cx.vault.erase(entry.label.id(), permit);
-            self.has_released = true;
+            self.has_succeeded = true;
             return None;
         }
         let at_best = |it| if is_level(it) { Stake::Settled } else { Stake::MayRead };
@@ -258,7 +290,7 @@ impl Canvass {
         let mut formers = claims.people(cx, common).1;
         formers.retain(|&it| self.standing(cx, it) != Standing::Done);
         formers.truncate(tuning::SOURCES_TRIED);
-        let is_awaited = |&it: &PersonId| self.ask(cx, entry, it) == Standing::Awaited;
+        let is_awaited = |&it: &PersonId| self.ask(cx, entry, it, None) == Standing::Awaited;
         (!formers.is_empty() && formers.iter().all(is_awaited)).then_some(())
     }
 
@@ -296,8 +328,14 @@ impl Canvass {
         readers
     }
 
-    /// Asks a reader, or asks again if that is due and they still have a seat.
-    fn ask(&mut self, cx: &mut Context, Entry { label, .. }: &Entry, peer: PersonId) -> Standing {
+    /// Asks a reader, or asks again if that is due and they still have a seat. Anyone else is told the `occasion`.
+    fn ask(
+        &mut self,
+        cx: &mut Context,
+        Entry { label, .. }: &Entry,
+        peer: PersonId,
+        occasion: Option<Place>,
+    ) -> Standing {
         let (now, standing) = (cx.now, self.standing(cx, peer));
         if standing > Standing::Unasked {
             return standing;
@@ -309,7 +347,11 @@ impl Canvass {
                 (question.nonce, question.drawn_at) = (cx.rng.random(), now);
             }
             question.asked_at = now;
-            say(cx, peer, label.group, label.id(), FileTalk::Keep(question.nonce));
+            let talk = match occasion {
+                Some(place) => FileTalk::KeepQuoted(question.nonce, Box::new((*label, place))),
+                None => FileTalk::Keep(question.nonce),
+            };
+            say(cx, peer, label.group, label.id(), talk);
         }
         self.due_at = self.due_at.min(question.repeat_at());
         self.standing(cx, peer)

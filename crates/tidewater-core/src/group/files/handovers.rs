@@ -11,7 +11,7 @@ use crate::{
     context::Context,
     epochs::{keyring, roster::Roster},
     files::{
-        bearers,
+        Label, bearers,
         catalogue::{self, Entry},
     },
     group::common::Common,
@@ -248,12 +248,7 @@ pub fn take(cx: &mut Context, common: &mut Common, place: Place, quote: &Message
 fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let entry = Entry::load(&cx.records, common.id, id)?;
     let (place, handover) = for_me(cx, &entry)?;
-    let (file, mut bytes) = (entry.file(&cx.records, entry.messages.last()?.0)?, Vec::new());
-    for piece in 1..entry.label.pieces() {
-        bytes.extend(file.key.open(piece, &cx.vault.read(id, piece)?)?);
-    }
-    let all =
-        Quotes::open(&cx.identity, (common.id, entry.label.sender), &handover, &bytes).ok()?;
+    let all = read(cx, &entry, &handover)?;
     let group = common.id;
     let adds_a_file =
         |it: &Message| it.attachment().is_some() && is_new(&cx.records, group, it.id, place);
@@ -262,6 +257,31 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
         take(cx, common, place, &quote.message);
     }
     Some(())
+}
+
+/// What the file of a handover holds, if that is whole and has a key for this node.
+fn read(cx: &mut Context, entry: &Entry, handover: &Handover) -> Option<Quotes> {
+    let (file, mut bytes) = (entry.file(&cx.records, entry.messages.last()?.0)?, Vec::new());
+    for piece in 1..entry.label.pieces() {
+        bytes.extend(file.key.open(piece, &cx.vault.read(entry.label.id(), piece)?)?);
+    }
+    Quotes::open(&cx.identity, (entry.label.group, entry.label.sender), handover, &bytes).ok()
+}
+
+/// The files that it quotes.
+pub fn files_of(cx: &mut Context, entry: &Entry, handover: &Handover) -> Option<BTreeSet<FileId>> {
+    let (group, all) = (entry.label.group, read(cx, entry, handover)?);
+    let id = |it: &Message| Some(Label::of(group, it.sender, it.attachment()?).id());
+    let quotes = all.pick(group, handover, 0..all.quotes.len(), |it| it.attachment().is_some());
+    Some(quotes.filter_map(|it| id(&it.message)).collect())
+}
+
+/// The handover of this node's that a file is, with its sharer's key. One of release 0.2.0 has none.
+pub fn own(cx: &Context, entry: &Entry) -> Option<(Place, Handover)> {
+    let &(_, Origin::Shelf(place)) = entry.messages.last()? else { return None };
+    let handover = at(&cx.records, entry.label.group, place)?;
+    let key = handover.keys.get(handover.to.len())?.clone();
+    Some((place, Handover { to: vec![cx.me], keys: vec![key], ..handover }))
 }
 
 fn for_me(cx: &Context, entry: &Entry) -> Option<(Place, Handover)> {
@@ -288,7 +308,7 @@ pub(super) fn at(records: &Records, group: GroupId, place: Place) -> Option<Hand
     all.find_map(|it| if let Extension::Handover(it) = it { Some(it) } else { None })
 }
 
-fn sender_at(records: &Records, group: GroupId, place: Place) -> Option<PersonId> {
+pub(super) fn sender_at(records: &Records, group: GroupId, place: Place) -> Option<PersonId> {
     keyring::load(records, group, place.0)?.0.roster.get(usize::from(place.1)).copied()
 }
 

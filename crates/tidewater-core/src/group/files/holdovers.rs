@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// In the place of the message's ID, against which its text could be guessed.
-const NAMELESS: MessageId = MessageId([0; 16]);
+pub const NAMELESS: MessageId = MessageId([0; 16]);
 
 /// The handovers that files may have to be held over for. Each file is to be looked at when they change.
 pub fn occasions(cx: &Context, common: &Common) -> Vec<Place> {

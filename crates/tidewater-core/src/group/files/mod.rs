@@ -11,6 +11,7 @@
 //! | [`claims`] | Who has a stake in a file of a deleted group |
 //! | [`handovers`] | The files that handovers quote |
 //! | [`holdovers`] | Keeps those past their own messages' expiry |
+//! | [`quoted`] | Finds holders for them, before a handover is saved |
 //! | [`bequests`] | A handover's key, from a former member to a replacement |
 //! | [`review`] | Goes through all files, since no duty is stored |
 //!
@@ -24,6 +25,7 @@ mod claims;
 mod fetches;
 pub(crate) mod handovers;
 mod holdovers;
+mod quoted;
 pub(super) mod ranks;
 pub(super) mod reach;
 mod rest;
@@ -60,6 +62,7 @@ pub struct Files {
     debts: Debts,
     canvasses: Canvasses,
     given: Given,
+    unsaved: quoted::Unsaved,
 }
 
 impl Files {
@@ -70,7 +73,7 @@ impl Files {
 
     /// Acts on what has happened, and says when that is next needed.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common) -> Option<Instant> {
-        let Files { review, fetches, debts, canvasses, given } = self;
+        let Files { review, fetches, debts, canvasses, given, unsaved } = self;
         for attached in std::mem::take(&mut common.mail.attached) {
             let entry = Entry::note(&mut cx.records, common.id, &attached);
             cx.vault.adopt(cx.now, &entry.label);
@@ -89,6 +92,7 @@ impl Files {
         for id in fetches.poll(cx, common) {
             debts.on_whole(cx.now, id);
         }
+        unsaved.poll(cx, common, fetches, canvasses);
         earliest([
             given.poll(cx, common),
             review.deadline(canvasses),
@@ -122,23 +126,34 @@ impl Files {
                 serving::say(cx, peer, common.id, id, FileTalk::Holding(nonce, Holding::Refused));
             }
             FileTalk::Keep(nonce) => debts.on_keep(cx, common, fetches, (peer, id), nonce),
+            FileTalk::KeepQuoted(nonce, quoted) => {
+                let (label, place) = *quoted;
+                if label.id() == id {
+                    quoted::take(cx, common, peer, label, place);
+                }
+                self.on_talk(cx, common, peer, id, FileTalk::Keep(nonce));
+            }
             FileTalk::Holding(nonce, word) => {
                 canvasses.on_word(cx, common, (peer, id), nonce, word)
             }
         }
     }
 
-    /// Whether this holder's receipt counts for a message. If its file stands in the way, holders are sought.
+    /// Whether this holder's receipt counts for a message. If its file stands in the way, or one that it quotes,
+    /// holders are sought.
     pub fn counts(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         group: GroupId,
         message: MessageId,
         holder: PersonId,
     ) -> bool {
         let file =
-            self.review.as_ref().and_then(|_| catalogue::file_of(&cx.records, group, message));
-        file.is_none_or(|id| self.canvasses.on_receipt(cx.now, id, holder))
+            self.review.as_ref().and_then(|_| Entry::of_message(&cx.records, group, message));
+        file.is_none_or(|entry| {
+            self.canvasses.on_receipt(cx.now, entry.label.id(), holder)
+                & self.unsaved.on_receipt(cx, &mut self.fetches, (message, &entry), holder)
+        })
     }
 
     pub fn on_bequest(

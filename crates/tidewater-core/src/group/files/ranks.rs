@@ -40,7 +40,11 @@ pub enum Role {
 
 /// The members who are cleared and may read a file, by rank.
 pub fn readers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
-    let (id, rosters) = (entry.label.id(), Vec::from_iter(rosters(cx, common, entry)));
+    readers_of(cx, common, entry.label.id(), &Vec::from_iter(rosters(cx, common, entry)))
+}
+
+/// The same, if it is for the epochs with these rosters.
+pub fn readers_of(cx: &Context, common: &Common, id: FileId, rosters: &[Roster]) -> Vec<PersonId> {
     let mut readers = common.keys.book.seats().standing().to_vec();
     readers.retain(|&person| {
         rosters.iter().any(|it| common.keys.keyring.is_reader(it, person))

@@ -223,21 +223,61 @@ fn a_quoted_file_is_kept_for_as_long_as_its_handover_and_no_longer(size: usize) 
     assert_eq!([1, 2, 3].map(|it| blobs(&mesh, it)), [0; 3]);
 }
 
-#[test]
-#[should_panic(expected = "no disk has the quoted file")]
-fn known_issue_a_saved_handover_has_the_file_of_a_message_that_was_never_saved() {
+/// A founder has sent so many files to nobody, added three, and handed those to the last, who is off.
+fn handed_to_one_who_is_off(size: usize, count: usize) -> (Script, Vec<Sent>, MessageId) {
     let (mut mesh, group) = accepted(4, 1);
-    let sent = send(&mut mesh, 0, group, PHOTO);
+    let sent = Vec::from_iter((0..count).map(|it| send(&mut mesh, 0, group, size + it)));
     mesh.run_for(secs(5));
     join(&mut mesh, 0, group, &[1, 2, 3]);
     mesh.run_for(secs(15));
     mesh.inflict(3, NodeFault::Kill);
     let handover = hand_over(&mut mesh, 0, group, &[3]).unwrap();
-    mesh.run_for(secs(120));
-    let is_saved = mesh.delivery(0, group, handover).state == DeliveryState::Saved;
+    (mesh, sent, handover)
+}
+
+fn is_saved(mesh: &Script, group: GroupId, handover: MessageId) -> bool {
+    mesh.delivery(0, group, handover).state == DeliveryState::Saved
+}
+
+#[test_case::test_case(PHOTO, 1)]
+#[test_case::test_case(PLAN, 1)]
+#[test_case::test_case(1000, 40)]
+fn a_saved_handover_has_the_files_of_messages_that_were_never_saved(size: usize, count: usize) {
+    let (mut mesh, sent, handover) = handed_to_one_who_is_off(size, count);
+    mesh.wait_for(secs(120), |mesh| is_saved(mesh, sent[0].group, handover));
     mesh.inflict(0, NodeFault::Destroy);
+    mesh.inflict(1, NodeFault::Destroy);
+    mesh.restart(2, NodeFault::PowerLoss);
+    assert!(sent[0].progress(&mesh, 2).is_none(), "an onlooker is shown a quoted file");
     mesh.inflict(3, NodeFault::Start);
     mesh.run_for(secs(300));
-    assert!(sent.progress(&mesh, 3).is_some());
-    assert!(!is_saved || sent.is_at(&mesh, 3..4), "no disk has the quoted file");
+    assert!(sent.iter().all(|it| it.is_at(&mesh, 3..4)), "no disk has the quoted file");
+    sent[0].open(&mut mesh, 3);
+}
+
+#[test]
+fn a_handover_is_not_saved_until_there_is_room_for_what_it_quotes_though_its_sharer_restarts() {
+    let (mut mesh, sent, handover) = handed_to_one_who_is_off(PLAN, 1);
+    let group = sent[0].group;
+    mesh.call(1, |node, _| node.set_file_cap(8 * PHOTO as u64));
+    mesh.run_for(secs(120));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(120));
+    assert!(!is_saved(&mesh, group, handover));
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(300), |mesh| is_saved(mesh, group, handover));
+    assert!(sent[0].is_at(&mesh, 3..4));
+}
+
+#[test]
+fn those_who_only_hold_a_quoted_file_erase_it_once_all_have_deleted_the_group() {
+    let (mut mesh, sent, handover) = handed_to_one_who_is_off(PHOTO, 1);
+    let group = sent[0].group;
+    mesh.wait_for(secs(120), |mesh| is_saved(mesh, group, handover));
+    leave_and_delete(&mut mesh, 0..3, group);
+    assert_eq!([0, 1, 2].map(|it| blobs(&mesh, it)), [2; 3]);
+    mesh.inflict(3, NodeFault::Start);
+    mesh.wait_for(secs(900), |mesh| sent[0].is_at(mesh, 3..4));
+    leave_and_delete(&mut mesh, 3..4, group);
+    mesh.wait_for(secs(1800), |mesh| are_erased(mesh, 0..4, group));
 }
