@@ -15,6 +15,11 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     }
 }
 
+/// Whether one has been noted. Release 0.2.0 noted none.
+pub fn is_noted(records: &Records, group: GroupId, id: MessageId) -> bool {
+    records.has(&original_key(group, id))
+}
+
 /// Takes back one that has been noted.
 pub fn undo(records: &mut Records, this: Version) {
     rows_of(records, this).iter().for_each(|row| records.erase_all(row));

@@ -236,10 +236,12 @@ pub(crate) fn inherited_file(
 
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
 pub fn take(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
-    if let Some(file) = quote.attachment()
-        && is_new(&cx.records, common.id, quote.id, place)
-    {
+    let Some(file) = quote.attachment() else { return };
+    let is_new = is_new(&cx.records, common.id, quote.id, place);
+    if is_new || !refiled::is_noted(&cx.records, common.id, quote.id) {
         refiled::note(&mut cx.records, common.id, quote);
+    }
+    if is_new {
         let (message, sender, origin) = (quote.id, quote.sender, Origin::Quoted(place));
         common.mail.attached.push(Attached { message, sender, origin, file: file.clone() });
     }
@@ -250,8 +252,10 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let (place, handover) = for_me(cx, &entry)?;
     let all = read(cx, &entry, &handover)?;
     let group = common.id;
-    let adds_a_file =
-        |it: &Message| it.attachment().is_some() && is_new(&cx.records, group, it.id, place);
+    let adds_a_file = |it: &Message| {
+        it.attachment().is_some()
+            && (is_new(&cx.records, group, it.id, place) || it.revision().is_some())
+    };
     let some = 0..all.quotes.len().min(MAX_QUOTES);
     for quote in Vec::from_iter(all.pick(group, &handover, some, adds_a_file)) {
         take(cx, common, place, &quote.message);
@@ -312,6 +316,6 @@ pub(super) fn sender_at(records: &Records, group: GroupId, place: Place) -> Opti
     keyring::load(records, group, place.0)?.0.roster.get(usize::from(place.1)).copied()
 }
 
-fn body(records: &Records, group: GroupId, place: Place) -> Option<Body> {
+pub(super) fn body(records: &Records, group: GroupId, place: Place) -> Option<Body> {
     archive::body_at(records, group, place, &keyring::load_key(records, group, place.0)?)
 }

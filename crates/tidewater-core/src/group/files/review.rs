@@ -22,7 +22,7 @@ use crate::{
     group::common::Common,
     ids::{FileId, GroupId, PersonId},
     ledger::LedgerDigest,
-    messages::{Origin, twins::Place},
+    messages::{Origin, refiled, twins::Place, versions},
     records::Records,
     room::Footing,
     time::{Instant, earliest},
@@ -167,6 +167,7 @@ impl Review {
                 fetches.forget(id);
                 given.forget(id);
             } else {
+                note_bearers(cx, common, &entry);
                 let is_given = is_relief && given.note(cx, &entry);
                 fetch_if_due(cx, common, fetches, &entry, (false, is_given));
             }
@@ -228,6 +229,21 @@ pub fn fetch_if_due(
         return;
     };
     fetches.add(cx.now, label, reason, None);
+}
+
+/// Notes the corrections that have brought a file under release 0.2.0 as its [bearers](crate::files::bearers).
+fn note_bearers(cx: &mut Context, Common { id: group, keys, mail, .. }: &Common, entry: &Entry) {
+    let (records, sender) = (&mut cx.records, entry.label.sender);
+    for &(id, origin) in &entry.messages {
+        if let Origin::Shelf(place) = origin
+            && versions::original(records, *group, id).is_some()
+            && !refiled::is_noted(records, *group, id)
+            && mail.is_marked(records, keys, sender, place) == Some(false)
+            && let Some(body) = handovers::body(records, *group, place)
+        {
+            refiled::note(records, *group, &body.into_message(*group, sender, place.2));
+        }
+    }
 }
 
 /// A keeper audits each time. Other holders do the more seldom the further down they rank, so that
