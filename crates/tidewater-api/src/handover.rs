@@ -62,6 +62,9 @@ pub struct Sharing {
     /// Those of these that may still be shared are. Without it, all up to this moment are.
     #[serde(default)]
     pub messages: Option<Vec<MessageId>>,
+    /// The cursor up to which those were listed. What has come since is then in this handover's remainder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed_until: Option<u64>,
     /// An earlier handover. Only what has come here since that is shared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remainder_of: Option<MessageId>,
@@ -99,7 +102,7 @@ async fn plan_handover(
     }
     let now = api.node.read(move |node, now| node.brief(group).map(|_| now.unix_s)).await?;
     let since_unix_s = now.saturating_sub(u64::from(hours) * 3600);
-    Ok(Json(plan(&api, group, to, since_unix_s, 0).await?))
+    Ok(Json(plan(&api, group, to, since_unix_s, After::default()).await?))
 }
 
 /// Lists what those whom a handover was for still lack: messages that have come here since, and were not sent to them.
@@ -112,12 +115,25 @@ async fn remainder(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
         message.handover().ok_or(Error::NotHandedOver)?.clone();
     let members = api.node.read(move |node, now| node.group(now, group)).await?.members;
     to.retain(|&person| members.iter().any(|it| it.id == person));
-    let after = cursor_of(&api, id).await?;
+    let after = After::handover(&api, group, id).await?;
     Ok(Json(plan(&api, group, to, since_unix_s, after).await?))
 }
 
-async fn cursor_of(api: &Api, handover: MessageId) -> Result<u64, Problem> {
-    Ok(logbook::entry(api, handover).await?.ok_or(Error::NotHandedOver)?.cursor)
+/// Where a handover's remainder begins. By default, at the start of the log.
+#[derive(Clone, Copy, Default)]
+struct After {
+    /// The last cursor among which its messages were chosen,
+    listed: u64,
+    /// and its own.
+    sent: u64,
+}
+
+impl After {
+    async fn handover(api: &Api, group: GroupId, id: MessageId) -> Result<After, Problem> {
+        let sent = logbook::entry(api, id).await?.ok_or(Error::NotHandedOver)?.cursor;
+        let listed = api.node.read(move |node, _| Ok(node.listed_until(group, id))).await?;
+        Ok(After { listed: listed.map_or(sent, |it| it.min(sent)), sent })
+    }
 }
 
 async fn plan(
@@ -125,18 +141,20 @@ async fn plan(
     group: GroupId,
     to: Vec<PersonId>,
     since_unix_s: u64,
-    after: u64,
+    after: After,
 ) -> Result<SharingPlan, Problem> {
     let asked = to.clone();
     let barred = api.node.read(move |node, _| node.barred_from_handovers(group, &asked)).await?;
     let fit = Vec::from_iter(to.iter().copied().filter(|it| !barred.contains(it)));
-    let Gathered { found, misdated, unopened, .. } =
-        match fit.is_empty() && (after > 0 || !barred.is_empty()) {
+    let Gathered { found, misdated, unopened, until } =
+        match fit.is_empty() && (after.sent > 0 || !barred.is_empty()) {
             true => Gathered::default(),
             false => gather(api, group, &fit, (since_unix_s, after), |_| true).await?,
         };
     let messages = Some(found.iter().map(|it| it.message.id).collect());
-    let handover = Sharing { to, since_unix_s, messages, remainder_of: None, retry_key: None };
+    let listed_until = Some(until).filter(|&it| it > 0);
+    let handover =
+        Sharing { to, since_unix_s, messages, listed_until, remainder_of: None, retry_key: None };
     Ok(SharingPlan { handover, misdated, unopened, barred })
 }
 
@@ -146,7 +164,9 @@ async fn plan(
 async fn hand_over(
     api: Api,
     Path(group): Path<GroupId>,
-    Json(Sharing { to, since_unix_s, messages, remainder_of, retry_key }): Json<Sharing>,
+    Json(Sharing { to, since_unix_s, messages, listed_until, remainder_of, retry_key }): Json<
+        Sharing,
+    >,
 ) -> Reply<Accepted> {
     let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), messages.map(BTreeSet::from_iter));
     let ids = BTreeSet::from_iter(named.iter().flatten().copied().chain(remainder_of));
@@ -163,8 +183,8 @@ async fn hand_over(
         return Ok(Json(Accepted { id: first.id }));
     }
     let after = match remainder_of {
-        Some(id) => cursor_of(&api, id).await?,
-        None => 0,
+        Some(id) => After::handover(&api, group, id).await?,
+        None => After::default(),
     };
     for _ in 0..MOST_GATHERINGS {
         let (key, asked, is_all) = (asked.key.clone(), asked.clone(), named.is_none());
@@ -188,6 +208,9 @@ async fn hand_over(
             }
             let id = node.send_handover(now, sealed, asked.key.as_deref())?;
             asked.on_sent(node, id);
+            if let Some(cursor) = listed_until.filter(|_| !is_all) {
+                node.note_listed_until((group, id), cursor);
+            }
             Ok(Some(id))
         });
         if let Some(id) = id.await? {
@@ -214,11 +237,11 @@ async fn gather(
     api: &Api,
     group: GroupId,
     to: &[PersonId],
-    (since_unix_s, after): (u64, u64),
+    (since_unix_s, after): (u64, After),
     is_chosen: impl Fn(MessageId) -> bool,
 ) -> Result<Gathered, Problem> {
     let sieve = Sieve { groups: Some([group].into()), pick: Pick::Period(since_unix_s..u64::MAX) };
-    let (mut search, me) = (Search::new(&api.node, sieve, after), api.identity.id());
+    let (mut search, me) = (Search::new(&api.node, sieve, after.listed), api.identity.id());
     let (mut all, mut seen) = (Gathered::default(), HashSet::new());
     let mut files = HandedFiles::default();
     let mut given =
@@ -232,12 +255,13 @@ async fn gather(
             };
             let have_it =
                 !to.is_empty() && to.iter().all(|it| told.to.contains(it) || *it == message.sender);
+            let is_later = after.sent > 0 && event.cursor > after.sent;
             let (event, people) = (event.clone(), to.to_vec());
             let known = api.node.read(move |node, _| {
                 Ok((have_it && node.goes_to_all(&event, &people), node.counts(&event)))
             });
             let (have_it, counts) = known.await?;
-            if after > 0 && have_it && message.sender == me && told.since_unix_s <= since_unix_s {
+            if is_later && have_it && message.sender == me && told.since_unix_s <= since_unix_s {
                 // The remainder is that later handover's now.
                 return Ok(Gathered::default());
             }

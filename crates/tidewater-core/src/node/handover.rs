@@ -12,7 +12,9 @@ use crate::{
     messages::{
         log, markers, outdated,
         quotes::{self, Quotable},
+        roll_call,
     },
+    records::Key,
     time::Now,
 };
 
@@ -144,6 +146,16 @@ impl Node {
         self.send_file(now, file, Content::default(), &[Extension::Handover(handover)], retry_key)
     }
 
+    /// Notes that the messages of a handover were chosen among those up to this cursor.
+    pub fn note_listed_until(&mut self, (group, id): (GroupId, MessageId), cursor: u64) {
+        self.cx.records.put(&listing_key(group, id), &cursor);
+    }
+
+    /// What was noted so.
+    pub fn listed_until(&self, group: GroupId, id: MessageId) -> Option<u64> {
+        self.cx.records.get(&listing_key(group, id))
+    }
+
     /// Says what is known of some checked messages of a handover, and lets their files be fetched.
     pub fn take_quotes(
         &mut self,
@@ -157,4 +169,9 @@ impl Node {
             Ok(all.map(|(life_s, it)| group.take_quote(cx, handover, (it, life_s))).collect())
         })
     }
+}
+
+/// It is erased with the message's other rows.
+fn listing_key(group: GroupId, id: MessageId) -> Key {
+    roll_call::subject_key(group, id).and([4])
 }
