@@ -69,3 +69,37 @@ testInEachBrowser("a message is forwarded to another group", async (t) => {
   await base.confirm("Forward");
   await (await openAt(nodes[2], "Medical", phone)).reads("Two injured at the school", "Forwarded");
 });
+
+testInEachBrowser("a message that was handed over is forwarded, unless it has ended", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Radio", "Relief", "Clinic");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  await nodes[2].found("Medical", [nodes[3]]);
+  await nodes[0].say(group, "Cross at the bridge");
+  await nodes[0].say(group, "Two injured at the school");
+  const base = await openAt(nodes[0], "North sector", phone);
+  await base.press("Members and settings", "Add people");
+  await base.dialog
+    .getByRole("textbox")
+    .first()
+    .fill(await nodes[2].card());
+  await base.page.getByLabel("Share earlier messages").selectOption("8");
+  await base.sees("Messages to share: 2.");
+  await base.confirm("Add 1");
+
+  const relief = await openAt(nodes[2], "Medical", phone);
+  await relief.press("Back");
+  await relief.accept("North sector");
+  await relief.press("Read them");
+  const buttons = relief.dialog.getByRole("button", { name: "Forward" });
+  await buttons.nth(1).waitFor();
+  await base.press("Back");
+  await base.message("Cross at the bridge").locator(".text").click();
+  await base.press("Withdraw");
+  await base.confirm("Withdraw");
+  await buttons.nth(1).waitFor({ state: "detached" });
+
+  await buttons.click();
+  await relief.page.getByRole("radio", { name: "Medical" }).check();
+  await relief.confirm("Forward");
+  await (await openAt(nodes[3], "Medical", phone)).reads("Two injured at the school", "Forwarded");
+});

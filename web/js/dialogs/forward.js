@@ -22,17 +22,16 @@ const targetsOf = (entry) =>
     (/** @type {{ id: string }} */ it) => it.id !== entry.group && mayWrite(it),
   );
 
-/** @param {{ entry: Entry }} props */
-export function ForwardButton({ entry }) {
+/** @param {{ entry: Entry, open?: () => void }} props */
+export function ForwardButton({ entry, open = () => openOn(entry, Forward) }) {
   const message = messageOf(entry);
   const saysSomething = message.content.text || message.content.position || fileOf(message);
   if (!saysSomething || message.after_removal || isVoid(entry.fate)) return null;
-  const open = () => openOn(entry, Forward);
   return targetsOf(entry).length > 0 && html`<button onClick=${open}>${t.forward.verb}</button>`;
 }
 
 /** @param {{ entry: Entry }} props */
-function Forward({ entry }) {
+export function Forward({ entry }) {
   const [[to, setTo], retry_key, message] = [useState(null), useRetryKey(), messageOf(entry)];
   const command = () =>
     api.post(`/groups/${entry.group}/messages/${message.id}/forward`, { to, retry_key, language });

@@ -19,6 +19,7 @@ import { mayWrite } from "../words/network.js";
 import { isMe, isMine, listOf, who, whom } from "../words/people.js";
 import { sentAt, span } from "../words/text.js";
 import { changeOf, handoverOf, lead, revisionOf } from "../words/versions.js";
+import { Forward, ForwardButton } from "./forward.js";
 import { openOn } from "./on-message.js";
 
 const HOURS = [1, 4, 8, 12, 24, 72];
@@ -190,6 +191,22 @@ function OneShared({ group, id }) {
   >`;
 }
 
+/**
+ * A quote in the shape of a conversation's entry.
+ * @type {(group: string, quote: { message: any, is_outdated: boolean }) => Entry}
+ */
+const asEntry = (group, { message, is_outdated }) => ({
+  group,
+  what: { shown: message },
+  ...(is_outdated && { fate: { state: "corrected" } }),
+});
+
+/** @param {{ group: string, id: string }} props */
+function ForwardShared({ group, id }) {
+  const quote = useShared(group, id, closeDialog)?.quote;
+  return quote && html`<${Forward} entry=${asEntry(group, quote)} />`;
+}
+
 /** @param {{ entry: Entry }} props */
 function Shared({ entry }) {
   const [group, message] = [groupById(entry.group), messageOf(entry)];
@@ -255,6 +272,10 @@ function Quote({ group, message, is_by_member, is_outdated, beside }) {
   const answered = content.reply_to && beside?.find((it) => it.message.id === content.reply_to);
   // A file of someone who may have been removed is not decoded.
   const shown = { ...message, after_removal: !is_by_member };
+  const forward = () =>
+    openDialog(
+      () => groupById(group.id) && html`<${ForwardShared} group=${group.id} id=${message.id} />`,
+    );
   return html`<div class=${classes({ message: true, struck: is_outdated })}>
     <div class="bubble">
       <b class=${`sender ${hue(sender)}`}>${who(group, sender)}</b>
@@ -265,6 +286,7 @@ function Quote({ group, message, is_by_member, is_outdated, beside }) {
       ${content.position && html`<b>${placeName(content.position)}</b>`}
       ${content.text && html`<p class="text" dir="auto"><${UserText} text=${content.text} /></p>`}
       <p class="meta">${sentAt(sent_at_unix_s)}</p>
+      <${ForwardButton} entry=${asEntry(group.id, { message, is_outdated })} open=${forward} />
     </div>
   </div>`;
 }
