@@ -17,7 +17,7 @@ use crate::{
     group::common::Common,
     ids::{FileId, GroupId, MessageId, PersonId},
     messages::{
-        Attached, Origin, archive, outdated,
+        Attached, Origin, archive, bygones, log, outdated,
         quotes::{self, Enclosed, Quotes},
         refiled,
         sealed::Body,
@@ -118,15 +118,22 @@ impl Given {
 }
 
 /// Whether a quote's file has yet to be catalogued under the handover in this place. Each handover expires by itself.
-fn is_new(records: &Records, group: GroupId, quote: MessageId, place: Place) -> bool {
-    Entry::of_message(records, group, quote).is_none_or(|entry| {
+fn is_new(cx: &Context, common: &Common, quote: MessageId, place: Place) -> bool {
+    Entry::of_message(&cx.records, common.id, quote).is_none_or(|entry| {
         // One that the user has deleted is hidden, but for that.
-        let is_deleted = records.has(&catalogue::deleted_key(&entry.label));
-        entry
-            .messages
-            .iter()
-            .all(|it| if let Origin::Quoted(other) = it.1 { other != place } else { is_deleted })
+        let is_deleted = cx.records.has(&catalogue::deleted_key(&entry.label));
+        entry.messages.iter().all(|it| match it.1 {
+            Origin::Quoted(other) => other != place,
+            Origin::Shelf(own) => is_deleted || may_be_deleted(cx, common, own),
+            Origin::Draft(_) => is_deleted,
+        })
     })
+}
+
+/// Whether a message is of an earlier seat, in a group that the user has once deleted.
+fn may_be_deleted(cx: &Context, common: &Common, place: Place) -> bool {
+    (log::deleted_up_to(&cx.records, common.id) > 0 || bygones::has_any(&cx.records, common.id))
+        && !common.present(cx).is_of_own_seat(place.0)
 }
 
 /// Whether any handover that has been shown is for this node.
@@ -237,7 +244,7 @@ pub(crate) fn inherited_file(
 /// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
 pub fn take(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
     let Some(file) = quote.attachment() else { return };
-    let is_new = is_new(&cx.records, common.id, quote.id, place);
+    let is_new = is_new(cx, common, quote.id, place);
     if is_new || !refiled::is_noted(&cx.records, common.id, quote.id) {
         refiled::note(&mut cx.records, common.id, quote);
     }
@@ -253,8 +260,7 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let all = read(cx, &entry, &handover)?;
     let group = common.id;
     let adds_a_file = |it: &Message| {
-        it.attachment().is_some()
-            && (is_new(&cx.records, group, it.id, place) || it.revision().is_some())
+        it.attachment().is_some() && (is_new(cx, common, it.id, place) || it.revision().is_some())
     };
     let some = 0..all.quotes.len().min(MAX_QUOTES);
     for quote in Vec::from_iter(all.pick(group, &handover, some, adds_a_file)) {
