@@ -235,8 +235,7 @@ impl Group {
         Ok(())
     }
 
-    /// What this node knows of a message in a handover. For as long as that is kept, its file can be fetched, and
-    /// its marker is on the map.
+    /// [Takes](handovers::take) a message of a handover, and says what this node knows of it.
     pub fn take_quote(
         &mut self,
         cx: &mut Context,
@@ -247,19 +246,7 @@ impl Group {
         if let Some(entry) = Entry::of_message(&cx.records, group, handover)
             && let Some(&(_, Origin::Shelf(place))) = entry.messages.last()
         {
-            handovers::take(cx, &mut self.common, place, &message);
-            let is_believed = |it| orders::is_believed(cx, &self.common, it);
-            // A sharer who knew of the author's removal has quoted only what counts in spite of that.
-            let was_out = || {
-                let epoch = keyring::load(&cx.records, group, place.0);
-                epoch.is_some_and(|it| !it.0.roster.lists(message.sender))
-            };
-            if message.changes_map()
-                && is_believed(entry.label.sender)
-                && (is_believed(message.sender) || was_out())
-            {
-                markers::note_quoted(&mut cx.records, group, (&message, life_s), place);
-            }
+            handovers::take(cx, &mut self.common, place, (&message, life_s));
         }
         let is_outdated = self.is_void(cx, &message)
             || outdated::told_fate(&cx.records, version).is_some()

@@ -487,3 +487,48 @@ fn what_counts_for_no_member_does_not_count_for_its_sender_after_a_wipe_either()
     mesh.run_for(secs(90));
     assert_eq!(markers(&mesh, 2, group), ["wire"]);
 }
+
+#[test]
+fn a_relief_has_the_markers_of_its_handover_again_after_a_wipe_without_reading_it() {
+    let (mut mesh, group) = accepted(4, 3);
+    send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    join(&mut mesh, 0, group, 3);
+    let handover = share(&mut mesh, 0, group, 3);
+    read(&mut mesh, 3, group, handover);
+    mesh.run_for(secs(60));
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    mesh.command(3, |node, now| node.accept(now, group));
+    mesh.run_for(secs(30));
+    assert_eq!(markers(&mesh, 3, group), ["wire"]);
+}
+
+#[test]
+fn a_marker_outlasts_a_later_handover_if_an_earlier_one_has_it_too() {
+    let (mut mesh, group) = accepted(4, 3);
+    send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    join(&mut mesh, 0, group, 3);
+    for keep_s in [None, Some(KEEP_S)] {
+        keep(&mut mesh, 0, group, keep_s);
+        let handover = share(&mut mesh, 0, group, 3);
+        read(&mut mesh, 3, group, handover);
+    }
+    mesh.run_for(secs(GONE_S));
+    assert_eq!(messages(&mesh, 3, group).iter().filter(|it| it.handover().is_some()).count(), 1);
+    assert_eq!(markers(&mesh, 3, group), ["wire"]);
+}
+
+#[test]
+fn a_handover_that_was_deleted_with_its_group_puts_nothing_on_a_returners_map() {
+    let (mut mesh, group) = accepted(4, 3);
+    send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    join(&mut mesh, 0, group, 3);
+    share(&mut mesh, 0, group, 3);
+    assert_eq!(markers(&mesh, 3, group), ["wire"]);
+    leave(&mut mesh, 3, group);
+    mesh.command(3, |node, now| node.delete(now, group));
+    join(&mut mesh, 0, group, 3);
+    mesh.restart(3, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!(markers(&mesh, 3, group), [""; 0]);
+}

@@ -1,7 +1,7 @@
 //! The files that handovers quote.
 //!
-//! Whoever is given a handover opens it unasked, and so comes to fetch and keep those files. No other
-//! member knows which they are, but all know the hours, and take any file of those to be among them.
+//! Whoever is given a handover opens it unasked, and so comes to fetch and keep those files, and has its markers.
+//! No other member knows which they are, but all know the hours, and take any file of those to be among them.
 
 use std::collections::BTreeSet;
 
@@ -14,11 +14,11 @@ use crate::{
         Label, bearers,
         catalogue::{self, Entry},
     },
-    group::common::Common,
+    group::{common::Common, orders},
     ids::{FileId, GroupId, MessageId, PersonId},
     messages::{
-        Attached, Origin, archive, bygones, log, outdated,
-        quotes::{self, Enclosed, Quotes},
+        Attached, Origin, archive, bygones, log, markers, outdated,
+        quotes::{self, Enclosed, Quotable, Quotes},
         refiled,
         sealed::Body,
         spare_keys,
@@ -105,6 +105,11 @@ impl Given {
     pub fn forget(&mut self, id: FileId) {
         self.unopened.remove(&id);
         self.opened.remove(&id);
+    }
+
+    /// A handover has expired, and may have taken markers with it that the others have too.
+    pub fn open_all_again(&mut self) {
+        self.opened.clear();
     }
 
     /// Opens one that has come. If so, says when to go on.
@@ -241,8 +246,25 @@ pub(crate) fn inherited_file(
     Some(((written_at, Extension::File(file).part()), readers))
 }
 
-/// Has the file of a checked quote catalogued, for as long as the handover in this place is kept.
-pub fn take(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
+/// Takes a checked quote of the handover in this place. For as long as that is kept, its file can be fetched, and its
+/// marker is on the map. Its first readers keep it for `life_s`.
+pub fn take(cx: &mut Context, common: &mut Common, place: Place, (quote, life_s): (&Message, u32)) {
+    take_file(cx, common, place, quote);
+    let is_believed = |it| orders::is_believed(cx, common, it);
+    // A sharer who knew of the author's removal has quoted only what counts in spite of that.
+    let was_out = || {
+        let epoch = keyring::load(&cx.records, common.id, place.0);
+        epoch.is_some_and(|it| !it.0.roster.lists(quote.sender))
+    };
+    if quote.changes_map()
+        && sender_at(&cx.records, common.id, place).is_some_and(is_believed)
+        && (is_believed(quote.sender) || was_out())
+    {
+        markers::note_quoted(&mut cx.records, common.id, (quote, life_s), place);
+    }
+}
+
+fn take_file(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
     let Some(file) = quote.attachment() else { return };
     let is_new = is_new(cx, common, quote.id, place);
     if is_new || !refiled::is_noted(&cx.records, common.id, quote.id) {
@@ -262,9 +284,16 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let adds_a_file = |it: &Message| {
         it.attachment().is_some() && (is_new(cx, common, it.id, place) || it.revision().is_some())
     };
-    let some = 0..all.quotes.len().min(MAX_QUOTES);
-    for quote in Vec::from_iter(all.pick(group, &handover, some, adds_a_file)) {
-        take(cx, common, place, &quote.message);
+    let is_shown = ranks::is_welcome(cx, common, &entry) && !may_be_deleted(cx, common, place);
+    let is_wanted = |it: &Message| adds_a_file(it) || is_shown && it.changes_map();
+    let (some, lives) = (0..all.quotes.len().min(MAX_QUOTES), all.lives());
+    for Quotable { message, epoch, .. } in
+        Vec::from_iter(all.pick(group, &handover, some, is_wanted))
+    {
+        match is_shown {
+            true => take(cx, common, place, (&message, lives[&epoch.0])),
+            false => take_file(cx, common, place, &message),
+        }
     }
     Some(())
 }

@@ -129,6 +129,9 @@ impl Review {
         }
         let occasions = holdovers::occasions(cx, common);
         let has_occasion = !occasions.is_empty();
+        if self.seen.iter().flat_map(|it| &it.3).any(|it| !occasions.contains(it)) {
+            given.open_all_again();
+        }
         let state =
             (common.keys.book.digest(), common.quota.footing(), common.is_dismissed, occasions);
         if self.seen.replace(state) != self.seen || has_erased {
