@@ -4,8 +4,8 @@ use test_case::test_case;
 use tidewater_core::{
     GroupId, MessageId,
     api::{
-        Addressees, Content, Error, Extension, FateState, Marker, Outdated, Position, Symbol,
-        Unmark, Version,
+        Addressees, Content, Error, Extension, FateState, Happening, Marker, Outdated, Position,
+        Symbol, Unmark, Version,
     },
     codec,
 };
@@ -531,4 +531,28 @@ fn a_handover_that_was_deleted_with_its_group_puts_nothing_on_a_returners_map() 
     mesh.restart(3, NodeFault::Kill);
     mesh.run_for(secs(60));
     assert_eq!(markers(&mesh, 3, group), [""; 0]);
+}
+
+#[test_case(true; "it is back")]
+#[test_case(false; "it deletes the group too")]
+fn a_deleted_group_keeps_an_answer_for_an_orders_sender_who_is_out_until(is_back: bool) {
+    let (mut mesh, group) = accepted(5, 5);
+    let is_erased = |mesh: &Script| mesh.events(1, group) == [Happening::Deleted];
+    let order = send(&mut mesh, 0, group, to_everyone("close the sluice"), &[]);
+    leave(&mut mesh, 0, group);
+    mesh.command(1, |node, now| node.acknowledge(now, group, order));
+    leave(&mut mesh, 1, group);
+    mesh.command(1, |node, now| node.delete(now, group));
+    mesh.run_for(secs(900));
+    assert!(!is_erased(&mesh), "the answer is erased");
+    if is_back {
+        join(&mut mesh, 2, group, 0);
+    } else {
+        mesh.command(0, |node, now| node.delete(now, group));
+    }
+    mesh.wait_for(secs(1800), is_erased);
+    if is_back {
+        let call = mesh.command(0, |node, now| node.roll_call(now, group, order));
+        assert_eq!(call.acknowledged, [mesh.person(1)]);
+    }
 }
