@@ -22,6 +22,7 @@ use crate::{
     ids::{MessageId, PersonId},
     ledger::{LedgerDigest, update::Cause},
     messages::{Origin, afterwords, markers, outdated, pins, quotes::Quote},
+    records::{Key, Table},
     room::Footing,
     seam::GroupView,
     sync::Want,
@@ -37,7 +38,7 @@ pub struct Turn {
     due_at: Option<Instant>,
     /// Pins that are ahead of the ledger, each with someone whom the user has invited since it came.
     guests: BTreeSet<(MessageId, PersonId)>,
-    /// Whether the user has invited someone back who has yet to be looked into.
+    /// Whether the user has invited someone back, or to a group with a brief, who has yet to be looked into.
     has_invited: bool,
 }
 
@@ -56,14 +57,16 @@ impl Turn {
     /// The user has invited someone, and so means them to have the brief.
     pub fn on_invited(&mut self, cx: &Context, common: &Common, guest: PersonId) {
         let pins = pins::ahead_of_the_ledger(common.present(cx));
-        self.has_invited |= common.present(cx).is_back(guest);
+        self.has_invited |= common.present(cx).is_back(guest)
+            || cx.records.has_any(&Key::of(Table::Pin, common.id));
         self.guests.retain(|it| pins.contains(&it.0));
         self.guests.extend(pins.into_iter().map(|pin| (pin, guest)));
     }
 
     /// Puts what is owed in the outbox, unless another holder has been quicker.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
-        // A returner is in doubt until it has word, so its inviter does not wait for a turn.
+        // A returner is in doubt until it has word, and a new shift may remove all who have the brief. So an
+        // inviter does not wait for a turn.
         if self.has_invited && is_abreast(common, is_listening) {
             self.has_invited = false;
             let owed = self.owed(cx, common);

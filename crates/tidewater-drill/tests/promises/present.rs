@@ -556,3 +556,15 @@ fn a_deleted_group_keeps_an_answer_for_an_orders_sender_who_is_out_until(is_back
         assert_eq!(call.acknowledged, [mesh.person(1)]);
     }
 }
+
+#[test]
+fn a_new_shift_that_removes_the_old_one_at_once_has_the_brief() {
+    let (mut mesh, group) = accepted(3, 2);
+    pin(&mut mesh, 0, group, "staging at the school");
+    mesh.add(0, group, 2);
+    mesh.run_for(secs(2));
+    mesh.command(2, |node, now| node.accept(now, group));
+    (0..2).for_each(|it| _ = mesh.remove(2, group, it));
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 2, group), ["staging at the school"]);
+}
