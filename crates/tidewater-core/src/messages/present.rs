@@ -63,9 +63,11 @@ impl Present<'_> {
         };
         let is_from_before = || self.is_back(self.me) || markers::is_quoted(self.records, version);
         let may_have_missed_it = || epoch.map_or_else(is_from_before, |it| self.was_out_since(it));
-        // A member who had a marked correction first may send word of it, which is then worth no more.
+        // A member who had a marked correction first may send word of it, which is then worth no more. But
+        // it may as well be word of a true one that this node has missed.
         let is_doubted = read.as_ref().is_some_and(|it| it.state == FateState::Doubted);
-        let state = match told.filter(|_| !is_doubted) {
+        let state = match told.filter(|_| !is_doubted || may_have_missed_it()) {
+            Some(_) if is_doubted => FateState::Unknown,
             Some(state) if may_have_missed_it() => state,
             None if epoch.is_none_or(|it| self.knows_all_since(it)) => return read,
             _ => FateState::Unknown,
@@ -88,7 +90,7 @@ impl Present<'_> {
     }
 
     /// A seat that was overturned can be given again, so a later invitation shows that too.
-    fn was_out_since(self, epoch: EpochTag) -> bool {
+    pub(super) fn was_out_since(self, epoch: EpochTag) -> bool {
         let (book, known) = (&self.keys.book, keyring::load(self.records, self.group(), epoch));
         let depth = known.and_then(|it| self.depth(&it.0));
         let invites_me =

@@ -9,7 +9,11 @@ use tidewater_core::{
     },
     codec,
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{
     expiry::{GONE_S, KEEP_S, keep},
@@ -567,4 +571,26 @@ fn a_new_shift_that_removes_the_old_one_at_once_has_the_brief() {
     (0..2).for_each(|it| _ = mesh.remove(2, group, it));
     mesh.run_for(secs(60));
     assert_eq!(brief(&mesh, 2, group), ["staging at the school"]);
+}
+
+#[test]
+fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ended() {
+    let (mut mesh, group) = accepted(4, 4);
+    let order = send(&mut mesh, 2, group, to_everyone("cross"), &[]);
+    let of = send(&mut mesh, 1, group, somewhere("wire"), &[HAZARD]);
+    mesh.partition([NodeSet::from_iter([2]), NodeSet::from_iter([0, 1, 3])]);
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    say(&mut mesh, 2, group, "", &revise(order, true));
+    say(&mut mesh, 2, group, "", &[Extension::Unmark(Unmark { of })]);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(fate(&mesh, 3, group, (2, order)), Some(FateState::Doubted));
+    join(&mut mesh, 0, group, 2);
+    leave(&mut mesh, 3, group);
+    say(&mut mesh, 2, group, "again", &revise(order, true));
+    say(&mut mesh, 0, group, "", &[Extension::Unmark(Unmark { of })]);
+    join(&mut mesh, 0, group, 3);
+    assert_eq!(fate(&mesh, 3, group, (2, order)), Some(FateState::Unknown));
+    assert_eq!(markers(&mesh, 3, group), ["wire?"]);
 }
