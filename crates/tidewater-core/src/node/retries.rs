@@ -24,7 +24,10 @@ impl Node {
         command: impl FnOnce(&mut Node) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let key = checked(retry_key)?.map(|key| Key::own(Table::Retry).and(key));
-        self.retried(key, request, command)
+        self.cx.retry_tag = retry_key.map(|key| codec::hash("update retry tag", &key));
+        let answer = self.retried(key, request, command);
+        self.cx.retry_tag = None;
+        answer
     }
 
     /// Whether a message has been sent with this key, on this disk or a lost one. A send with it then gives that

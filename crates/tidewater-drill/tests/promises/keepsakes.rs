@@ -256,8 +256,7 @@ fn marks_outlast_a_wipe_in_a_group_whose_messages_expire() {
 }
 
 #[test]
-#[should_panic(expected = "it is done twice")]
-fn known_issue_the_retry_key_of_an_update_outlasts_a_wipe() {
+fn the_retry_key_of_a_choice_outlasts_a_wipe() {
     let (mut mesh, group) = accepted(1, 5);
     let rename = |mesh: &mut Script, key, name: &str| {
         mesh.command(1, |node, now| node.once(Some(key), &name, |it| it.rename(now, group, name)));
@@ -269,6 +268,29 @@ fn known_issue_the_retry_key_of_an_update_outlasts_a_wipe() {
     mesh.run_for(secs(120));
     rename(&mut mesh, "first", "River");
     assert_eq!(mesh.group(0, group).unwrap().name, "Bridge", "it is done twice");
+    rename(&mut mesh, "third", "River");
+    assert_eq!(mesh.group(0, group).unwrap().name, "River");
+}
+
+#[test]
+#[should_panic(expected = "it is done twice")]
+fn known_issue_the_retry_key_of_a_removal_outlasts_a_wipe() {
+    let (mut mesh, group) = accepted(1, 5);
+    let person = mesh.person(4);
+    let remove = |mesh: &mut Script| {
+        mesh.command(1, |node, now| {
+            node.once(Some("key"), &(), |it| it.remove(now, group, person))
+        });
+        mesh.run_for(secs(120));
+    };
+    remove(&mut mesh);
+    mesh.add(0, group, 4);
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    let members = |mesh: &Script| mesh.group(0, group).unwrap().members.len();
+    assert_eq!(members(&mesh), 5);
+    remove(&mut mesh);
+    assert_eq!(members(&mesh), 5, "it is done twice");
 }
 
 #[test]

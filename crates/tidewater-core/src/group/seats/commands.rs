@@ -397,6 +397,14 @@ pub fn choose(cx: &mut Context, common: &mut Common, action: Action) -> Result<U
     start(cx, common, action)
 }
 
+/// Whether the ledger has this choice under the retry key that it is now asked for with, which a lost disk has forgotten.
+pub fn has_chosen(cx: &Context, common: &Common, action: &Action) -> bool {
+    cx.retry_tag.is_some_and(|tag| {
+        let mut own = common.keys.book.updates().filter(|it| it.author == cx.me);
+        own.any(|it| it.action == *action && it.has_tag(&cx.identity, tag))
+    })
+}
+
 /// The setting by which only these members add and remove, or with none, anyone.
 pub fn admins(cx: &Context, common: &Common, admins: &[PersonId]) -> Result<Setting, Error> {
     let Authority { admins: present, .. } = common.keys.book.authority();
@@ -498,7 +506,13 @@ fn sign(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateI
 /// Signs an update, and takes it. It goes out when the group settles, in a commit if it can.
 fn take(cx: &mut Context, common: &mut Common, update: Update) -> UpdateId {
     let update = Update { is_in_doubt: common.is_in_doubt(), ..update };
-    let (id, update) = (update.id(), Arc::new(Signed::new(&cx.identity, update)));
+    let (id, is_choice) =
+        (update.id(), matches!(update.action, Action::Rename(_) | Action::Set(_)));
+    let update = Arc::new(match cx.retry_tag.filter(|_| is_choice) {
+        Some(tag) => Signed::tagged(&cx.identity, update, tag),
+        None => Signed::new(&cx.identity, update),
+    });
+    debug_assert!(!is_choice || cx.retry_tag.is_none() || update.is_genuine());
     reminders::note_signed(&mut cx.records, common.id, id, cx.own.profile().card);
     common.keys.book.add(&mut cx.records, &update);
     common.on_updates(cx, std::slice::from_ref(&update));
