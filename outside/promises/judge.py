@@ -54,6 +54,7 @@ STORIES = {
     "death_in_a_trio": 4, "lost_device": 72, "bad_requests": 69, "strangers_requests": 48, "roll_call": 36, "gap": 36, "log_of_a_shift": 56,
     "signed_names": 73, "theft": 51, "first_strike": 51, "admins": 35, "time_to_keep": 28, "files": 81, "corrections": 82, "slow_story": 7,
     "handover": 84, "forwards": 88, "whereabouts": 91, "dated_loss": 95, "backlog": 96, "by_stick": 98, "by_box": 99, "copies": 2,
+    "copies_of_a_founder": 2,
 }
 # Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
 KNOWN: dict[str, tuple[int, str]] = {

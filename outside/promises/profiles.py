@@ -738,6 +738,14 @@ async def deletions(w):
     await stage.play(w, stories_of_copies.STORIES, w.plan.choice([0, 0.02, 0.05]))
 
 
+@profile(8, actors=10)
+async def founder(w):
+    """The same day as in `deletions`, but it begins with files that only a handover saves."""
+    await w.found(w.everyone, w.everyone)
+    w.talk(1)
+    await stage.play(w, stories_of_copies.OF_A_FOUNDER, w.plan.choice([0, 0.02, 0.05]))
+
+
 @profile(20, actors=9)
 async def mail(w):
     """The same duties in camps of 2, 6 and 10 that have no link. Two couriers and many sticks, some of them bad, pass between them while nodes fail."""

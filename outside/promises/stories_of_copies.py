@@ -117,6 +117,50 @@ class Day:
                 copies = min(3, sum(it.blob in disk for disk in disks))
                 self.s.expect(f"the disks, up to three, with the file of {it.message[:16]}", copies, 3)
 
+    async def begin_alone(self) -> None:
+        """Nothing that the founder sends is saved but by a handover, whose reader is off meanwhile."""
+        (founder,), (*others, relief), self.spare = self.members, self.spare[:3], self.spare[3:]
+        for size in SIZES:
+            before, content = blobs(founder), MARK.encode() + self.rng.randbytes(size)
+            message = await attach(founder, self.group, content)
+            (blob,) = blobs(founder) - before
+            await self.s.eventually("a lone file's state", partial(founder.state, self.group, message), "sent")
+            self.saved.append(Saved(message, content, blob, None, {founder}, {relief}))
+        await founder.add(self.group, *others, relief)
+        self.members += [*others, relief]
+        await self.s.agree(self.group, *self.members)
+        for member in *others, relief:
+            await member.do("POST", f"{self.group}/accept")
+        await relief.kill(examine=False)
+        plan = await founder.do("POST", f"{self.group}/handovers/plan", {"to": [relief.person], "hours": 1})
+        handover = (await founder.do("POST", f"{self.group}/handovers", plan["handover"]))["id"]
+        await self.s.eventually("a handover's state", partial(founder.state, self.group, handover), "saved")
+        self.count_copies()
+        await founder.kill(examine=False)
+        await relief.start()
+        for it in self.saved:
+            has_it = partial(has_file, relief, self.group, it.message, it.content)
+            await self.s.eventually(f"a relief has the file of {it.message[:16]} without its sharer", has_it)
+        await founder.start()
+
+    async def play(self) -> None:
+        acts: list[Callable[[], Awaitable[None]]] = [
+            self.write,
+            partial(self.write, SHORT_KEEP_S),
+            partial(self.relieve, 1),
+            self.remove,
+            self.delete_one,
+        ]
+        steps = [*self.rng.choices(acts, k=STEPS), self.change_shift]
+        self.rng.shuffle(steps)
+        for step in self.write, *steps:
+            await step()
+            await sleep(ARRIVAL_S)
+            self.count_copies()
+        for _ in range(SHORT_KEEP_S // ARRIVAL_S):
+            await sleep(ARRIVAL_S)
+            self.count_copies()
+
     async def lose_two_disks(self) -> None:
         """One is a reader's. A former one is invited back first, since nobody looks for a wiped node that is out."""
         lasting = [it for it in self.saved if not it.expires_at]
@@ -145,23 +189,19 @@ async def copies(
     cast, rng = [a, b, c, d, e, f, g, h, i, j], random.Random(s.world.plan.random())
     first = rng.randint(3, 4)
     day = Day(s, rng, await s.found(*cast[:first]), cast[:first], cast[first:])
-    acts: list[Callable[[], Awaitable[None]]] = [
-        day.write,
-        partial(day.write, SHORT_KEEP_S),
-        partial(day.relieve, 1),
-        day.remove,
-        day.delete_one,
-    ]
-    steps = [*rng.choices(acts, k=STEPS), day.change_shift]
-    rng.shuffle(steps)
-    for step in day.write, *steps:
-        await step()
-        await sleep(ARRIVAL_S)
-        day.count_copies()
-    for _ in range(SHORT_KEEP_S // ARRIVAL_S):
-        await sleep(ARRIVAL_S)
-        day.count_copies()
+    await day.play()
     await day.lose_two_disks()
 
 
+async def copies_of_a_founder(
+    s: Stage, a: Actor, b: Actor, c: Actor, d: Actor, e: Actor, f: Actor, g: Actor, h: Actor, i: Actor, j: Actor
+) -> None:
+    """The same for files that were sent to nobody, once a handover of them is saved."""
+    group = (await a.do("POST", "/v1/groups", {"name": MARK}))["id"]
+    day = Day(s, random.Random(s.world.plan.random()), group, [a], [b, c, d, e, f, g, h, i, j])
+    await day.begin_alone()
+    await day.play()
+
+
 STORIES: list[Story] = [copies]
+OF_A_FOUNDER: list[Story] = [copies_of_a_founder]

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { blankPage, readFiles, writeFiles } from "./harness/inside.js";
+import { knownIssue } from "./harness/known.js";
 import { until } from "./harness/mesh.js";
 import { camp, textsAt } from "./harness/own.js";
 
@@ -92,3 +93,26 @@ for (const [what, spoil] of [
     assert.ok(await has(scene, "Confirmed"), "the message is gone");
   });
 }
+
+knownIssue("K9: a bad first page costs no message that only the phone has", async (t) => {
+  const scene = await reopenAfter(t, "rows.db", (it) => it.fill(0, 0, HEAD), writeAlone);
+  await scene.comeBack();
+  await until("members have given back what they have", () => has(scene, "Before"));
+  const isKept = await has(scene, "Confirmed");
+  return () => assert.ok(isKept, "the message is gone");
+});
+
+knownIssue("K9: a phone is the same person after the browser has erased its storage", async (t) => {
+  const scene = await camp(t);
+  const { origin } = new URL(scene.link);
+  const blank = await blankPage(scene.context, origin);
+  await scene.ana.page.close();
+  const session = await scene.context.newCDPSession(blank);
+  await until("its storage is erased", async () => {
+    await session.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+    return Object.keys(await readFiles(blank)).length === 0;
+  });
+  await scene.openTab();
+  const { id } = await scene.phone.api("GET", "/me");
+  return () => assert.equal(id, scene.phone.id, "it has to be enrolled anew");
+});

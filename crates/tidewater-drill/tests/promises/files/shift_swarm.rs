@@ -1,5 +1,5 @@
 //! Random days of files, handovers, leaves, deletions, restarts and whole changes of shift. *Rough* ones also have
-//! expiry, splits, lost disks and people who come back.
+//! expiry, splits, lost disks and people who come back. *Small* ones begin with one or two, among whom nothing is saved.
 //!
 //! The judge looks only at disks, and at what the users have done. `SHIFT_SEEDS=100..900` runs other
 //! seeds than CI does.
@@ -29,6 +29,13 @@ enum Thing {
     File(FileId, usize),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Plain,
+    Rough,
+    Small,
+}
+
 struct Day {
     rng: Rng,
     mesh: Script,
@@ -40,17 +47,19 @@ struct Day {
     /// What has been saved, and who may read it until when.
     saved: BTreeMap<Thing, BTreeMap<NodeIndex, u64>>,
     expiries: BTreeMap<Thing, u64>,
-    is_rough: bool,
+    kind: Kind,
     /// Those of them that a handover would quote.
     files: Vec<(Thing, Sent)>,
+    /// The files that only a handover can save.
+    unsaved: Vec<(Thing, MessageId)>,
     erasures: usize,
     breaches: Vec<String>,
 }
 
 impl Day {
-    fn play(seed: u64, is_rough: bool) -> Day {
+    fn play(seed: u64, kind: Kind) -> Day {
         let mut rng = Rng::with_seed(seed);
-        let first = rng.u32(3..6);
+        let first = rng.u32(if kind == Kind::Small { 1..3 } else { 3..6 });
         let (mesh, group) = accepted_on(Script::start_with(seed, NODES, quick_link()), first);
         let (out, deleted, saved, expiries, files, erasures, breaches) = Default::default();
         let members = (0..first).collect();
@@ -63,13 +72,19 @@ impl Day {
             deleted,
             saved,
             expiries,
-            is_rough,
+            kind,
             files,
+            unsaved: Vec::new(),
             erasures,
             breaches,
         };
+        if kind == Kind::Small {
+            (0..3).for_each(|it| day.write(it % first));
+            day.relieve(0, 1);
+            day.relieve(0, 1);
+        }
         for _ in 0..30 {
-            if is_rough && day.rng.u8(..3) == 0 {
+            if kind == Kind::Rough && day.rng.u8(..3) == 0 {
                 day.disturb()
             } else {
                 day.act()
@@ -170,7 +185,11 @@ impl Day {
             }
         };
         let Some(id) = id else { return };
+        let written = &self.on_disk(by) - &before;
         let new = self.follow(by, id, &before, self.expiry(by));
+        let unsaved =
+            written.into_iter().filter(|it| matches!(it, Thing::File(..)) && new.is_empty());
+        self.unsaved.extend(unsaved.filter(|_| self.kind == Kind::Small).map(|it| (it, id)));
         let file = new.into_iter().find(|it| matches!(it, Thing::File(..)));
         self.files.extend(file.map(|it| (it, Sent { by, group, id, bytes })));
     }
@@ -184,7 +203,7 @@ impl Day {
         until: u64,
     ) -> BTreeSet<Thing> {
         // Where messages expire, it may wait for a commit.
-        self.watch(if self.is_rough { 4 } else { 0 });
+        self.watch(if self.kind == Kind::Rough { 4 } else { 0 });
         let mut new = &self.on_disk(by) - before;
         self.watch(20);
         if self.mesh.delivery(by, self.group, id).state != DeliveryState::Saved {
@@ -209,6 +228,9 @@ impl Day {
         let before = self.on_any_disk();
         let quoted = self.files.iter().filter(|it| self.has_message(by, it.1.id));
         let quoted = Vec::from_iter(quoted.map(|it| it.0));
+        let is_here =
+            |it: &&(Thing, _)| self.has_message(by, it.1) && self.on_disk(by).contains(&it.0);
+        let unsaved = Vec::from_iter(self.unsaved.iter().filter(is_here).map(|it| it.0));
         if self.rng.u8(..5) > 0
             && let Ok(id) = hand_over(&mut self.mesh, by, group, &new)
         {
@@ -226,8 +248,18 @@ impl Day {
                 let until = if own > self.after(Some(0)) { until } else { own };
                 self.saved.get_mut(&thing).unwrap().extend(new.iter().map(|&it| (it, until)));
             }
-            self.follow(by, id, &before, until);
+            if !self.follow(by, id, &before, until).is_empty() {
+                unsaved.into_iter().for_each(|it| self.on_saved_by_a_handover(it, &new));
+            }
         }
+    }
+
+    fn on_saved_by_a_handover(&mut self, file: Thing, to: &[NodeIndex]) {
+        let disks = Nodes::from_iter((0..NODES).filter(|&it| self.on_disk(it).contains(&file)));
+        if disks.len() < 3 {
+            self.breaches.push(format!("{file:?} is in a saved handover, and only on {disks:?}"));
+        }
+        self.saved.entry(file).or_default().extend(to.iter().map(|&it| (it, u64::MAX)));
     }
 
     /// The old shift goes at once, or one by one.
@@ -321,13 +353,14 @@ impl Day {
     }
 }
 
-#[test_case::test_case(false; "on plain days")]
-#[test_case::test_case(true; "on rough days")]
-fn no_erasure_leaves_a_saved_thing_that_anyone_may_read_on_fewer_than_three_disks(is_rough: bool) {
+#[test_case::test_case(Kind::Plain; "on plain days")]
+#[test_case::test_case(Kind::Rough; "on rough days")]
+#[test_case::test_case(Kind::Small; "on small days")]
+fn no_erasure_leaves_a_saved_thing_that_anyone_may_read_on_fewer_than_three_disks(kind: Kind) {
     let seeds = std::env::var("SHIFT_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let play = |seed: u64| {
-        let Day { erasures, breaches, .. } = Day::play(seed, is_rough);
+        let Day { erasures, breaches, .. } = Day::play(seed, kind);
         (erasures, breaches.first().map(|it| format!("seed {seed}: {it}")))
     };
     let (erasures, breaches): (Vec<_>, Vec<_>) =
