@@ -1,12 +1,14 @@
 //! Routes for the brief, and for sharing a group's last hours with joiners.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{Brief, Error, Handover, MAX_QUOTES, Message, Pick, Quoted, Sieve},
+    codec,
+    files::Sealer,
     messages::quotes::{HandedFiles, Quotable, Quotes},
 };
 use utoipa::{IntoParams, ToSchema};
@@ -23,6 +25,8 @@ use crate::{
 pub const MAX_HOURS: u32 = 168;
 /// A handover is gathered again if a message comes meanwhile, up to so many times.
 const MOST_GATHERINGS: usize = 5;
+/// One request sends up to so many handovers, since each time to keep takes a commit.
+const MOST_LIVES: usize = 4;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -159,6 +163,8 @@ async fn plan(
 }
 
 /// Shares earlier messages with some members. The whole group is told who shared which hours with whom.
+///
+/// Messages that are kept for less long than the rest go first, in handovers of their own. The answer names the last.
 #[utoipa::path(post, path = "/v1/groups/{group}/handovers", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn hand_over(
@@ -189,16 +195,30 @@ async fn hand_over(
     for _ in 0..MOST_GATHERINGS {
         let (key, asked, is_all) = (asked.key.clone(), asked.clone(), named.is_none());
         let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
+        let keep_s = api
+            .node
+            .read(move |node, now| Ok(node.group(now, group).ok().and_then(|it| it.keep_s)))
+            .await?;
         let is_chosen = |id| named.as_ref().is_none_or(|it| it.contains(&id));
         let Gathered { found, until, .. } =
             gather(&api, group, &to, (since_unix_s, after), is_chosen).await?;
-        if found.is_empty() {
+        let mut parts = by_life(found, keep_s);
+        let Some((_, longest)) = parts.pop_last() else {
             let advice = "those hours have no message that can be shared and that they lack; choose more hours";
             return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));
+        };
+        let seal = |sealer: Sealer, quotes: Vec<Quotable>| {
+            let to = to.clone();
+            api.aside(move || sealer.seal_handover(&Quotes::from_iter(quotes), to, since_unix_s))
+        };
+        let (sealed, mut others) = (seal(sealer, longest).await??, Vec::new());
+        for (life_s, quotes) in parts {
+            let key = asked.key.as_ref().map(|it| key_of_part(it, life_s));
+            let own = key.clone();
+            let sealer =
+                api.node.inquire(move |node, _| node.sealer(group, own.as_deref())).await?;
+            others.push((seal(sealer, quotes).await??, key));
         }
-        let to = to.clone();
-        let seal = move || sealer.seal_handover(&Quotes::from_iter(found), to, since_unix_s);
-        let sealed = api.aside(seal).await??;
         let id = api.node.command(move |node, now| {
             // What came while it was sealed would be neither in it nor in its remainder.
             let mut since = node.events_after(until, MAX_QUOTES)?;
@@ -206,7 +226,7 @@ async fn hand_over(
             if !node.quote(since, &sealed.0.to).is_empty() {
                 return Ok(None);
             }
-            let id = node.send_handover(now, sealed, asked.key.as_deref())?;
+            let id = node.send_handover_after(now, others, sealed, asked.key.as_deref())?;
             asked.on_sent(node, id);
             if let Some(cursor) = listed_until.filter(|_| !is_all) {
                 node.note_listed_until((group, id), cursor);
@@ -218,6 +238,21 @@ async fn hand_over(
         }
     }
     Err(Error::NotCaughtUp.into())
+}
+
+/// A handover is kept no longer than any of its messages, nor than the group now keeps one. So those that are
+/// kept for different times go apart, or the shortest would take the rest with it.
+fn by_life(all: Vec<Quotable>, keep_s: Option<u32>) -> BTreeMap<u32, Vec<Quotable>> {
+    let life_s = |it: &Quotable| it.life_s().min(keep_s.unwrap_or(u32::MAX));
+    let lives = BTreeSet::from_iter(all.iter().map(life_s));
+    let least = lives.into_iter().rev().nth(MOST_LIVES - 1).unwrap_or(0);
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    all.into_iter().for_each(|it| parts.entry(life_s(&it).max(least)).or_default().push(it));
+    parts
+}
+
+fn key_of_part(retry_key: &str, life_s: u32) -> String {
+    MessageId(codec::hash("handover part", &(retry_key, life_s))).to_string()
 }
 
 #[derive(Default)]

@@ -60,6 +60,13 @@ pub struct Quotable {
     pub(crate) readers: Roster,
 }
 
+impl Quotable {
+    /// For how long its first readers keep it. The highest number means for good.
+    pub fn life_s(&self) -> u32 {
+        self.epoch.1.keep_s.unwrap_or(u32::MAX)
+    }
+}
+
 /// The file of a correction's original, and when that was written. The original can't be quoted, since its key
 /// opens the words that were taken back. So only the sharer vouches for this.
 pub(crate) type Enclosed = (u64, Part);

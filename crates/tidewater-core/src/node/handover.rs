@@ -135,15 +135,34 @@ impl Node {
     pub fn send_handover(
         &mut self,
         now: Now,
-        (handover, file): (Handover, SealedFile),
+        sealed: (Handover, SealedFile),
         retry_key: Option<&str>,
     ) -> Result<MessageId, Error> {
-        if !self.has_sent(file.label.group, retry_key) {
-            self.command(now, file.label.group, |group, cx| {
-                group.prepare_handover(cx, &handover.to)
-            })?;
+        self.send_handover_after(now, Vec::new(), sealed, retry_key)
+    }
+
+    /// The same, after some `others` for the same people, each with a retry key of its own.
+    pub fn send_handover_after(
+        &mut self,
+        now: Now,
+        others: Vec<((Handover, SealedFile), Option<String>)>,
+        sealed: (Handover, SealedFile),
+        retry_key: Option<&str>,
+    ) -> Result<MessageId, Error> {
+        let group = sealed.1.label.group;
+        let send = |node: &mut Node, (handover, file), key: Option<&str>| {
+            node.send_file(now, file, Content::default(), &[Extension::Handover(handover)], key)
+        };
+        if !self.has_sent(group, retry_key) {
+            self.command(now, group, |group, cx| group.prepare_handover(cx, &sealed.0.to))?;
+            for (other, key) in others {
+                debug_assert_eq!((other.1.label.group, &other.0.to), (group, &sealed.0.to));
+                if !self.has_sent(group, key.as_deref()) {
+                    send(self, other, key.as_deref())?;
+                }
+            }
         }
-        self.send_file(now, file, Content::default(), &[Extension::Handover(handover)], retry_key)
+        send(self, sealed, retry_key)
     }
 
     /// Notes that the messages of a handover were chosen among those up to this cursor.
