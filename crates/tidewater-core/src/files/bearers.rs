@@ -1,7 +1,8 @@
 //! Which file a corrected message has.
 //!
 //! A version with no file of its own has that of the *bearer*: the latest version that has brought one here, by
-//! itself or in a handover. So a file that was replaced comes back with no later correction.
+//! itself or in a handover. So a file that was replaced comes back with no later correction. Behind a
+//! version that has not come here there is no bearer, since that may have replaced the file.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +10,12 @@ use super::catalogue::{self, Entry};
 use crate::{
     api::{File, Version},
     ids::{GroupId, MessageId, PersonId},
-    messages::refiled::{by_anyone, latest_first, original_key, rows_of},
+    messages::{
+        refiled::{by_anyone, is_gap, latest_first, original_key, rows_of},
+        versions,
+    },
     records::Records,
+    tuning,
 };
 
 /// In the place of a bearer that has expired before an earlier one.
@@ -18,7 +23,14 @@ const GONE: MessageId = MessageId([0; _]);
 
 /// The bearer among the versions of a message, with its file.
 pub fn of(records: &Records, this: Version) -> Option<(MessageId, Entry, File)> {
-    let id = records.scan(&latest_first(this), 1).pop().unwrap_or(this.original);
+    let has_come = |id| {
+        versions::original(records, this.group, id).is_some()
+            || catalogue::file_of(records, this.group, id).is_some()
+    };
+    let all = latest_first(this);
+    let rows = Vec::from_iter(records.scan_named::<MessageId>(&all, &all, tuning::ROWS_PER_VISIT));
+    let latest = rows.iter().find(|(name, id)| !(is_gap(name) && has_come(*id))).map(|it| it.1);
+    let id = latest.or((rows.len() < tuning::ROWS_PER_VISIT).then_some(this.original))?;
     let (entry, file) = catalogue::named_by(records, this.group, id)?;
     (entry.label.sender == this.sender).then_some((id, entry, file))
 }

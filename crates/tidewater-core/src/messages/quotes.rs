@@ -56,11 +56,18 @@ pub struct Quotable {
     pub(crate) epoch: (EpochTag, Header),
     pub(crate) quote: Quote,
     pub(crate) enclosed: Option<Enclosed>,
+    /// Whether a file of an earlier version may be its own, as far as this node can tell.
+    pub(crate) may_inherit: bool,
     /// Some who were sent it, and what it encloses.
     pub(crate) readers: Roster,
 }
 
 impl Quotable {
+    /// Whether it is a correction whose file, if any, has come only in a handover.
+    pub fn seeks_file(&self) -> bool {
+        self.enclosed.is_none() && self.may_inherit && lacks_file(&self.message)
+    }
+
     /// For how long its first readers keep it. The highest number means for good.
     pub fn life_s(&self) -> u32 {
         self.epoch.1.keep_s.unwrap_or(u32::MAX)
@@ -88,8 +95,7 @@ impl HandedFiles {
 
     /// Gives a correction that file.
     pub fn enclose(&self, quote: &mut Quotable) {
-        if quote.enclosed.is_none()
-            && lacks_file(&quote.message)
+        if quote.seeks_file()
             && let Some((_, file, readers)) = self.0.get(&Self::key(&quote.message))
         {
             quote.enclosed = Some(file.clone());
@@ -243,6 +249,7 @@ impl Quotes {
                     epoch,
                     quote: quote.clone(),
                     enclosed: enclosed.cloned(),
+                    may_inherit: true,
                     readers: readers.clone(),
                 }
             })

@@ -15,6 +15,27 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     }
 }
 
+/// A correction with no file replaces a version that is not here, and may have brought one.
+pub fn note_gap(records: &mut Records, group: GroupId, message: &Message, missing: MessageId) {
+    records.put(&gaps_of(group, message).and(missing.0), &missing);
+}
+
+/// Erases what that has left.
+pub fn forget_gaps(records: &mut Records, group: GroupId, message: &Message) {
+    if records.has_any(&gaps_of(group, message)) {
+        records.erase_all(&gaps_of(group, message));
+    }
+}
+
+/// Whether a row under [`latest_first`] has this name.
+pub fn is_gap(name: &[u8]) -> bool {
+    name.len() > size_of::<u64>()
+}
+
+fn gaps_of(group: GroupId, message: &Message) -> Key {
+    latest_first(message.version(group)).and((!message.clock).to_be_bytes()).and("gap")
+}
+
 /// Whether one has been noted. Release 0.2.0 noted none.
 pub fn is_noted(records: &Records, group: GroupId, id: MessageId) -> bool {
     records.has(&original_key(group, id))
@@ -28,7 +49,7 @@ pub fn undo(records: &mut Records, this: Version) {
 pub fn rows_of(records: &Records, this: Version) -> Vec<Key> {
     let all = latest_first(this);
     let rows = records.scan_named::<MessageId>(&all, &all, usize::MAX);
-    rows.filter(|it| it.1 == this.id).map(|it| all.clone().and(it.0)).collect()
+    rows.filter(|it| it.1 == this.id && !is_gap(&it.0)).map(|it| all.clone().and(it.0)).collect()
 }
 
 pub fn latest_first(Version { group, sender, original, .. }: Version) -> Key {

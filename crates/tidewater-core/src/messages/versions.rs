@@ -45,6 +45,13 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     }
     records.put(&original_key(group, message.id), &revision.of);
     refiled::note(records, group, message);
+    for id in
+        revision.replaced().filter(|_| !message.after_removal && message.attachment().is_none())
+    {
+        if id != revision.of && original(records, group, id).is_none() {
+            refiled::note_gap(records, group, message, id);
+        }
+    }
 }
 
 /// Takes back a message that has been noted. The other versions of its original have to be noted anew.
@@ -53,6 +60,7 @@ pub fn undo(records: &mut Records, group: GroupId, message: &Message) {
     let this = message.version(group);
     records.erase_all(&current_key(this));
     refiled::undo(records, this);
+    refiled::forget_gaps(records, group, message);
     revision.replaced().for_each(|id| records.erase_all(&replaced_key(Version { id, ..this })));
 }
 
@@ -100,6 +108,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message) {
     let Some(revision) = message.revision() else { return };
     records.erase_all(&current_key(this));
     records.erase_all(&original_key(group, message.id));
+    refiled::forget_gaps(records, group, message);
     for id in revision.replaced() {
         let key = replaced_key(Version { id, ..this });
         if records.has(&key) && !search::has_message(records, group, id, |_| true) {

@@ -6,7 +6,7 @@ use crate::{
         Brief, Content, Error, Event, Extension, FateState, Handover, MAX_REPLACED, Message, Quoted,
     },
     epochs::header::Epoch,
-    files::SealedFile,
+    files::{SealedFile, bearers},
     group::files::handovers,
     ids::{GroupId, MessageId, PersonId},
     messages::{
@@ -71,7 +71,17 @@ impl Node {
                 handovers::inherited_file(&self.cx.records, group, &message).unzip();
             let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
             let epoch = (epoch.tag(), (*epoch.header).clone());
-            Some(Quotable { message, came_at_unix_s: at_unix_s, epoch, quote, enclosed, readers })
+            let may_inherit = quotes::lacks_file(&message)
+                && bearers::of(&self.cx.records, message.version(group)).is_some();
+            Some(Quotable {
+                message,
+                came_at_unix_s: at_unix_s,
+                epoch,
+                quote,
+                enclosed,
+                may_inherit,
+                readers,
+            })
         };
         events.into_iter().filter_map(quotable).collect()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::ranks;
 use crate::{
-    api::{Extension, Handover, MAX_QUOTES, Message, SpareKey},
+    api::{Extension, File, Handover, MAX_QUOTES, Message, SpareKey},
     context::Context,
     epochs::{keyring, roster::Roster},
     files::{
@@ -23,6 +23,7 @@ use crate::{
         sealed::Body,
         spare_keys,
         twins::Place,
+        versions,
     },
     records::Records,
     time::Instant,
@@ -264,8 +265,21 @@ pub fn take(cx: &mut Context, common: &mut Common, place: Place, (quote, life_s)
     }
 }
 
+/// Whether a quoted correction has come from its author too, and has another file by that, whatever its sharer encloses.
+fn knows_better(cx: &Context, common: &Common, quote: &Message, file: &File) -> bool {
+    let (records, group) = (&cx.records, common.id);
+    let is_read = |it: &(_, Origin)| matches!(it.1, Origin::Shelf(place) if !may_be_deleted(cx, common, place));
+    versions::original(records, group, quote.id).is_some()
+        && catalogue::file_of(records, group, quote.id).is_none()
+        && bearers::of(records, quote.version(group))
+            .is_some_and(|(_, entry, own)| own != *file && entry.messages.iter().any(is_read))
+}
+
 fn take_file(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
     let Some(file) = quote.attachment() else { return };
+    if knows_better(cx, common, quote, file) {
+        return;
+    }
     let is_new = is_new(cx, common, quote.id, place);
     if is_new || !refiled::is_noted(&cx.records, common.id, quote.id) {
         refiled::note(&mut cx.records, common.id, quote);
