@@ -321,6 +321,13 @@ async fn gather(
         all.found.extend(more);
         (all.found.len() <= MAX_QUOTES).then_some(()).ok_or(Error::HandoverTooLong)?;
     }
+    // A correction's file may be in a handover from before a remainder, or in one that they have.
+    for id in given.into_iter().filter(|_| all.found.iter().any(Quotable::seeks_file)) {
+        let message = shared::if_here(logbook::message(api, group, id).await)?;
+        if let Some(message) = message.filter(|it| !it.after_removal) {
+            shared::if_here(pass_on(api, group, &message, since_unix_s, &mut files).await)?;
+        }
+    }
     all.found.iter_mut().for_each(|it| files.enclose(it));
     all.found.sort_by_key(|it| it.message.clock);
     Ok(Gathered { misdated: seen.len() - all.found.len(), until: search.until, ..all })
