@@ -44,7 +44,11 @@ pub async fn log(
     };
     entries.read(api, sieve(first)).await?;
     let mut wanted = BTreeSet::from_iter(entries.all.keys().copied());
-    entries.read(api, sieve(Pick::Entries(entries.loose_ends(&period)))).await?;
+    let mut loose = entries.loose_ends(&period);
+    if period.end <= api.node.read(|_, now| Ok(now.unix_s)).await? {
+        loose.extend(entries.received());
+    }
+    entries.read(api, sieve(Pick::Entries(loose))).await?;
     wanted.retain(|id| entries.all[id].is_in(&period));
 
     let mut events = Vec::from_iter(wanted.iter().map(|id| &entries.all[id].event));
@@ -163,6 +167,14 @@ impl Entries {
             .flatten();
         let elsewhere = answered.filter(|id| !self.all.contains_key(id));
         messages().filter(is_loose).map(|it| it.id).chain(elsewhere).collect()
+    }
+
+    /// Any of these may have been marked since the period.
+    fn received(&self) -> impl Iterator<Item = MessageId> {
+        self.all.values().filter_map(|it| match &it.event.what {
+            Happening::Shown(it) | Happening::Ahead(it) | Happening::Late(it) => Some(it.id),
+            _ => None,
+        })
     }
 
     fn sender_of(&self, group: GroupId, id: Option<MessageId>) -> Option<PersonId> {
