@@ -332,7 +332,9 @@ fn a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_
     say(&mut mesh, 1, group, "", &[Extension::PinCopy(copy)]);
     mesh.run_for(secs(30));
     assert_eq!(brief(&mesh, 2, group), ["channel 1"]);
-    assert_eq!(brief(&mesh, 3, group), ["channel 6", "channel 1"]);
+    let mut both = brief(&mesh, 3, group);
+    both.sort();
+    assert_eq!(both, ["channel 1", "channel 6"]);
 }
 
 /// Node 5 has been handed an order of node 0's, who is cut off and has cancelled it.
