@@ -265,23 +265,24 @@ pub fn take(cx: &mut Context, common: &mut Common, place: Place, (quote, life_s)
     }
 }
 
-/// Whether a quoted correction has come from its author too, and has another file by that, whatever its sharer encloses.
-fn knows_better(cx: &Context, common: &Common, quote: &Message, file: &File) -> bool {
-    let (records, group) = (&cx.records, common.id);
+/// The file that a quoted correction has by what its author has sent here. That holds, whatever a sharer encloses.
+fn authors_file(cx: &Context, common: &Common, quote: &Message) -> Option<File> {
     let is_read = |it: &(_, Origin)| matches!(it.1, Origin::Shelf(place) if !may_be_deleted(cx, common, place));
-    versions::original(records, group, quote.id).is_some()
-        && catalogue::file_of(records, group, quote.id).is_none()
-        && bearers::of(records, quote.version(group))
-            .is_some_and(|(_, entry, own)| own != *file && entry.messages.iter().any(is_read))
+    versions::original(&cx.records, common.id, quote.id)?;
+    let (_, entry, file) = bearers::of(&cx.records, quote.version(common.id))?;
+    entry.messages.iter().any(is_read).then_some(file)
 }
 
 fn take_file(cx: &mut Context, common: &mut Common, place: Place, quote: &Message) {
     let Some(file) = quote.attachment() else { return };
-    if knows_better(cx, common, quote, file) {
+    let own = authors_file(cx, common, quote);
+    if own.as_ref().is_some_and(|it| it != file)
+        && catalogue::file_of(&cx.records, common.id, quote.id).is_none()
+    {
         return;
     }
     let is_new = is_new(cx, common, quote.id, place);
-    if is_new || !refiled::is_noted(&cx.records, common.id, quote.id) {
+    if own.is_none() && (is_new || !refiled::is_noted(&cx.records, common.id, quote.id)) {
         refiled::note(&mut cx.records, common.id, quote);
     }
     if is_new {
