@@ -9,7 +9,6 @@ use super::{
 use crate::{
     context::Context,
     copies::{self, Permit, Stake},
-    epochs::keyring,
     files::catalogue::Entry,
     group::{accounts, common::Common},
     ids::PersonId,
@@ -22,6 +21,8 @@ pub struct Claims {
     handed: Vec<Handed>,
     /// The longest time for which one of its messages or handovers is kept.
     life_s: u32,
+    /// Who would keep it for so long, unless all would.
+    lasting: Option<BTreeSet<PersonId>>,
     /// Both kinds, by rank.
     all: Vec<PersonId>,
 }
@@ -36,10 +37,9 @@ impl Claims {
         let all = BTreeSet::from_iter(own.iter().chain(handed.iter().flat_map(|it| &it.to)));
         let mut all = Vec::from_iter(all.into_iter().copied().filter(|&it| it != cx.me));
         all.sort_by_cached_key(|&it| ranks::lot(entry.label.id(), it));
-        let places = ranks::places(entry).chain(handed.iter().map(|it| it.place));
-        let epochs = places.filter_map(|it| keyring::load(&cx.records, common.id, it.0));
-        let life_s = epochs.map(|it| it.0.header.keep_s.unwrap_or(u32::MAX)).max().unwrap_or(0);
-        Claims { own, handed, life_s, all }
+        let (life_s, lasting) =
+            (ranks::longest_life_s(cx, entry, &handed), ranks::lasting(cx, common, entry));
+        Claims { own, handed, life_s, lasting, all }
     }
 
     /// Those to ask: who have a seat, and who are out.
@@ -70,6 +70,7 @@ impl Claims {
             BTreeSet::from_iter(self.handed.iter().filter(serves_all).flat_map(|it| &it.to));
         let stake = |&it: &PersonId| match stake_if_out(it) {
             Some(stake) => stake,
+            _ if self.lasting.as_ref().is_some_and(|all| !all.contains(&it)) => Stake::MayRead,
             _ if is_filed(it) && (self.own.contains(&it) || reliefs.contains(&it)) => Stake::Keeps,
             _ => Stake::MayRead,
         };

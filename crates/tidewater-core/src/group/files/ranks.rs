@@ -3,17 +3,17 @@
 //! A file's readers are *ranked* by a hash of it and them. Two members may differ on who is a reader,
 //! but never on which of two comes first.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use super::handovers;
+use super::handovers::{self, Handed};
 use crate::{
     codec,
     context::Context,
-    epochs::roster::Roster,
+    epochs::{keyring, roster::Roster},
     files::{catalogue::Entry, vault},
     group::common::Common,
     ids::{FileId, PersonId},
-    messages::{Origin, twins::Place},
+    messages::{Origin, outdated, twins::Place},
     room::Footing,
     seam::{GroupView, Reach, View},
     tuning,
@@ -63,7 +63,42 @@ pub fn keepers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
         let reliefs = reliefs(cx, entry);
         readers.retain(|it| reliefs.contains(it));
     }
+    if let Some(lasting) = lasting(cx, common, entry) {
+        readers.retain(|it| lasting.contains(it));
+    }
     readers
+}
+
+/// Those who would keep a handed file for as long as anything names it, unless that is all who have it.
+///
+/// Whoever else has it may have it only by a handover that expires sooner, and must not be relied on.
+pub fn lasting(cx: &Context, common: &Common, entry: &Entry) -> Option<BTreeSet<PersonId>> {
+    entry.messages.iter().any(|it| matches!(it.1, Origin::Quoted(_))).then_some(())?;
+    let handed = handovers::of(cx, entry);
+    let longest = longest_life_s(cx, entry, &handed);
+    let mut all = outdated::handovers(&cx.records, common.id).into_iter();
+    all.any(|it| life_s(cx, entry, it.0).is_some_and(|it| it < longest)).then_some(())?;
+    let reliefs = handed.into_iter().filter(|it| it.life_s >= longest).flat_map(|it| it.to);
+    let mut people = BTreeSet::from_iter(reliefs);
+    for &(_, origin) in &entry.messages {
+        if let Origin::Shelf(place) = origin
+            && let Some(roster) = roster(cx, common, place)
+        {
+            people.extend(common.keys.keyring.heirs.with(&roster));
+        }
+    }
+    Some(people)
+}
+
+/// The longest time for which one of its messages or handovers is kept.
+pub fn longest_life_s(cx: &Context, entry: &Entry, handed: &[Handed]) -> u32 {
+    let all = places(entry).chain(handed.iter().map(|it| it.place));
+    all.filter_map(|it| life_s(cx, entry, it)).max().unwrap_or(0)
+}
+
+fn life_s(cx: &Context, entry: &Entry, place: Place) -> Option<u32> {
+    let (epoch, _) = keyring::load(&cx.records, entry.label.group, place.0)?;
+    Some(epoch.header.keep_s.unwrap_or(u32::MAX))
 }
 
 /// Those to whom it may have been handed over, by rank.

@@ -281,3 +281,36 @@ fn those_who_only_hold_a_quoted_file_erase_it_once_all_have_deleted_the_group() 
     leave_and_delete(&mut mesh, 3..4, group);
     mesh.wait_for(secs(1800), |mesh| are_erased(mesh, 0..4, group));
 }
+
+#[test_case::test_case(true; "by an eviction")]
+#[test_case::test_case(false; "by a deletion")]
+fn reliefs_leave_no_lasting_file_to_those_whose_handover_expires(is_eviction: bool) {
+    let (mut mesh, group) = accepted(13, 3);
+    let sent = Vec::from_iter((0..6).map(|it| save(&mut mesh, 0, group, PHOTO + it)));
+    join(&mut mesh, 0, group, &Vec::from_iter(3..13));
+    let quotes = quotable(&mesh, 0, group);
+    hand_over(&mut mesh, 0, group, &[3, 4, 5]).unwrap();
+    mesh.wait_for(secs(60), |mesh| sent.iter().all(|it| it.is_at(mesh, 3..6)));
+    leave_and_delete(&mut mesh, 0..3, group);
+    crate::expiry::keep(&mut mesh, 3, group, Some(900));
+    let to = Vec::from_iter((6..13).map(|it| mesh.person(it)));
+    mesh.command(3, |node, now| {
+        let sealed = node.sealer(group, None)?.seal_handover(&quotes, to, 0)?;
+        node.send_handover(now, sealed, None)
+    });
+    mesh.wait_for(secs(120), |mesh| sent.iter().all(|it| it.is_at(mesh, 6..13)));
+    match is_eviction {
+        true => (3..6).for_each(|it| _ = mesh.call(it, |node, _| node.set_file_cap(8))),
+        false => leave_and_delete(&mut mesh, 3..5, group),
+    }
+    mesh.run_for(secs(2400));
+    let holders = |it: &Sent| (0..13).filter(|&node| has_blob(&mesh, node, it)).count();
+    assert_eq!(Vec::from_iter(sent.iter().map(holders)), [3; 6]);
+}
+
+/// Each of those files has a length of its own.
+fn has_blob(mesh: &Script, node: NodeIndex, sent: &Sent) -> bool {
+    let pieces = 1 + sent.bytes.len().div_ceil(tidewater_core::files::BLOCK_BYTES);
+    let blobs = tidewater_core::Disk::blobs(mesh.disk(node)).unwrap().list();
+    blobs.iter().any(|it| it.1 == sent.bytes.len() + 48 * pieces - 16)
+}
