@@ -53,6 +53,9 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Pla
         records.put(&age_key(group, place), &Age::new(records.ran()));
     }
     replaces.iter().for_each(|&it| records.put(&replaced_key(group, it), &()));
+    for &id in replaces.iter().filter(|_| replaces.contains(&of)) {
+        records.put(&outlasted_key(group, id), &());
+    }
     let mut all = load(records, group);
     let is_replaced =
         records.has(&replaced_key(group, of)) || all.iter().any(|it| it.replaces.contains(&of));
@@ -146,11 +149,15 @@ fn note_holders(
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let Some(pin) = words_of(message) else { return };
-    // An ID lets a text be guessed. But one that is kept for longer than this stays replaced.
+    // An ID lets a text be guessed. But one that is kept for longer than this stays replaced, also if it is only
+    // quoted here: a copy that ends it then lasts as long.
+    let is_end = pin.replaces.contains(&pin.of);
     for id in pin.replaces.into_iter().chain([message.id]) {
         let key = replaced_key(group, id);
         if records.has(&key)
-            && (id == message.id || !search::has_message(records, group, id, |_| true))
+            && (id == message.id
+                || (is_end || !records.has(&outlasted_key(group, id)))
+                    && !search::has_message(records, group, id, |_| true))
         {
             records.erase_all(&key);
             records.erase_all(&stale_key(group).and(id.0));
@@ -291,6 +298,11 @@ fn load(records: &Records, group: GroupId) -> Vec<Current> {
 
 fn current_key(group: GroupId) -> Key {
     Key::of(Table::Pin, group).and("current")
+}
+
+/// It is erased with the pin's own row.
+fn outlasted_key(group: GroupId, id: MessageId) -> Key {
+    replaced_key(group, id).and("outlasted")
 }
 
 fn replaced_key(group: GroupId, pin: MessageId) -> Key {
