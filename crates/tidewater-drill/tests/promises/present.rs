@@ -594,3 +594,11 @@ fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ende
     assert_eq!(fate(&mesh, 3, group, (2, order)), Some(FateState::Unknown));
     assert_eq!(markers(&mesh, 3, group), ["wire?"]);
 }
+
+#[test]
+fn someone_who_is_out_is_sure_of_no_marker() {
+    let (mut mesh, group) = accepted(3, 3);
+    send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    leave(&mut mesh, 2, group);
+    assert_eq!([1, 2].map(|it| markers(&mesh, it, group)), [["wire"], ["wire?"]]);
+}
