@@ -1,6 +1,6 @@
 # A handed-over message could not be forwarded
 
-**Partly fixed.** I161. Wrong answer. Found by reading the code.
+**Fixed.** I161. Wrong answer. Found by reading the code.
 
 ## How it showed
 
@@ -14,10 +14,12 @@ It looked only in the log.
 
 It looks in the handovers too, and refuses a quote that is outdated.
 
+The app had no button for it. Each quote that still holds now has one.
+
 ## Cost
 
-The app has no button for it: there, only a conversation's own messages are forwarded.
+None.
 
 ## Tests
 
-The case `heirs/handed_message_is_not_forwarded`. The case `heirs/app_cannot_forward_a_handed_message` shows what is left, and is expected to fail.
+The cases `heirs/handed_message_is_not_forwarded` and `heirs/app_cannot_forward_a_handed_message`, and `web/tests/handover.test.js`.

@@ -29,4 +29,4 @@ One more page is written after each sync, and is not waited for. A command write
 
 ## Tests
 
-`web/tests/own-damage.test.js`, and `plain::a_changed_byte_in_a_short_or_a_long_value_is_never_read_as_true`.
+`web/tests/own-damage.test.js`, and `plain::a_changed_byte_in_a_short_or_a_long_value_is_never_read_as_true`. The last two of that file are expected to fail: a bad first page takes a message that only the phone had, and erased storage takes its identity.

@@ -1,6 +1,6 @@
 # Sharing a remainder skipped what came during the tap
 
-**Partly fixed.** I28. Wrong answer. Found by an outside test of the clients.
+**Fixed.** I28. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -14,10 +14,13 @@ The app listed the remainder and then posted that list. The new handover's own r
 
 With `remainder_of` the node [lists it as it shares it](bug-sharing-a-remainder-shared-what-was-withheld.md).
 
+A client that names `messages` still left out whatever had come since it listed them. A listing now has `listed_until`, and the remainder of a handover that is posted with it begins there.
+To share those unasked would give away messages that the user has not seen, and to refuse the list would never end under a backlog.
+
 ## Cost
 
-A client that names `messages` still leaves out whatever came since it listed them.
+One row for such a handover. After a lost disk, or for a client that drops the field, its remainder begins at the handover.
 
 ## Tests
 
-The case `heirs/remainder_skips_messages`. The case `heirs/listed_remainder_skips_a_message` shows what is left, and is expected to fail.
+The cases `heirs/remainder_skips_messages` and `heirs/listed_remainder_skips_a_message`.

@@ -5,7 +5,7 @@ use tidewater_core::{
     GroupId, MessageId,
     api::{
         Addressees, Content, Error, Extension, FateState, Happening, Marker, Outdated, Position,
-        Symbol, Unmark, Version,
+        Standing, Symbol, Unmark, Version,
     },
     codec,
 };
@@ -601,4 +601,31 @@ fn someone_who_is_out_is_sure_of_no_marker() {
     send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
     leave(&mut mesh, 2, group);
     assert_eq!([1, 2].map(|it| markers(&mesh, it, group)), [["wire"], ["wire?"]]);
+}
+
+#[test]
+fn a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry() {
+    let (mut mesh, group) = accepted(4, 4);
+    let retry = |mesh: &mut Script| {
+        let content = Content { text: "send the boat".into(), ..Content::default() };
+        mesh.call(0, |node, now| node.send_with(now, group, content, &[], Some("boat"))).unwrap()
+    };
+    mesh.inflict(0, NodeFault::Backup);
+    (0..100).for_each(|_| _ = say(&mut mesh, 0, group, &"backlog".repeat(100), &[]));
+    let id = retry(&mut mesh);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    while mesh.standing(0, group) != Some(Standing::Out) {
+        mesh.run_for(crate::ms(1));
+    }
+    assert_eq!(retry(&mut mesh), Err(Error::Busy));
+    for _ in 0..3000 {
+        let answer = retry(&mut mesh);
+        assert!(answer == id || answer == Err(Error::Busy), "it is refused: {answer:?}");
+        mesh.run_for(crate::ms(10));
+    }
+    assert_eq!(retry(&mut mesh), id);
 }

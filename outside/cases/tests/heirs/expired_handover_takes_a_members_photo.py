@@ -4,11 +4,10 @@ Control: it is for the joiner alone."""
 
 import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
 
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.handover import correct, hand
+from harness.node import Node
 
 a, b, c, j = [Node(it) for it in ["A", "B", "C", "Joiner"]]
 g = a.found("Ops", b, c)

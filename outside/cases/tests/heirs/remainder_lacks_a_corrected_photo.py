@@ -4,11 +4,11 @@ hours anew."""
 
 import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
 
+from harness.air import Air
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.handover import correct, hand
+from harness.node import Node
 
 air = Air()
 a, b, r, s = [Node(it, air) for it in ["A", "B", "Relief", "Next"]]
@@ -31,6 +31,11 @@ assert plan["messages"] == [c]
 h2 = hand(g, r, [s], **({} if CONTROL else {"remainder_of": h, "messages": None, "since_unix_s": plan["since_unix_s"]}))
 time.sleep(10)
 for it in (h, h2):
-    say([(q["message"]["content"]["text"], q["is_outdated"], [list(e) for e in q["message"].get("extensions", [])]) for q in s.get(f"{G}/messages/{it}/quotes")["quotes"]])
+    say(
+        [
+            (q["message"]["content"]["text"], q["is_outdated"], [list(e) for e in q["message"].get("extensions", [])])
+            for q in s.get(f"{G}/messages/{it}/quotes")["quotes"]
+        ]
+    )
 say("Relief:", r.file_state(g, c), "Next:", s.file_state(g, c))
 verdict(unless(s.fetch(g, c, 10) == photo, "the correction has no photo at Next"))

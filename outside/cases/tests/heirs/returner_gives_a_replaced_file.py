@@ -3,13 +3,11 @@ caption. Neither Cara, her forward nor her handover may give the first file as t
 in."""
 
 import base64
-import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
 
+from harness.case import CONTROL, need, say, verdict
+from harness.handover import correct, hand
+from harness.node import Node
 
 a, b, cara, j, far = [Node(it) for it in ["Base", "B", "Cara", "Joiner", "Far"]]
 g, other = a.found("Ops", b, cara), cara.found("Medical", far)

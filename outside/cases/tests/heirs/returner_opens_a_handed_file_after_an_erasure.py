@@ -3,10 +3,10 @@ handed the hours. She must be able to open the photo. Control: she does not dele
 
 import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
+
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.handover import hand, quotes
+from harness.node import Node
 
 POS = {"lat_e7": 297600000, "lon_e7": -953700000}
 HAZARD = [{"marker": {"symbol": "hazard"}}]

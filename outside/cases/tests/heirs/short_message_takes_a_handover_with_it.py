@@ -1,12 +1,11 @@
 """I323. Expiry (60 s) is on for one message, and is turned off again. A hazard is marked, for good, and all is handed
 to Relief. The hazard must stay on the map of Relief. Control: no message is sent while expiry is on."""
 
-import random
 import time
-from harness.air import Air
+
 from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
+from harness.handover import hand
+from harness.node import Node
 
 POS = {"lat_e7": 297600000, "lon_e7": -953700000}
 HAZARD = [{"marker": {"symbol": "hazard"}}]

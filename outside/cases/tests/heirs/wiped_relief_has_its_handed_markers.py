@@ -1,12 +1,11 @@
 """I321. Relief has opened a handover with a hazard marker, and loses its disk. Once it has caught up, the marker must
 be on its map. Control: a restart."""
 
-import random
 import time
-from harness.air import Air
+
 from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
+from harness.handover import hand
+from harness.node import Node
 
 POS = {"lat_e7": 297600000, "lon_e7": -953700000}
 HAZARD = [{"marker": {"symbol": "hazard"}}]

@@ -2,13 +2,11 @@
 node marks the order. The log of that shift, printed then, must have the mark. Control: the log's period runs until
 now."""
 
-import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
 
+from harness.air import Air
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.node import Node
 
 air = Air()
 a, b, c, t = [Node(it, air) for it in ["A", "B", "C", "Thief"]]

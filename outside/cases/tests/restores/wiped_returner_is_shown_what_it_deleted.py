@@ -1,13 +1,10 @@
 """I330. Cara leaves and deletes the group, is added again, and loses her disk. What she deleted must not be shown
 again. Control: a restart."""
 
-import random
 import time
-from harness.air import Air
-from harness.case import CONTROL, need, say, unless, until, verdict
-from harness.handover import correct, hand, quotes
-from harness.node import Node, agree
 
+from harness.case import CONTROL, need, say, unless, verdict
+from harness.node import Node
 
 a, cara, *rest = [Node(it) for it in ["Base", "Cara", "C", "D", "E"]]
 g = a.found("Ops", cara, *rest)

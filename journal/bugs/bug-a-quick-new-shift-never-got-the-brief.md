@@ -1,0 +1,23 @@
+# A new shift that removed the old one at once never got the brief
+
+**Fixed.** I325. Loss. Found by an outside test of changes of shift.
+
+## How it showed
+
+It did so half a second after its join, and had no brief for good.
+
+## Cause
+
+Holders wait 3 s or more for their turns, and someone who is out passes nothing on.
+
+## Fix
+
+An inviter does not wait for a turn if the group has had a brief, as it did not for a returner.
+
+## Cost
+
+People who are added one by one get a copy each. If the inviter is cut off between its commit and that copy, the others still wait for their turns, and a removal within those seconds leaves no brief.
+
+## Tests
+
+`present::a_new_shift_that_removes_the_old_one_at_once_has_the_brief`.

@@ -1,0 +1,23 @@
+# A replaced brief in a handover held again once its replacement had expired
+
+**Fixed.** I332. Wrong answer. Found by an outside test of changes of shift.
+
+## How it showed
+
+The quote was no longer outdated, and could be forwarded and passed on.
+
+## Cause
+
+An expiring pin erased the word that it had replaced another, unless the log had that one. A quote is in no log.
+
+## Fix
+
+That word stays for as long as the wordless copy that ends the older pin, which is kept as long as that.
+
+## Cost
+
+One row. A copy that came before this fix has none.
+
+## Tests
+
+The case `heirs/replaced_brief_holds_again_in_a_handover`.
