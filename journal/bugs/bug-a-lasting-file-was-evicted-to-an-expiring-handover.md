@@ -1,10 +1,11 @@
 # A lasting file was left to holders whose handover expired
 
-**Fixed.** I331. Loss. Found by an outside test of changes of shift.
+**Fixed.** I331, I334. Loss. Found by an outside test of changes of shift.
 
 ## How it showed
 
 Three reliefs had been handed sixteen photos for good. Expiry was turned on, and they passed the hours on to seven others. Near their caps they evicted photos on the word of those. When the second handover expired, three saved photos were on no device.
+The same came of three reliefs who deleted the group, with a fourth still to fetch the files (I334).
 
 ## Cause
 

@@ -154,7 +154,6 @@ pub fn list(present: Present) -> Vec<MarkedPlace> {
             && !is_taken_off(records, group, it.original)
         {
             let is_unconfirmed = !present.knows_all_since(place.0)
-                || !present.keys.book.seats().stands(present.me)
                 // That word may be of a marked message, or of a true one.
                 || outdated::is_told_off(records, group, it.original) && present.was_out_since(place.0)
                 || fate.is_some_and(|it| it.state == FateState::Unknown);

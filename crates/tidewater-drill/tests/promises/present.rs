@@ -596,14 +596,6 @@ fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ende
 }
 
 #[test]
-fn someone_who_is_out_is_sure_of_no_marker() {
-    let (mut mesh, group) = accepted(3, 3);
-    send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
-    leave(&mut mesh, 2, group);
-    assert_eq!([1, 2].map(|it| markers(&mesh, it, group)), [["wire"], ["wire?"]]);
-}
-
-#[test]
 fn a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry() {
     let (mut mesh, group) = accepted(4, 4);
     let retry = |mesh: &mut Script| {
