@@ -71,7 +71,7 @@ testInEachBrowser("a message is forwarded to another group", async (t) => {
 });
 
 testInEachBrowser("a message that was handed over is forwarded, unless it has ended", async (t) => {
-  const { nodes, openAt } = await cast(t, "Base", "Radio", "Relief", "Clinic");
+  const { nodes, open, openAt } = await cast(t, "Base", "Radio", "Relief", "Clinic");
   const group = await nodes[0].found("North sector", [nodes[1]]);
   await nodes[2].found("Medical", [nodes[3]]);
   await nodes[0].say(group, "Cross at the bridge");
@@ -86,8 +86,7 @@ testInEachBrowser("a message that was handed over is forwarded, unless it has en
   await base.sees("Messages to share: 2.");
   await base.confirm("Add 1");
 
-  const relief = await openAt(nodes[2], "Medical", phone);
-  await relief.press("Back");
+  const relief = await open(nodes[2], phone);
   await relief.accept("North sector");
   await relief.press("Read them");
   const buttons = relief.dialog.getByRole("button", { name: "Forward" });

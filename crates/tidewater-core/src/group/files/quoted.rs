@@ -3,7 +3,7 @@
 //! Their own readers may be too few, or gone. So its sharer has any member whom its epoch lists hold their
 //! ciphertext, just as if that were [held over](super::holdovers).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry::Vacant};
 
 use super::{
     canvass::{Aim, Canvasses},
@@ -46,7 +46,7 @@ impl Unsaved {
         (message, entry): (MessageId, &Entry),
         holder: PersonId,
     ) -> bool {
-        if !self.0.contains_key(&message) {
+        if let Vacant(slot) = self.0.entry(message) {
             let Some((place, handover)) = handovers::own(cx, entry) else { return true };
             let quoted = handovers::files_of(cx, entry, &handover);
             if !cx.vault.is_whole(entry.label.id()) {
@@ -54,7 +54,7 @@ impl Unsaved {
                 return false;
             }
             let (files, barred) = (quoted.unwrap_or_default(), BTreeSet::new());
-            self.0.insert(message, Handover { place, files, barred });
+            slot.insert(Handover { place, files, barred });
         }
         self.0.get_mut(&message).is_none_or(|it| {
             it.barred.extend((!it.files.is_empty()).then_some(holder));
