@@ -1113,7 +1113,6 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I331 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| I333 | fixed | [A node that was out of a group gave its old markers as current](bug-a-node-that-was-out-gave-old-markers-as-current.md) |
 | I302 | fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
