@@ -74,7 +74,7 @@ pub struct Space {
 pub enum Feed {
     /// An event that has become durable.
     Event(Arc<Event>),
-    /// The node was closed, so events may be missing from here on.
+    /// The node was closed or opened anew, so events may be missing from here on.
     Interrupted,
 }
 
