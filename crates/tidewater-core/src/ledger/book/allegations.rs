@@ -38,6 +38,10 @@ struct Allegation {
     is_open: bool,
 }
 
+/// The accusations that the user has answered: each one's person, the generation of their seat, and the update.
+/// They are kept since another member's `Acquit` counts only until that member's device is lost.
+pub(crate) type Answered = Vec<(PersonId, u32, UpdateId)>;
+
 impl Book {
     /// The members about whom the user is asked for that.
     pub fn alleged(&self) -> impl Iterator<Item = PersonId> {
@@ -82,26 +86,39 @@ impl Book {
 
     /// What tells the members who have not met the holders, unless another has. Or what tells later ones of an answer.
     pub(super) fn take_allegation_chore(&mut self) -> Option<Action> {
-        while let Some(person) = self.to_acquit.pop() {
-            if self.accusations().any(|it| it.person == person) {
-                return Some(Action::Acquit(person));
-            }
+        if self.may_owe_acquittal
+            && let Some(person) = self.to_acquit()
+        {
+            return Some(Action::Acquit(person));
         }
+        self.may_owe_acquittal = false;
         let mut untold = std::mem::take(&mut self.to_allege);
         let open = Vec::from_iter(self.alleged().filter_map(|it| untold.remove(&it)));
         let tell = if open.iter().any(|it| it.1) { Action::Accuse } else { Action::Allege };
         (!open.is_empty()).then(|| tell(open.iter().map(|it| it.0).collect()))
     }
 
-    /// Those in the ledger that are of a present seat, and which nobody has answered who is not accused or expelled too.
-    fn accusations(&self) -> impl Iterator<Item = &Alleged> {
-        let all = || {
-            self.updates().flat_map(|update| {
-                let told = if let Action::Accuse(told) = &update.action { &told[..] } else { &[] };
-                told.iter().map(move |it| (update, it))
-            })
+    /// Someone whom the user has let stay, and for whom nobody's `Acquit` counts, unless this node has signed one.
+    /// That would follow all accusations, so the user must have answered each.
+    fn to_acquit(&self) -> Option<PersonId> {
+        let open = Vec::from_iter(self.accusations());
+        let is_due = |&person: &PersonId| {
+            let against = || open.iter().filter(|it| it.1.person == person);
+            let is_signed = |it: &SignedUpdate| {
+                it.action == Action::Acquit(person)
+                    && Some(it.author) == self.roots.viewer
+                    && against().all(|(update, _)| self.follows(it.id(), update.id()))
+            };
+            against()
+                .all(|(update, it)| self.answered.contains(&(person, it.generation, update.id())))
+                && !self.updates().any(is_signed)
         };
-        let accused = BTreeSet::from_iter(all().map(|it| it.1.person));
+        open.iter().map(|it| it.1.person).find(is_due)
+    }
+
+    /// Those in the ledger that are of a present seat, and which nobody has answered who is not accused or expelled too.
+    fn accusations(&self) -> impl Iterator<Item = (&SignedUpdate, &Alleged)> {
+        let accused = BTreeSet::from_iter(self.all_accusations().map(|it| it.1.person));
         let is_open = move |&(update, told): &(&SignedUpdate, &Alleged)| {
             let answers = |it: &SignedUpdate| {
                 it.action == Action::Acquit(told.person)
@@ -112,13 +129,20 @@ impl Book {
             let seat = self.seats.standing_seat(told.person);
             seat.is_some_and(|it| it.generation == told.generation) && !self.updates().any(answers)
         };
-        all().filter(is_open).map(|it| it.1)
+        self.all_accusations().filter(is_open)
+    }
+
+    fn all_accusations(&self) -> impl Iterator<Item = (&SignedUpdate, &Alleged)> {
+        self.updates().flat_map(|update| {
+            let told = if let Action::Accuse(told) = &update.action { &told[..] } else { &[] };
+            told.iter().map(move |it| (update, it))
+        })
     }
 
     /// Asks about those of a first ledger.
     pub(super) fn follow_first_accusations(&mut self, records: &mut Records, me: PersonId) {
         let mut all = self.allegations.clone();
-        for it in self.accusations().filter(|it| it.person != me) {
+        for (_, it) in self.accusations().filter(|it| it.1.person != me) {
             self.allege(&mut all, (it.person, it.by), Some(it.shown_by));
         }
         self.close_answered(records, &mut all);
@@ -130,9 +154,22 @@ impl Book {
         let mut all = self.allegations.clone();
         if let Some(it) = all.against.get_mut(&person).filter(|it| it.is_open) {
             (it.is_open, all.is_muted) = (false, true);
-            self.to_acquit.push(person);
+            let against = self.all_accusations().filter(|it| it.1.person == person);
+            let against = against.map(|(update, it)| (person, it.generation, update.id()));
+            let others = self.answered.iter().copied().filter(|it| it.0 != person);
+            self.set_answered(records, others.chain(against).collect());
         }
         self.set_allegations(records, all);
+    }
+
+    /// Keeps those that are of present seats, and has each looked at again.
+    fn set_answered(&mut self, records: &mut Records, mut all: Answered) {
+        all.retain(|it| self.seats.standing_seat(it.0).is_some_and(|seat| seat.generation == it.1));
+        self.may_owe_acquittal = !all.is_empty();
+        if self.answered != all {
+            records.put(&answered_key(self.group), &all);
+            self.answered = all;
+        }
     }
 
     /// Ends those that a change of the ledger has answered, and asks about the removals that it tells of. A fallen
@@ -166,6 +203,7 @@ impl Book {
         self.allege_unrecalled(&mut all, new);
         self.close_answered(records, &mut all);
         others.iter().for_each(|it| _ = self.to_allege.remove(it));
+        self.set_answered(records, self.answered.clone());
         self.set_allegations(records, all);
     }
 
@@ -256,6 +294,14 @@ impl Book {
 
 pub(super) fn load(group: GroupId, records: &Records) -> Allegations {
     records.get(&key(group)).unwrap_or_default()
+}
+
+pub(super) fn load_answered(group: GroupId, records: &Records) -> Answered {
+    records.get(&answered_key(group)).unwrap_or_default()
+}
+
+fn answered_key(group: GroupId) -> Key {
+    Key::of(Table::Aside, group).and("let stay")
 }
 
 fn key(group: GroupId) -> Key {

@@ -92,8 +92,9 @@ pub struct Book {
     allegations: allegations::Allegations,
     /// Those of them of which the group has yet to be told, and whether each is for cause.
     to_allege: BTreeMap<PersonId, (super::update::Alleged, bool)>,
-    /// The members whom the user has just let stay.
-    to_acquit: Vec<PersonId>,
+    answered: allegations::Answered,
+    /// Whether there are any, and the ledger has changed since they were last held against it.
+    may_owe_acquittal: bool,
     unrecalled: Unrecalled,
     /// The fallen removals that a recall of an earlier seat has stood for.
     told: Vec<UpdateId>,
@@ -165,12 +166,14 @@ impl Book {
             accepted,
             known: wary::load(group, records),
         });
+        let answered = allegations::load_answered(group, records);
         Book {
             group,
             aside: records.get(&Key::of(Table::Aside, group)).unwrap_or_default(),
             allegations: allegations::load(group, records),
             to_allege: BTreeMap::new(),
-            to_acquit: Vec::new(),
+            may_owe_acquittal: !answered.is_empty(),
+            answered,
             unrecalled: Unrecalled::load(group, records),
             told: records.get(&recalls::told_key(group)).unwrap_or_default(),
             unlinked: Unlinked::load(group, records),
