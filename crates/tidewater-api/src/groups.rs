@@ -1,5 +1,7 @@
 //! Routes about groups, their members and their epochs.
 
+use std::collections::BTreeMap;
+
 use std::collections::BTreeSet;
 
 use axum::http::StatusCode;
@@ -63,6 +65,17 @@ pub struct Done {}
 pub struct Cards {
     /// Their contact cards. If one is bad, nobody is added.
     pub cards: Vec<String>,
+}
+
+/// People to add from a list.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Listed {
+    /// Their contact cards. If one is bad, nobody is added.
+    pub cards: Vec<String>,
+    /// By ID: their revoked devices, if one of those was listed for this group.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost: BTreeMap<PersonId, Vec<PersonId>>,
 }
 
 /// People to let in.
@@ -287,10 +300,11 @@ async fn admit(
     api: Api,
     Query(retry): Query<Retry>,
     Path(group): Path<GroupId>,
-    Json(Cards { cards }): Json<Cards>,
+    Json(Listed { cards, lost }): Json<Listed>,
 ) -> Reply<Newcomers> {
     let request = ("admit", group, cards.clone());
-    let invited = retry.once(&api, request, move |node, now| node.admit(now, group, &cards));
+    let invited = retry
+        .once(&api, request, move |node, now| node.admit_after_losses(now, group, &cards, &lost));
     Ok(Json(Newcomers { invited: invited.await? }))
 }
 

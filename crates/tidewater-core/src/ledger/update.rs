@@ -362,6 +362,11 @@ impl Update {
         matches!(self.action, Action::Remove { terms, .. } if terms.is_repeat)
     }
 
+    /// Whether it is a removal that is meant for the person, and not for a lost device.
+    pub fn is_meant(&self) -> bool {
+        matches!(self.action, Action::Remove { loss: None, terms, .. } if !terms.is_for_loss)
+    }
+
     /// Whether it is a removal of this person.
     pub fn removes(&self, whom: PersonId) -> bool {
         matches!(self.action, Action::Remove { person, .. } if person == whom)

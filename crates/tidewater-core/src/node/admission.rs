@@ -1,6 +1,6 @@
 //! Whom a tool may give a seat, with nobody looking at the name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
 use crate::{
@@ -8,6 +8,7 @@ use crate::{
     group::seats::bar,
     identity::Card,
     ids::{GroupId, PersonId},
+    organisation::notice::Order,
     records::{Key, Table},
     seam::Output,
     time::Now,
@@ -53,11 +54,25 @@ impl Node {
         group: GroupId,
         cards: &[String],
     ) -> Result<Vec<PersonId>, Error> {
+        self.admit_after_losses(now, group, cards, &BTreeMap::new())
+    }
+
+    /// The same for a list that knows whose `lost` devices were listed for the group before, as no notice may say.
+    pub fn admit_after_losses(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        cards: &[String],
+        lost: &BTreeMap<PersonId, Vec<PersonId>>,
+    ) -> Result<Vec<PersonId>, Error> {
+        self.cx.set_time(now);
         let mut cards =
             cards.iter().map(|it| Card::from_text(it)).collect::<Result<Vec<_>, _>>()?;
         cards.retain(|it| {
-            self.may_seat(it.profile.person).is_ok()
-                && !self.has_sat_before(group, it.profile.person)
+            let (device, lost) = (it.profile.person, lost.get(&it.profile.person));
+            self.may_seat(device).is_ok()
+                && !self.has_sat_before(group, device)
+                && lost.into_iter().flatten().all(|&it| self.has_missed_seat(group, it, device))
         });
         self.command(now, group, |group, cx| {
             let new = group.admit(cx, &cards)?;
@@ -74,7 +89,23 @@ impl Node {
                 self.cx.organisation.forebears(key).into_iter().filter(|&it| line.insert(it)),
             );
         }
-        self.groups.get(group).is_ok_and(|group| line.iter().any(|&it| group.seat_of(it).is_some()))
+        self.groups.get(group).is_ok_and(|group| line.iter().any(|&it| group.knows(it)))
+    }
+
+    /// Whether only its loss has kept a revoked device, and any other that replaces it, from a seat there.
+    fn has_missed_seat(&self, group: GroupId, lost: PersonId, new: PersonId) -> bool {
+        let (cx, Ok(group)) = (&self.cx, self.groups.get(group)) else { return false };
+        let heirs = cx.organisation.notices().filter_map(|it| match &it.order {
+            Order::Replace(heir) if it.lost == lost && heir.person != new => Some(heir.person),
+            _ => None,
+        });
+        // A member who has not been heard since may have seated it, and removed it again.
+        cx.organisation
+            .revocation(lost)
+            .is_some_and(|it| group.has_heard_all_since(cx, it.heard_at))
+            && heirs.chain([lost]).all(|key| {
+                !group.knows(key) && !self.groups.iter().any(|it| it.has_expelled(cx, key))
+            })
     }
 
     /// Takes back the user's [report](Node::note_lost) of a loss. It gives no seat, and ends no revocation.

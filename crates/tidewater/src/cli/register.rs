@@ -17,7 +17,7 @@ use tidewater_core::{GroupId, PersonId};
 use crate::{
     draft,
     folder::{create_private_dir, read_if_there, write_private},
-    roster::joins::Listing,
+    roster::{joins::Listing, key},
     tables::{any_case, read_csv, write_csv},
 };
 
@@ -124,6 +124,14 @@ impl Register {
     /// The devices that an earlier release has revoked. Its user may never have given the notice out.
     pub fn revoked_without_notice(&self) -> impl Iterator<Item = PersonId> {
         self.revoked.iter().filter(|it| it.1.is_empty()).map(|it| *it.0)
+    }
+
+    /// Someone's revoked devices, if a roster has put any of them in this group. Only a member knows what came of that.
+    pub fn lost_in(&self, group: &str, name: &str) -> Vec<PersonId> {
+        let lost = self.people.iter().filter(|it| self.revoked.contains_key(&it.id));
+        let lost = Vec::from_iter(lost.filter(|it| key(&it.name) == key(name)));
+        let was_listed = lost.iter().flat_map(|it| it.groups()).any(|it| key(it) == key(group));
+        lost.iter().map(|it| it.id).filter(|_| was_listed).collect()
     }
 
     /// The people go last: a group counts as made only once an entry names it.

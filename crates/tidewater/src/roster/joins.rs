@@ -33,6 +33,9 @@ pub struct Join {
     /// When the list was made, by RFC 3339, if a kit has it.
     #[serde(default)]
     pub made: String,
+    /// The IDs of their revoked devices, parted by semicolons, if a roster had one of those in this group.
+    #[serde(default)]
+    pub lost: String,
 }
 
 /// People, parted by semicolons. Each is the start of an ID, a space and a name, since either can change.

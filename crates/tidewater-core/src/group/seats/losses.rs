@@ -245,7 +245,7 @@ impl Losses {
 
     /// Whether the owner of `old` has since had a seat by a later key, up to `new`, and a member has meant to end that.
     fn has_expelled_heir(&self, cx: &Context, book: &Book, old: PersonId, new: PersonId) -> bool {
-        let is_meant = |it: SignedUpdate| matches!(it.action, Action::Remove { loss: None, terms, .. } if !terms.is_for_loss);
+        let is_meant = |it: SignedUpdate| it.is_meant();
         let is_expelled = |key| {
             let seat = book.seats().get(key).filter(|_| !book.seats().stands(key));
             seat.is_some_and(|it| book.all_removals(&cx.records, key, it.generation).any(is_meant))

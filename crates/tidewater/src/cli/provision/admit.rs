@@ -20,7 +20,7 @@ use tidewater_core::{
 use super::plan::Plan;
 use crate::{
     api::{
-        groups::{Cards, Created, Newcomers},
+        groups::{Created, Listed, Newcomers},
         node::{Me, Name},
         organisation::Membership,
     },
@@ -52,12 +52,24 @@ struct Admitted {
     members: Vec<String>,
     /// They have left or been removed, or their device is lost. A file can't tell whether that still holds.
     passed_over: Vec<String>,
+    /// They replace a lost device, which has had a seat, or may have one of which this node has yet to hear.
+    replacements: Vec<String>,
     /// Why this node could not do it.
     left: Option<String>,
 }
 
 /// Writes the file into a kit, if there is anyone to add. The register gains the groups that it has members found.
 pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Result<()> {
+    let mut lost = HashMap::new();
+    for (group, seats) in &plan.groups {
+        for &place in &seats.to_add {
+            let ids = register.lost_in(group, &register.people[place].name);
+            lost.insert(
+                (group, place),
+                Vec::from_iter(ids.iter().map(PersonId::to_string)).join(";"),
+            );
+        }
+    }
     let Register { people, groups, .. } = register;
     let mut known = HashMap::<_, _>::from_iter(groups.iter().map(|it| key(&it.name)).zip(0..));
     let mut joins = Vec::new();
@@ -90,6 +102,7 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             founder_id,
             listed: std::mem::take(&mut listed),
             made: Timestamp::now().to_string(),
+            lost: lost[&(group, place)].clone(),
         }));
     }
     if joins.iter().any(|it| it.founds) {
@@ -163,13 +176,24 @@ impl Here<'_> {
     fn admit(&self, joins: &[(PersonId, Join)]) -> Result<Admitted> {
         let (group, mut done) = (self.group(joins)?, Admitted::default());
         let cards = joins.iter().map(|(_, join)| join.card.clone()).collect();
+        let mut lost = BTreeMap::<_, Vec<_>>::new();
+        for (id, join) in joins {
+            for device in join.lost.split_terminator(';') {
+                let device =
+                    device.parse().ok().context("its column lost has something that is no ID")?;
+                lost.entry(*id).or_default().push(device);
+            }
+        }
+        let listed = Listed { cards, lost: lost.clone() };
         let Newcomers { invited } =
-            self.client.post(&format!("/v1/groups/{}/newcomers", group.id), Cards { cards })?;
+            self.client.post(&format!("/v1/groups/{}/newcomers", group.id), listed)?;
         for (id, Join { name, .. }) in joins {
             if invited.contains(id) {
                 done.invited.push(name.clone());
             } else if group.members.iter().any(|it| it.id == *id) {
                 done.members.push(name.clone());
+            } else if lost.contains_key(id) {
+                done.replacements.push(name.clone());
             } else {
                 done.passed_over.push(name.clone());
             }
@@ -364,13 +388,20 @@ impl Here<'_> {
     }
 }
 
-fn describe(Admitted { group, invited, members, passed_over, left }: &Admitted) -> String {
+fn describe(
+    Admitted { group, invited, members, passed_over, replacements, left }: &Admitted,
+) -> String {
     let parts = [
         ("invited", invited),
         ("in it already:", members),
         (
             "removed or lost, so not added unless by `tidewater group add`, or `confirm` for a replacement:",
             passed_over,
+        ),
+        (
+            "their lost device has had a seat or was removed for cause, or not all members have been heard \
+             since its revocation came here, so not added unless by `confirm` or `tidewater group add`:",
+            replacements,
         ),
     ];
     let parts = parts.iter().filter(|it| !it.1.is_empty());

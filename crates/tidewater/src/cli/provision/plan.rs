@@ -56,11 +56,6 @@ impl Plan {
         let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
         let of_desks = register.groups.iter().filter(|it| it.is_a_desks).map(|it| &*it.name);
         let mut earlier = BTreeSet::from_iter(earlier.into_iter().chain(of_desks).map(key));
-        // What a lost device had is no gain for its replacement: the person may have been removed since.
-        let mut groups_of = HashMap::<_, BTreeSet<_>>::new();
-        for entry in &register.people {
-            groups_of.entry(key(&entry.name)).or_default().extend(entry.groups().map(key));
-        }
         for name in &args.at_desk {
             let has_phones = desks.iter().any(|it| key(it) == key(name));
             ensure!(has_phones, "the roster has nobody with only a phone in a group {name:?}");
@@ -84,9 +79,18 @@ impl Plan {
                 continue;
             };
             let entries = Vec::from_iter(places.iter().map(|&it| &register.people[it]));
-            let had = &groups_of[&key(&person.name)];
+            let had = BTreeSet::from_iter(entries.iter().flat_map(|it| it.groups()).map(key));
             let gained = Vec::from_iter(person.groups.iter().filter(|it| !had.contains(&key(it))));
             if let [place] = places[..] {
+                let was_listed = |it: &&&String| !register.lost_in(it, &person.name).is_empty();
+                let listed = some_of(gained.iter().filter(was_listed));
+                plan.notes.extend((!listed.is_empty()).then(|| {
+                    format!(
+                        "A lost device of {} was listed in {listed}. `group admit` adds the new one only \
+                         where that never had a seat. Elsewhere they may have been removed.",
+                        person.name
+                    )
+                }));
                 for group in gained {
                     plan.seats(group, earlier.contains(&key(group))).to_add.push(place);
                 }
