@@ -3,7 +3,7 @@
 //! A member who has not heard of a removal takes its person's messages in good faith. If the removal then
 //! [disputes](Book::disputes) one, that member keeps it only if it had it before the removal's date, and else marks it after all.
 //! What any member keeps, the others get by [appeal](super::appeals), and so does its sender who is back. So it
-//! counts everywhere or nowhere. A wrong clock can change which, and not that all agree.
+//! counts everywhere or nowhere. A wrong clock that is not [found out](super::datings) can change which, and not that all agree.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     appeals, archive,
+    datings::Datings,
     inbox::{Desk, Inbox},
     log, markers, outdated, pins,
     quotes::Quote,
@@ -35,6 +36,7 @@ use crate::{
 pub struct Afterwords {
     ledger: Option<(LedgerDigest, u32)>,
     reviewed: BTreeSet<UpdateId>,
+    pub datings: Datings,
 }
 
 /// The row of a removal that had not seen all that was here, with what has been marked for it.
@@ -48,6 +50,16 @@ pub(crate) struct Review {
 
 impl Afterwords {
     pub fn poll(&mut self, desk: &mut Desk, inbox: &mut Inbox, me: PersonId) {
+        for (removal, signed_unix_s) in self.datings.take_ended(desk.now) {
+            let is_held = removal.ends().is_some_and(|(person, generation)| {
+                let mut all = desk.keys.book.all_removals(desk.records, person, generation);
+                all.any(|it| it.id() == removal.id())
+            });
+            if is_held {
+                conclude(desk, inbox, me, &removal, signed_unix_s);
+            }
+            self.ledger = None;
+        }
         let book = &desk.keys.book;
         let ledger = Some((book.digest(), book.origin()));
         if std::mem::replace(&mut self.ledger, ledger) == ledger {
@@ -60,7 +72,7 @@ impl Afterwords {
         let ids = removals.iter().map(|it| it.id()).collect();
         let reviewed = std::mem::replace(&mut self.reviewed, ids);
         for removal in removals.iter().filter(|it| !reviewed.contains(&it.id())) {
-            review(desk, inbox, me, removal);
+            review(desk, inbox, &mut self.datings, me, removal);
         }
         let all = reviews_key(desk.keys.book.group());
         for it in desk.records.scan::<Review>(&all, usize::MAX) {
@@ -81,22 +93,52 @@ impl Afterwords {
 pub(super) fn review(
     desk: &mut Desk,
     inbox: &mut Inbox,
+    datings: &mut Datings,
     me: PersonId,
     removal: &SignedUpdate,
 ) -> Option<()> {
-    let Action::Remove { person, generation, .. } = removal.action else { return None };
-    let (group, id) = (desk.keys.book.group(), removal.id());
-    let done = Key::of(Table::Marked, group).and("reviewed").and(id.0);
+    let (person, _) = removal.ends().filter(|_| !datings.is_open(removal.id()))?;
+    let done = reviewed_key(desk.keys.book.group(), removal.id());
     let is_open = |it: &Number| !removal.has_seen(*it) && (person == me || removal.suspects(*it));
     (!desk.records.has(&done) && inbox.last_given(desk.records, person).iter().any(is_open))
         .then_some(())?;
-    desk.records.put(&done, &());
     if person == me {
+        desk.records.put(&done, &());
         appeal_own(desk, inbox, me, removal);
-        return Some(());
+    } else if is_worth_dating(desk, me, removal) {
+        datings.open(desk.records, desk.now, removal);
+    } else {
+        conclude(desk, inbox, me, removal, 0);
     }
+    Some(())
+}
+
+/// Whether something would be undone by another member's clock. In a large group hundreds would ask at once.
+fn is_worth_dating(desk: &mut Desk, me: PersonId, removal: &SignedUpdate) -> bool {
+    let (seats, group) = (desk.keys.book.seats(), desk.keys.book.group());
+    matches!(removal.action, Action::Remove { loss: None, .. })
+        && removal.author != me
+        && seats.clears(removal.author)
+        && seats.standing().len() <= tuning::MOST_HEARD_IN_PERSON + 1
+        && came_too_late(desk, removal, 0).into_iter().flatten().any(|(place, _)| {
+            let message = archive::message_at(desk.records, group, place);
+            message.is_some_and(|(_, it)| !it.after_removal && !it.extensions.is_empty())
+        })
+}
+
+/// Marks and undoes what came too late for another's removal, which was not signed before that time.
+fn conclude(
+    desk: &mut Desk,
+    inbox: &mut Inbox,
+    me: PersonId,
+    removal: &SignedUpdate,
+    signed_unix_s: u64,
+) -> Option<()> {
+    let ((person, generation), group, id) = (removal.ends()?, desk.keys.book.group(), removal.id());
+    debug_assert!(!desk.records.has(&reviewed_key(group, id)), "a removal is reviewed once");
+    desk.records.put(&reviewed_key(group, id), &());
     let (mut marked, mut undone) = (Vec::new(), Vec::new());
-    for (place, pointer) in came_too_late(desk, removal, (person, generation))? {
+    for (place, pointer) in came_too_late(desk, removal, signed_unix_s)? {
         if let Some(message) = mark(desk, inbox, place, pointer) {
             marked.push(place);
             undone.extend((!message.extensions.is_empty()).then_some((place, message)));
@@ -117,9 +159,10 @@ pub(super) fn review(
 fn came_too_late(
     Desk { records, keys, .. }: &mut Desk,
     removal: &SignedUpdate,
-    seat: (PersonId, u32),
+    signed_unix_s: u64,
 ) -> Option<Vec<(Place, Pointer)>> {
-    let (book, until) = (&keys.book, removal.trusts_until()?);
+    let (book, seat) = (&keys.book, removal.ends()?);
+    let until = removal.trusts_until()?.max(signed_unix_s);
     let (mut late, mut upheld, unix_s) = (BTreeMap::new(), BTreeSet::new(), records.unix_s);
     search::visit(records, book.group(), Pick::Period(until..u64::MAX), |records, event| {
         let at = event.at_unix_s.filter(|&it| it >= until)?;
@@ -228,6 +271,10 @@ pub fn counts(
         true => !appeals::is_lost(records, book.group(), sealed.envelope.place()),
         false => sealed.is_in_time || !book.is_after_removal(records, named, (Word::None, readers)),
     }
+}
+
+fn reviewed_key(group: GroupId, removal: UpdateId) -> Key {
+    Key::of(Table::Marked, group).and("reviewed").and(removal.0)
 }
 
 fn reviews_key(group: GroupId) -> Key {

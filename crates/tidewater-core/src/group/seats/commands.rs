@@ -145,6 +145,7 @@ pub fn unseat(
         common,
         Action::Remove { person, generation, seen, requests, loss: None, terms },
     )?;
+    common.mail.afterwords.datings.on_signed(&cx.records, id);
     Ok(Carrier::Ledger { id, generation })
 }
 
