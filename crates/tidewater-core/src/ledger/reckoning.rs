@@ -121,6 +121,8 @@ pub struct Reckoning {
     pub unexplained: BTreeSet<PersonId>,
     /// The name, time to keep and admins to put back.
     pub undoings: Vec<Undoing>,
+    /// The admins from before a thief's choice, if nobody has chosen since but to put those back.
+    pub admins_due: Option<Vec<(PersonId, u32)>>,
     /// The lost key behind it, if the admins are a thief's choice, or are all thieves and puppets.
     pub usurper: Option<PersonId>,
     /// Whether that may be so, and another member who says so is to be believed.
@@ -216,6 +218,9 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     found.find_usurper(ledger, case, [&own, &proven]);
     let due = (0..3).filter_map(|it| choice_due(ledger, (story, &cleared), [&own, &proven], it));
     found.find_undoings(ledger, case, &own, due);
+    if let Some(Undoing { action: Action::Set(Setting::Admins(seats)), .. }) = &own.due[ADMINS] {
+        found.admins_due = Some(seats.clone());
+    }
     let touched = readings.values().flat_map(|it| it.concerned());
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
@@ -392,6 +397,7 @@ impl Reckoning {
             let now = ledger.seats.standing_seat(person).filter(|_| !is_enemy(&person))?.generation;
             (now == generation || own.get(person).is_victim()).then_some((person, now))
         };
+        let is_wronged = |it| own.get(it).is_victim() && !ledger.seats.stands(it);
         for mut it in due {
             // A later ruling may yet uphold the revocation, so its victim has to have been brought back.
             let is_time =
@@ -404,7 +410,7 @@ impl Reckoning {
                 Action::Rename(name) => is_time && name != ledger.name(),
                 // With none of them left, it still says whether the group is open, and whose replacement is an admin.
                 Action::Set(Setting::Admins(seats))
-                    if seats.iter().all(|it| case.lost.contains_key(&it.0)) =>
+                    if seats.iter().all(|it| case.lost.contains_key(&it.0) || is_wronged(it.0)) =>
                 {
                     !it.is_amends && admins.is_empty() && ledger.settings.admins() != Some(seats)
                 }

@@ -621,3 +621,88 @@ fn a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry() {
     }
     assert_eq!(retry(&mut mesh), id);
 }
+
+/// Node 0 is cut off, and has this clock. Node 3 marks a hazard, node 0 removes it for cause, and a thief marks another.
+fn mark_around_a_removal(offset_s: f64) -> (Script, GroupId) {
+    let (mut mesh, group) = accepted(4, 4);
+    mesh.inflict(0, NodeFault::Clock(offset_s));
+    mesh.run_for(secs(300));
+    mesh.partition([0..1, 1..4]);
+    send(&mut mesh, 3, group, somewhere("wire"), &[HAZARD]);
+    mesh.run_for(secs(10));
+    mesh.remove_for_cause(0, group, 3);
+    send(&mut mesh, 3, group, somewhere("a trap"), &[HAZARD]);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[track_caller]
+fn check_only_the_owners_counts(mut mesh: Script, group: GroupId) {
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (0..3).for_each(|at| assert_eq!(markers(&mesh, at, group), ["wire"], "a wrong map, at {at}"));
+}
+
+#[test_case(-120.0, None)]
+#[test_case(-86400.0, None)]
+#[test_case(-120.0, Some(0.0); "set right since")]
+#[test_case(0.0, Some(-86400.0); "set back since")]
+fn a_removers_slow_clock_undoes_no_saved_work_and_spares_no_thiefs(
+    offset_s: f64,
+    later: Option<f64>,
+) {
+    let (mut mesh, group) = mark_around_a_removal(offset_s);
+    later.inspect(|&it| mesh.inflict(0, NodeFault::Clock(it)));
+    check_only_the_owners_counts(mesh, group);
+}
+
+#[test]
+fn a_members_clock_that_leaps_after_a_removal_spares_no_thiefs_work() {
+    let (mut mesh, group) = mark_around_a_removal(0.0);
+    mesh.inflict(1, NodeFault::Clock(86400.0));
+    check_only_the_owners_counts(mesh, group);
+}
+
+#[test]
+fn a_thiefs_work_is_undone_although_its_remover_can_not_be_asked() {
+    let (mut mesh, group) = mark_around_a_removal(0.0);
+    mesh.partition([0..2, 2..4]);
+    mesh.run_for(secs(30));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    (1..3).for_each(|at| assert_eq!(markers(&mesh, at, group), ["wire"]));
+}
+
+#[test]
+#[should_panic(expected = "a wrong map")]
+fn known_issue_the_slow_clock_of_a_remover_who_has_restarted_since_undoes_no_saved_work() {
+    let (mut mesh, group) = mark_around_a_removal(-120.0);
+    mesh.restart(0, NodeFault::Kill);
+    check_only_the_owners_counts(mesh, group);
+}
+
+/// Node 2's marker is saved while node 0, which is cut off, removes it. Of those who had it, only node 3 stays.
+#[test_case(false)]
+#[test_case(true)]
+fn saved_work_counts_for_its_sender_who_is_back_although_all_who_had_it_have_left_or_been_wiped(
+    are_leavers_gone: bool,
+) {
+    let (mut mesh, group) = accepted(5, 4);
+    mesh.partition([0..1, 1..5]);
+    send(&mut mesh, 2, group, somewhere("wire"), &[HAZARD]);
+    mesh.remove(0, group, 2);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(markers(&mesh, 0, group), ["wire"]);
+    join(&mut mesh, 0, group, 4);
+    for leaver in 0..2 {
+        leave(&mut mesh, leaver, group);
+        are_leavers_gone.then(|| mesh.inflict(leaver, NodeFault::Destroy));
+    }
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    join(&mut mesh, 4, group, 2);
+    mesh.run_for(secs(120));
+    assert_eq!(markers(&mesh, 2, group), ["wire"], "it has undone its own");
+}

@@ -2,7 +2,11 @@
 
 use test_case::test_case;
 use tidewater_core::{GroupId, api::Error, ledger::settings::Setting};
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{
     admins::choose,
@@ -108,8 +112,7 @@ fn a_thief_who_only_adds_a_puppet_does_not_leave_the_group_open() {
 }
 
 #[test]
-#[should_panic(expected = "the victim is no admin")]
-fn known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back() {
+fn admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back() {
     let (mut mesh, group) = ruled_by(&[0, 2, 3]);
     (2..4).for_each(|it| _ = mesh.remove(0, group, it));
     mesh.run_for(secs(5));
@@ -125,8 +128,7 @@ fn known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_b
 }
 
 #[test]
-#[should_panic(expected = "AdminsLost")]
-fn known_issue_the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves() {
+fn the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves() {
     let (mut mesh, group) = ruled_by(&[0, 1]);
     mesh.revoke(4, 0, 0);
     mesh.run_for(secs(30));
@@ -146,4 +148,108 @@ fn a_replacement_that_is_on_offer_when_the_last_admin_leaves_becomes_the_admin()
     confirm(&mut mesh, 2, group, 5);
     mesh.run_for(secs(10));
     assert_eq!(mesh.group(3, group).unwrap().authority.admins, [mesh.person(5)]);
+}
+
+/// Node 0's thief removes node 2, after any `choice` of admins. Then node 0 is revoked.
+fn robbed(admins: &[NodeIndex], choice: Option<&[NodeIndex]>) -> (Script, GroupId) {
+    let (mut mesh, group) = ruled_by(admins);
+    choice.inspect(|it| choose(&mut mesh, 0, group, it));
+    mesh.remove(0, group, 2);
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 0, 30);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+fn bring_back(mesh: &mut Script, by: NodeIndex, group: GroupId, whom: &[NodeIndex]) {
+    let people = Vec::from_iter(whom.iter().map(|&it| mesh.person(it)));
+    mesh.command(by, |node, now| node.bring_back(now, group, &people));
+    mesh.run_for(secs(30));
+}
+
+fn admins(mesh: &Script, group: GroupId) -> Vec<NodeIndex> {
+    let admins = mesh.group(1, group).unwrap().authority.admins;
+    (0..mesh.nodes()).filter(|&it| admins.contains(&mesh.person(it))).collect()
+}
+
+#[test_case(1)]
+#[test_case(3)]
+fn an_admin_is_one_again_whichever_member_brings_it_back(by: NodeIndex) {
+    let (mut mesh, group) = robbed(&[0, 2], None);
+    bring_back(&mut mesh, by, group, &[2]);
+    assert_eq!(admins(&mesh, group), [2]);
+}
+
+#[test_case(None)]
+#[test_case(Some(&[0]))]
+fn an_admin_is_one_again_although_the_replacement_is_confirmed_first(choice: Option<&[NodeIndex]>) {
+    let (mut mesh, group) = robbed(&[0, 2], choice);
+    replace(&mut mesh, 0, 5);
+    confirm(&mut mesh, 1, group, 5);
+    mesh.run_for(secs(30));
+    bring_back(&mut mesh, 5, group, &[2]);
+    assert_eq!(admins(&mesh, group), [2, 5]);
+}
+
+#[test]
+fn a_thief_who_unmakes_and_removes_the_other_admin_does_not_leave_the_group_open() {
+    let (mut mesh, group) = robbed(&[0, 2], Some(&[0]));
+    assert!([1, 3].iter().all(|&it| mesh.group(it, group).unwrap().admins_lost), "it is open");
+    bring_back(&mut mesh, 3, group, &[2]);
+    assert_eq!(admins(&mesh, group), [2]);
+}
+
+#[test]
+fn a_victim_who_was_no_admin_is_none_once_it_is_back() {
+    let (mut mesh, group) = robbed(&[0], None);
+    bring_back(&mut mesh, 1, group, &[2]);
+    check_is_closed(&mut mesh, group, &Error::AdminsLost);
+}
+
+#[test]
+fn a_victim_whom_an_admin_only_invites_is_no_admin_even_once_that_one_is_lost() {
+    let (mut mesh, group) = robbed(&[0, 2, 3], None);
+    mesh.add(3, group, 2);
+    mesh.run_for(secs(120));
+    assert_eq!(admins(&mesh, group), [3]);
+    mesh.revoke(4, 3, 0);
+    mesh.run_for(secs(30));
+    assert!(admins(&mesh, group).is_empty());
+}
+
+#[test]
+fn a_choice_of_admins_since_the_theft_holds_when_its_victim_is_back() {
+    let (mut mesh, group) = robbed(&[0, 2, 3], None);
+    choose(&mut mesh, 3, group, &[1, 3]);
+    bring_back(&mut mesh, 3, group, &[2]);
+    assert_eq!(admins(&mesh, group), [1, 3]);
+}
+
+#[test]
+fn the_group_stays_closed_if_the_other_admin_left_without_knowing_of_the_loss() {
+    let (mut mesh, group) = ruled_by(&[0, 1]);
+    mesh.partition(
+        [&[1, 2][..], &[0, 3, 4, 5, 6]].map(|it| NodeSet::from_iter(it.iter().copied())),
+    );
+    mesh.revoke(4, 0, 0);
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert!((2..4).all(|it| mesh.group(it, group).unwrap().admins_lost));
+}
+
+#[test]
+fn a_group_that_a_leave_has_opened_stays_so_after_a_restart_and_closes_if_that_was_a_thiefs() {
+    let (mut mesh, group) = ruled_by(&[0, 1]);
+    mesh.revoke(4, 0, 0);
+    mesh.run_for(secs(120));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(5));
+    mesh.restart(2, NodeFault::PowerLoss);
+    mesh.run_for(secs(10));
+    assert!((2..4).all(|it| !mesh.group(it, group).unwrap().admins_lost));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(30));
+    assert!((2..4).all(|it| mesh.group(it, group).unwrap().admins_lost));
 }

@@ -179,6 +179,16 @@ impl Losses {
         self.reckoning.intruders.contains(&person)
     }
 
+    /// Whether a thief has removed this person, and nobody else has.
+    pub fn is_victim(&self, person: PersonId) -> bool {
+        self.reckoning.victims.contains(&person)
+    }
+
+    /// The admins from before a thief's choice, if nobody has chosen since but to put those back.
+    pub fn admins_due(&self) -> Option<&[(PersonId, u32)]> {
+        self.reckoning.admins_due.as_deref()
+    }
+
     /// Those whom a thief has put out, and who can be brought back.
     pub fn wronged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = PersonId> + 'a {
         let Reckoning { wronged, undated, .. } = &self.reckoning;
