@@ -78,11 +78,13 @@ pub(super) struct Blame {
 }
 
 impl Blame {
-    /// Goes through a story, in which the deeds of lost keys at some places are their thieves'.
-    pub fn of(story: &Story, case: &Case, is_thiefs: &[bool]) -> Blame {
-        let blame = Blame::read(story, case, is_thiefs, &BTreeSet::new());
+    /// Goes through a story, in which the deeds of lost keys at some places are their thieves'. So are the
+    /// invitations of outsiders at the `presumed` places: a thief can seat its own device beside this member.
+    pub fn of(story: &Story, case: &Case, is_thiefs: &[bool], presumed: &BTreeSet<usize>) -> Blame {
+        let read = |unsound: &_| Blame::read(story, case, (is_thiefs, presumed), unsound);
+        let blame = read(&BTreeSet::new());
         let unsound = blame.unsound_joins(story, case, is_thiefs);
-        if unsound.is_empty() { blame } else { Blame::read(story, case, is_thiefs, &unsound) }
+        if unsound.is_empty() { blame } else { read(&unsound) }
     }
 
     /// The places of the joins that lead to the seconded, and lie beside a member's removal of their author.
@@ -124,7 +126,12 @@ impl Blame {
         }
     }
 
-    fn read(story: &Story, case: &Case, is_thiefs: &[bool], unsound: &BTreeSet<usize>) -> Blame {
+    fn read(
+        story: &Story,
+        case: &Case,
+        (is_thiefs, presumed): (&[bool], &BTreeSet<usize>),
+        unsound: &BTreeSet<usize>,
+    ) -> Blame {
         let mut grounds = BTreeMap::new();
         for deed in &story.deeds {
             if let Kind::Removed(_, Some(loss)) = &deed.kind {
@@ -140,8 +147,12 @@ impl Blame {
             match &deed.kind {
                 Kind::Invited(guests) => {
                     let is_smuggled = unsound.contains(&at) || blame.get(by).is_smuggled;
-                    let host = (thief, is_smuggled && by != case.me);
-                    guests.iter().for_each(|&it| blame.invite(case, deed, host, it));
+                    for &guest in guests {
+                        let is_doubted =
+                            presumed.contains(&at) && case.outsiders.contains(&guest.0);
+                        let thief = thief.or(is_doubted.then_some(by));
+                        blame.invite(case, deed, (thief, is_smuggled && by != case.me), guest);
+                    }
                 }
                 &Kind::Removed(whom, ref loss) => {
                     let is_rightful = blame.get(whom).status == Status::Rightful;

@@ -89,6 +89,8 @@ pub struct Case<'a> {
     pub lost: &'a BTreeMap<PersonId, Lost>,
     /// Whether they are by the group's organisation, so that any member can record them.
     pub is_official: bool,
+    /// Those for whom the organisation does not vouch.
+    pub outsiders: &'a BTreeSet<PersonId>,
     /// What takes others back.
     pub rulings: &'a Rulings,
     /// What was taken before these makes no puppet, and no suspect: what justified it may be older than the diary.
@@ -164,13 +166,15 @@ struct Record {
 pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let keys = BTreeSet::from_iter(story.deeds.iter().filter_map(|it| case.key_of(it)));
     let mut timings = vec![Timing::Before; story.deeds.len()];
-    keys.iter().for_each(|&key| case.time(story, key, &[], &mut timings));
+    keys.iter().for_each(|&key| _ = case.time(story, key, &[], &mut timings));
     // The story is read in several ways, which mostly come to the same.
     let mut readings = BTreeMap::new();
     let mut read = |timings: &[Timing], horizon, is_thiefs: fn(Timing) -> bool| {
         let thiefs = Vec::from_iter(timings.iter().copied().map(is_thiefs));
         let case = &Case { horizons: (horizon, horizon), ..*case };
-        let blame = |(thiefs, _): &(Vec<bool>, _)| Rc::new(Blame::of(story, case, thiefs));
+        let blame = |(thiefs, _): &(Vec<bool>, _)| {
+            Rc::new(Blame::of(story, case, thiefs, &BTreeSet::new()))
+        };
         Rc::clone(readings.entry((thiefs, horizon)).or_insert_with_key(blame))
     };
     let (usual, wary) = case.horizons;
@@ -180,9 +184,10 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let mut unattested = BTreeSet::new();
     // The choices that may well be their owners', and those of them about which a member may have been wrong.
     let (mut unproven, mut cleared) = (Vec::new(), BTreeSet::new());
+    let mut presumed = BTreeSet::new();
     for &key in &keys {
         let records = case.records(story, key, |it| it == case.me || !unaided.is_intruder(it));
-        case.time(story, key, &records, &mut timings);
+        presumed.extend(case.time(story, key, &records, &mut timings));
         unattested.extend(case.knows_better(story, key, &records, &timings).then_some(key));
         let is_choice = |it: &Deed| it.by == key && matches!(it.kind, Kind::Chose(..));
         for (at, deed) in story.deeds.iter().enumerate().filter(|it| is_choice(it.1)) {
@@ -208,7 +213,12 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let seen = read(&timings, wary, |it| it == Timing::Shortly || it >= Timing::Likely);
     let alleged = read(&timings, usual, |it| it >= Timing::Alleged);
     let best = read(&timings, usual, |it| it > Timing::Shortly && it != Timing::Likely);
-    let worst = read(&timings, wary, |it| it > Timing::Before);
+    let mut worst = read(&timings, wary, |it| it > Timing::Before);
+    if !presumed.is_empty() && !case.outsiders.is_empty() {
+        let thiefs = Vec::from_iter(timings.iter().map(|&it| it > Timing::Before));
+        let case = &Case { horizons: (wary, wary), ..*case };
+        worst = Rc::new(Blame::of(story, case, &thiefs, &presumed));
+    }
     let mut found =
         Reckoning { unattested, choices: Some(ledger.choices()), ..Reckoning::default() };
     found.find_intruders(ledger, (story, case, &timings), [&own, &seen, &worst]);
@@ -538,9 +548,16 @@ impl Case<'_> {
         last.into_iter().filter_map(record).collect()
     }
 
-    /// Times the deeds of one lost key, by the diary and these records.
-    fn time(&self, story: &Story, key: PersonId, records: &[Record], timings: &mut [Timing]) {
-        let lost = &self.lost[&key];
+    /// Times the deeds of one lost key, by the diary and these records. Gives the places of those that are only presumed
+    /// to be its owner's.
+    fn time(
+        &self,
+        story: &Story,
+        key: PersonId,
+        records: &[Record],
+        timings: &mut [Timing],
+    ) -> Vec<usize> {
+        let (lost, mut presumed) = (&self.lost[&key], Vec::new());
         let came_later =
             lost.is_open && lost.certainty == Certainty::None && !story.recorded.contains(&key);
         // Whatever led up to this member's own coming is as rightful as it is.
@@ -576,10 +593,14 @@ impl Case<'_> {
                 _ if is_name && records.iter().any(|it| it.clears(at)) => Timing::Before,
                 Some((by, true)) if own < Timing::Likely || outweighs(by) => Timing::Before,
                 Some((_, false)) if own < Timing::Likely => Timing::Alleged,
-                None if own == Timing::Unknown && led_here[at] => Timing::Before,
+                None if own == Timing::Unknown && led_here[at] => {
+                    presumed.push(at);
+                    Timing::Before
+                }
                 _ => own,
             };
         }
+        presumed
     }
 
     /// Whether no record would convince everyone whom this member's would: none is as certain, dates as

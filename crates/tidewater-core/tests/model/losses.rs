@@ -136,6 +136,7 @@ impl Theft {
                 ..Notes::default()
             },
             lost: &BTreeMap::from_iter(lost),
+            outsiders: &Default::default(),
             rulings: &Rulings::default(),
             horizons: (0, 0),
         };

@@ -1390,3 +1390,41 @@ fn a_revoked_device_that_is_wiped_says_that_it_is_lost() {
     let organisation = mesh.node(3).unwrap().0.organisation();
     assert!(organisation.is_some_and(|it| it.is_lost), "it is never told");
 }
+
+/// Node 0 founds a group with two colleagues and an outsider, in one join. Node 4 is an officer.
+fn founded_with_an_outsider(ran_s: u64, age_s: u32) -> (Script, GroupId) {
+    let mut mesh = Script::start_with(1, 5, reference_link());
+    mesh.enrol(NodeSet::from_iter([0, 1, 2, 4]), [4]);
+    mesh.run_for(secs(120));
+    let (mut mesh, group) = settled_on(mesh, 4);
+    mesh.run_for(secs(ran_s));
+    mesh.revoke(4, 0, age_s);
+    mesh.run_for(secs(30));
+    (mesh, group)
+}
+
+#[test]
+fn an_outsider_whom_a_thief_adds_in_one_join_with_colleagues_reads_nothing_and_goes_at_a_tap() {
+    let (mut mesh, group) = founded_with_an_outsider(5, 60);
+    let outsider = mesh.person(3);
+    assert!((1..3).all(|it| mesh.group(it, group).unwrap().suspects == [outsider]));
+    mesh.send(1, group, "secret");
+    mesh.run_for(secs(30));
+    mesh.remove(2, group, 3);
+    goes_on(&mut mesh, group, 1..3, &[3]);
+    assert!(mesh.inbox(3, group).is_empty());
+}
+
+#[test]
+fn an_outsider_who_came_with_colleagues_stays_at_their_word_or_if_that_was_before_the_loss() {
+    let (mut mesh, group) = founded_with_an_outsider(5, 60);
+    let outsider = mesh.person(3);
+    (1..3).for_each(|it| mesh.command(it, |node, now| node.withdraw(now, group, outsider)));
+    goes_on(&mut mesh, group, 1..4, &[0]);
+
+    let (mut mesh, group) = founded_with_an_outsider(120, 10);
+    goes_on(&mut mesh, group, 1..4, &[0]);
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    assert!(mesh.group(1, group).unwrap().suspects.is_empty());
+}

@@ -29,7 +29,9 @@ use crate::{
         reckoning::{Case, Notes, Reckoning, Undoing, reckon},
         seats::Outcome,
         settings::Setting,
-        update::{Action, Cause, Date, Invite, Loss, Reinstatement, SignedUpdate, Witness},
+        update::{
+            Action, Cause, Certainty, Date, Invite, Loss, Reinstatement, SignedUpdate, Witness,
+        },
     },
     organisation::{
         Held, Organisation, Rulings,
@@ -429,12 +431,18 @@ fn reckon_anew(
     }
     let depth = updates.iter().filter(|it| it.0 >= first).map(|it| it.1).min().unwrap_or(u32::MAX);
     let story = book.story(&cx.records, (depth, &named), updates.iter().map(|it| (it.1, it.2)));
-    let lost = &losses.revocations(cx).map(|it| (it.notice.lost, diary.date(cx, it))).collect();
+    let lost: &BTreeMap<_, _> =
+        &losses.revocations(cx).map(|it| (it.notice.lost, diary.date(cx, it))).collect();
     let age_s = MAX_LOSS_AGE_S.into();
     let horizons = (cx.unix_s.saturating_sub(age_s), cx.uptime.before(cx.unix_s, age_s));
     let is_official =
         losses.revocations(cx).any(|it| Some(it.notice.organisation) == book.organisation());
-    let case = Case { me: cx.me, diary: &notes, lost, is_official, rulings, horizons };
+    // Only its own organisation's certificates tell a node anything, and a witness needs none.
+    let has_come_later = lost.values().any(|it| it.is_open && it.certainty == Certainty::None);
+    let people = book.profiles().filter(|_| has_come_later && losses.foreign.is_empty());
+    let people = people.filter(|it| it.person != cx.me && !lost.contains_key(&it.person));
+    let outsiders = &people.filter(|it| cx.verified(it).is_none()).map(|it| it.person).collect();
+    let case = Case { me: cx.me, diary: &notes, lost, is_official, outsiders, rulings, horizons };
     Some(reckon(book, &story, &case))
 }
 
