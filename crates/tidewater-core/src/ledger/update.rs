@@ -362,6 +362,12 @@ impl Update {
         matches!(self.action, Action::Remove { terms, .. } if terms.is_repeat)
     }
 
+    /// Whether it is a removal for cause, or one of another that is too old to say.
+    pub fn is_for_cause(&self) -> bool {
+        let is_of_another = !self.removes(self.author);
+        self.cause().is_some_and(|it| it == Cause::Distrust || it.is_grave() && is_of_another)
+    }
+
     /// Whether it is a removal that is meant for the person, and not for a lost device.
     pub fn is_meant(&self) -> bool {
         matches!(self.action, Action::Remove { loss: None, terms, .. } if !terms.is_for_loss)

@@ -41,7 +41,7 @@ impl Node {
         let Node { cx, groups, consent, .. } = self;
         // A stranger can make a request, and remove anyone from that.
         let wary = groups.iter().filter(|it| {
-            it.distrusts(person) && !consent.hides(it) && !consent.is_request(cx, groups, it)
+            it.distrusts(cx, person) && !consent.hides(it) && !consent.is_request(cx, groups, it)
         });
         wary.map(|it| (it.id(), it.seat_of(person).map(|seat| seat.generation))).collect()
     }
