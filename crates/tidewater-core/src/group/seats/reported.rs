@@ -63,13 +63,17 @@ pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Rep
     if cx.records.has(&upgraded) {
         cx.records.delete(&upgraded);
         // Under an earlier release, a device that turned up was added again after the user's own removal.
+        // A report that the user made while out of the group removed nobody here, so that must be of the present seat.
         let book = &common.keys.book;
         let is_back = |&person: &PersonId| {
             let ended =
                 book.seats().standing_seat(person).and_then(|it| it.generation.checked_sub(1));
             let is_own = |it| {
-                book.all_removals(&cx.records, person, it)
-                    .any(|it| it.author == cx.me && it.cause().is_some_and(|it| it.is_grave()))
+                book.all_removals(&cx.records, person, it).any(|it| {
+                    it.author == cx.me
+                        && book.seats().stands_under(cx.me, it.under)
+                        && it.is_for_cause()
+                })
             };
             !common.is_in_doubt() && ended.is_some_and(is_own)
         };
