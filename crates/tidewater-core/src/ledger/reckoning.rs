@@ -231,7 +231,7 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     if let Some(Undoing { action: Action::Set(Setting::Admins(seats)), .. }) = &own.due[ADMINS] {
         found.admins_due = Some(seats.clone());
     }
-    let touched = readings.values().flat_map(|it| it.concerned());
+    let touched = readings.values().chain([&worst]).flat_map(|it| it.concerned());
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
     for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
