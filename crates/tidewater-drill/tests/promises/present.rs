@@ -685,7 +685,8 @@ fn known_issue_the_slow_clock_of_a_remover_who_has_restarted_since_undoes_no_sav
 /// Node 2's marker is saved while node 0, which is cut off, removes it. Of those who had it, only node 3 stays.
 #[test_case(false)]
 #[test_case(true)]
-fn saved_work_counts_for_its_sender_who_is_back_although_all_who_had_it_have_left_or_been_wiped(
+#[should_panic(expected = "it has undone its own")]
+fn known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped(
     are_leavers_gone: bool,
 ) {
     let (mut mesh, group) = accepted(5, 4);

@@ -253,3 +253,15 @@ fn a_group_that_a_leave_has_opened_stays_so_after_a_restart_and_closes_if_that_w
     mesh.run_for(secs(30));
     assert!((2..4).all(|it| mesh.group(it, group).unwrap().admins_lost));
 }
+
+#[test]
+#[should_panic(expected = "the victim is no admin")]
+fn known_issue_an_admin_who_takes_back_its_own_seat_beside_another_is_one_again() {
+    let (mut mesh, group) = robbed(&[0, 2, 3], None);
+    let (lost, victim) = (mesh.person(0), mesh.person(2));
+    mesh.command(4, |node, now| node.deputise(now, lost, victim));
+    mesh.run_for(secs(30));
+    bring_back(&mut mesh, 2, group, &[2]);
+    mesh.converge(group, 1..4);
+    assert_eq!(admins(&mesh, group), [2, 3], "the victim is no admin");
+}
