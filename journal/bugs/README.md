@@ -26,7 +26,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
-| hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -59,6 +58,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
@@ -133,6 +133,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | loss | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
 | loss | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
+| security | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
+| security | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| security | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
+| wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
+| wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
+| wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
@@ -1076,10 +1083,10 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I46 | fixed | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 | I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
 | I2 | fixed | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
-| I8 | open | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
-| I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
-| I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| I49 | partly fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | I82 | fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
@@ -1091,9 +1098,13 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I60 | fixed | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
 | I61 | fixed | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
 | I62 | fixed | [An admin's leave undid a choice of admins across a split](bug-a-leave-undid-a-choice-of-admins.md) |
-| I63 | open | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
+| I63 | fixed | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | I64 | fixed | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
-| I65 | open | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
+| I65 | fixed | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
+| I340 | fixed | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
+| I341 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I342 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I220 | fixed | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
 | I66 | fixed | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
 | Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | I3 | fixed | [A handover to a returner lacked what they had deleted with the group](bug-a-returner-was-not-handed-their-earlier-hours.md) |

@@ -12,7 +12,7 @@ The fix of I8 signed a whole list before each such leave, and that won if it was
 
 ## Fix
 
-That fix is undone, so [I8](bug-an-old-loss-closed-a-group.md) is open again.
+That fix is undone, so [I8](bug-an-old-loss-closed-a-group.md) was open again, until it was fixed with no update.
 
 ## Tests
 

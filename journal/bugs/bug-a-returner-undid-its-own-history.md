@@ -15,8 +15,16 @@ A returner took any member's copy without `is_in_time` as proof that the message
 It undoes its own message only if one of that message's readers removed it without having seen it. No frame changes.
 The cost, by reasoning only: a late word still counts for its sender alone if the sender had not heard of the remover's join.
 
-**Still open.** The wiped member marks that history, as it did before the regression: `Word::Impossible` needs a removal that had seen the message. No fix was built. By reasoning only, the sender also still undoes what a cut-off older remover had missed, once all who had it in time have left or been wiped.
+## What is left
+
+The wiped member marks that history, as it did before the regression: `Word::Impossible` needs a removal that had seen the message.
+And the sender still undoes what a cut-off older remover had missed, once all who had it in time have left or been wiped. Release 0.2.0 left that counting for its sender alone.
+
+**Tried: a leaver's word.** While a node was in doubt, and no other reader stood, it took `is_in_time` from a reader who had left in knowledge of the removal, and waited for such a one as for a member. Both tests still failed with the leavers in reach, and why was not traced. It was taken out, since to widen it lets two former members give a group a brief.
+
+**With the leavers gone, no rule gets both right.** The wiped member then has the removal, which has not seen the message, and the sender's copy. It has just those if the message was written after the removal, which must be marked.
+The sender can't tell either: members give receipts for marked messages too, so `saved` does not show that it was in time. To keep whatever was saved would bring S11 back, and set its map apart from every member's.
 
 ## Tests
 
-The case `seats/returner_undoes_its_own_history`. What is left: `seats/wiped_member_marks_a_returners_history`.
+The case `seats/returner_undoes_its_own_history`. What is left: `seats/wiped_member_marks_a_returners_history`, and `present::known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped`.

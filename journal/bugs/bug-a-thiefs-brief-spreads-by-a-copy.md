@@ -10,9 +10,11 @@ A member who has not heard of a removal takes the thief's brief, and adds someon
 
 The copy for the joiner is in the member's name, and nothing ties it to its original's mark.
 
-## Fix
+## What was tried
 
-None was built. By reasoning only: members could ignore a copy whose original is marked. But the joiner lacks the original, and has the true brief as replaced for good, so it would differ from the rest. It needs a new word that takes a copy back.
+`pins::note` ignored a copy whose original is marked. That put right only the member who had made the copy. The two who were cut off from it still had the thief's brief, most likely since the copy came before its original, and so did the joiner. Members then differed, where before all had one brief that anyone could replace. It was taken out.
+
+No order of arrival would help the joiner: it lacks the original, and has the true brief as replaced for good. It needs a new word that takes a copy back.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # An admin whom a thief had removed was none once brought back
 
-**Open.** I49. Wrong answer. Found by an outside test of lost devices and admins.
+**Partly fixed.** I49. Wrong answer. Found by an outside test of lost devices and admins.
 
 ## How it showed
 
@@ -16,6 +16,20 @@ A thief's removal of a listed seat makes that list due again: `unmake` in `blame
 
 It was undone but for rulings, since it also promoted an expelled admin who was later added as a member: [I66](bug-an-expelled-admin-was-one-again.md).
 
+## Fix
+
+The office comes back only where it is certain that a user has chosen `bring-back`, and only for the seat that the present list names.
+
+- An admin's node knows that of its own user, and lists the new seat at once: `vacancy::restore`.
+- With no admin left, nodes refuse a plain invitation. So a victim's join that follows the record, and is by nobody on the list, is such a return, and the longest-standing member's node lists it: `vacancy::fill`.
+
+## Cost
+
+One update. With a generous `--since`, whoever brings back someone whom the owner had expelled gives them their office too.
+
+**Still open.** A victim who takes back its own seat on a warrant, while another admin stands, comes back as a plain member. That admin's node sees a `Reinstate`, and could list it, but would then sign a list unasked, which is what caused I62.
+
 ## Tests
 
-`vacancies::known_issue_admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back`, and the case `losses/admin_who_is_brought_back_is_none`.
+`vacancies::admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back`, `vacancies::an_admin_is_one_again_whichever_member_brings_it_back` and those after it, and the case `losses/admin_who_is_brought_back_is_none`.
+What is left: `vacancies::known_issue_an_admin_who_takes_back_its_own_seat_beside_another_is_one_again`.

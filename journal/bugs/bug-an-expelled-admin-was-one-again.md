@@ -12,7 +12,7 @@ The fix of I49 kept the old list due, and any later seat of a victim counted. Th
 
 ## Fix
 
-A list is due again only if a ruling has taken back the revocation that ended one of its seats, which I51 needs. So [I49](bug-an-admin-who-was-brought-back-was-none.md) is open again.
+A list is due again only if a ruling has taken back the revocation that ended one of its seats, which I51 needs. So [I49](bug-an-admin-who-was-brought-back-was-none.md) was open again, until `bring-back` itself gave the office back.
 
 ## Tests
 
