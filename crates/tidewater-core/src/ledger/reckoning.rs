@@ -234,16 +234,7 @@ pub fn reckon(ledger: &Ledger, story: &Story, case: &Case) -> Reckoning {
     let touched = readings.values().chain([&worst]).flat_map(|it| it.concerned());
     let concerned = touched.chain(case.lost.keys().chain(found.wronged.keys()).copied());
     found.concerned = concerned.map(|it| (it, ledger.seats.get(it))).collect();
-    for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
-        let is_late =
-            |at| timings[at] >= Timing::Alleged && case.key_of(&story.deeds[at]) == Some(key);
-        let mut heads = story.heads_without(is_late);
-        heads.truncate(tuning::MOST_HEADS);
-        let can_tell = found.suspects.is_empty() && !heads.is_empty();
-        let certainty = if can_tell { lost.certainty } else { Certainty::None };
-        found.unattested.retain(|it| *it != key || certainty > Certainty::None);
-        found.dates.insert(key, Date { heads, certainty, undone: Vec::new() });
-    }
+    found.find_dates(ledger, (story, case), &timings);
     found
 }
 
@@ -297,6 +288,20 @@ impl Reckoning {
             && ledger.seats.standing().len() > 1
             && new.all(is_apart)
             && self.concerned.iter().all(|(&it, seat)| ledger.seats.get(it) == *seat)
+    }
+
+    /// Works out this member's date for each loss.
+    fn find_dates(&mut self, ledger: &Ledger, (story, case): (&Story, &Case), timings: &[Timing]) {
+        for (&key, lost) in case.lost.iter().filter(|it| ledger.seats.get(*it.0).is_some()) {
+            let is_late =
+                |at| timings[at] >= Timing::Alleged && case.key_of(&story.deeds[at]) == Some(key);
+            let mut heads = story.heads_without(is_late);
+            heads.truncate(tuning::MOST_HEADS);
+            let can_tell = self.suspects.is_empty() && !heads.is_empty();
+            let certainty = if can_tell { lost.certainty } else { Certainty::None };
+            self.unattested.retain(|it| *it != key || certainty > Certainty::None);
+            self.dates.insert(key, Date { heads, certainty, undone: Vec::new() });
+        }
     }
 
     fn find_intruders(
