@@ -58,6 +58,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
@@ -352,7 +353,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
 | wrong answer | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
 | wrong answer | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
-| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | wrong answer | [A later joiner's removal marks earlier messages](bug-a-later-joiners-removal-marks-earlier-messages.md) |
 | wrong answer | [After a split members can differ on the brief and on an order](bug-after-a-split-members-can-differ-on-the-brief-and-on-an-order.md) |
@@ -824,7 +824,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | S8 | fixed | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S11 | fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| S11 | partly fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
 | I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
