@@ -25,3 +25,6 @@ The cases `seats/allegation_misses_joiners_and_wiped` and `seats/old_allegation_
 ## What is left
 
 The ordinary removal is the case `seats/plain_allegation_misses_joiners`.
+
+**Tried: every allegation is an `Accuse`.** That case was then right, and `seats/old_allegation_holds_newcomers` and 99 tests of allegations, cures and leavers still passed. The long splits and the swarm were not run with it.
+It was left out for what the code shows. Ordinary allegations are common after long splits. One "they stay" mutes a member's later questions, so nobody would acquit those people, and nobody who has been named can acquit anyone. Every later joiner's messages, a bot's too, would then wait for a tap that no member is asked for. It needs an `Acquit` for what is muted first.
