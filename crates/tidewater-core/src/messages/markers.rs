@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{archive, outdated, present::Present, twins::Place, versions};
+use super::{archive, outdated, outlived, present::Present, twins::Place, versions};
 use crate::{
     api::{FateState, MAX_MARKERS, MarkedPlace, Message, Version},
     ids::{GroupId, MessageId},
@@ -59,7 +59,10 @@ pub fn note_quoted(
 ) {
     let this = message.version(group);
     message.unmarks().inspect(|&original| records.put(&cleared_key(group, original), &()));
-    if let Some(marker) = MarkedPlace::of(message).filter(|_| stands(records, this)) {
+    if let Some(marker) = MarkedPlace::of(message)
+        && stands(records, this)
+        && !outlived::has(records, group, outdated::replaced(this.sender, this.id))
+    {
         let (row, life) = (key(quoted(group), this), lives(group, handover).and(this.original.0));
         records.put(&life, &life_s.max(records.get(&life).unwrap_or(0)));
         if records.get::<Quoted>(&row).is_none_or(|it| it.0 < handover) {

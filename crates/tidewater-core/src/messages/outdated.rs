@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     archive::{name_under, place_of},
+    outlived,
     present::Present,
     spare_keys,
     twins::Place,
@@ -90,6 +91,13 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
     if message.handover().is_some() {
         records.erase_all(&name_under(key(group, "shared"), place));
         spare_keys::forget_all_of(records, group, message.id);
+        outlived::forget(records, group, place);
+    }
+    for mark in marks_of(message) {
+        // A marked message has ended nothing.
+        if records.has(&told_key(group, mark).and(place.0.key())) {
+            outlived::on_expiry(records, group, mark);
+        }
     }
     forget_marks(records, group, message, place);
 }
@@ -233,7 +241,7 @@ pub fn told_fate(
     records: &Records,
     Version { group, sender, id, .. }: Version,
 ) -> Option<FateState> {
-    let is_told = |mark| !told_under(records, group, mark).is_empty();
+    let is_told = |mark| is_told(records, group, mark);
     is_told(replaced(sender, id)).then(|| match is_told(withdrawn(sender, id)) {
         true => FateState::Withdrawn,
         false => FateState::Corrected,
@@ -242,7 +250,19 @@ pub fn told_fate(
 
 /// Whether one has said that a marker was taken off.
 pub fn is_told_off(records: &Records, group: GroupId, original: MessageId) -> bool {
-    !told_under(records, group, taken_off(original)).is_empty()
+    is_told(records, group, taken_off(original))
+}
+
+fn is_told(records: &Records, group: GroupId, mark: MessageId) -> bool {
+    !told_under(records, group, mark).is_empty() || outlived::has(records, group, mark)
+}
+
+/// The marks of all that could end a message.
+pub(super) fn marks_that_end(group: GroupId, message: &Message) -> Vec<MessageId> {
+    let mut marks = vec![replaced(message.sender, message.id)];
+    marks.extend(message.marker().map(|_| taken_off(message.version(group).original)));
+    marks.extend(message.pin().map(|_| unpinned(message.id)));
+    marks
 }
 
 /// The epochs whose readers have had a mark, or the end that it stands for.
@@ -311,12 +331,17 @@ pub(super) fn drop_readers(
 }
 
 /// Nobody corrects another's message, so the sender is part of its mark.
-fn replaced(sender: PersonId, id: MessageId) -> MessageId {
+pub(super) fn replaced(sender: PersonId, id: MessageId) -> MessageId {
     MessageId(codec::hash("outdated", &(sender, id)))
 }
 
 fn withdrawn(sender: PersonId, id: MessageId) -> MessageId {
     MessageId(codec::hash("withdrawn", &(sender, id)))
+}
+
+/// This one is never sent: a copy of the brief says as much.
+pub(super) fn unpinned(pin: MessageId) -> MessageId {
+    MessageId(codec::hash("unpinned", &pin))
 }
 
 fn taken_off(original: MessageId) -> MessageId {

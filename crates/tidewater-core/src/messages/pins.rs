@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     archive::{self, name_under},
     expiry,
-    outdated::{Owed, drop_readers},
+    outdated::{Owed, drop_readers, unpinned},
+    outlived,
     present::Present,
     search,
     twins::Place,
@@ -159,6 +160,7 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
                 || (is_end || !records.has(&outlasted_key(group, id)))
                     && !search::has_message(records, group, id, |_| true))
         {
+            outlived::on_expiry(records, group, unpinned(id));
             records.erase_all(&key);
             records.erase_all(&stale_key(group).and(id.0));
         }
@@ -175,7 +177,9 @@ pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: P
 
 /// Whether a message is a pin that another has replaced. That is how its words are withdrawn.
 pub fn is_replaced(records: &Records, group: GroupId, message: &Message) -> bool {
-    message.pin().is_some() && records.has(&replaced_key(group, message.id))
+    message.pin().is_some()
+        && (records.has(&replaced_key(group, message.id))
+            || outlived::has(records, group, unpinned(message.id)))
 }
 
 /// It has the pins of an earlier seat, or one that nobody vouches for, only for as long as there is no other.

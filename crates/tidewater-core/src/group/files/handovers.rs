@@ -17,7 +17,7 @@ use crate::{
     group::{common::Common, orders},
     ids::{FileId, GroupId, MessageId, PersonId},
     messages::{
-        Attached, Origin, archive, bygones, log, markers, outdated,
+        Attached, Origin, archive, bygones, log, markers, outdated, outlived,
         quotes::{self, Enclosed, Quotable, Quotes},
         refiled,
         sealed::Body,
@@ -296,6 +296,7 @@ fn open(cx: &mut Context, common: &mut Common, id: FileId) -> Option<()> {
     let (place, handover) = for_me(cx, &entry)?;
     let all = read(cx, &entry, &handover)?;
     let group = common.id;
+    outlived::note(&mut cx.records, group, place, &all);
     let adds_a_file = |it: &Message| {
         it.attachment().is_some() && (is_new(cx, common, it.id, place) || it.revision().is_some())
     };
