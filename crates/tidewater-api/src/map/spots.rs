@@ -5,7 +5,7 @@ use std::{collections::HashSet, io};
 use jiff::Timestamp;
 use quick_xml::events::{BytesDecl, BytesText, Event};
 use serde::Deserialize;
-use tidewater_core::api::{Group, GroupMap, Located, MarkedPlace, Position, Standing, Symbol};
+use tidewater_core::api::{Group, GroupMap, Located, MarkedPlace, Position, Symbol};
 use utoipa::ToSchema;
 
 use crate::names::unfenced;
@@ -82,15 +82,13 @@ impl Spot {
             unix_s: now_unix_s.saturating_sub(age_s),
         };
         let mut seen = HashSet::new();
-        // Nobody tells someone who is out what has come off since.
-        let is_doubtful = |it: &MarkedPlace| it.is_unconfirmed || group.standing == Standing::Out;
         let marker = |it: &MarkedPlace| Spot {
             id: match seen.insert((it.original, it.by)) {
                 true => format!("{}-{:?}", it.original, it.by),
                 // A rival version, which stands too.
                 false => format!("{}-{:?}", it.id, it.by),
             },
-            name: [if is_doubtful(it) { "(MAY NO LONGER HOLD) " } else { "" }, &label(&it.text)]
+            name: [if it.is_unconfirmed { "(MAY NO LONGER HOLD) " } else { "" }, &label(&it.text)]
                 .concat(),
             symbol: Some(it.symbol),
             position: it.position,

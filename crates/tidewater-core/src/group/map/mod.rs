@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Group;
 use crate::{
-    api::{Error, GroupMap, Location},
+    api::{Error, GroupMap, Location, Standing},
     context::Context,
     messages::markers,
     time::Now,
@@ -28,7 +28,13 @@ impl Group {
         {
             members = vec![own];
         }
-        GroupMap { members, markers: markers::list(self.common.present(cx)) }
+        let mut markers = markers::list(self.common.present(cx));
+        // Whoever reads nothing new is not told what has come off since.
+        let standing = self.hellos.presence.standing(cx, &self.common.keys);
+        if matches!(standing, Standing::Out | Standing::Refused | Standing::Stranded) {
+            markers.iter_mut().for_each(|it| it.is_unconfirmed = true);
+        }
+        GroupMap { members, markers }
     }
 
     /// With no time, it ends the sharing and takes this node off the map.
