@@ -15,6 +15,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
+| loss | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
@@ -90,6 +91,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | wrong answer | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
@@ -147,6 +149,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | wrong answer | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| wrong answer | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | wrong answer | [An expiring handover took a marker that a lasting one had too](bug-an-expiring-handover-took-anothers-marker.md) |
 | wrong answer | [A wiped relief's map lacked the markers that it had been handed](bug-a-wiped-relief-lacked-its-handed-markers.md) |
 | wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
@@ -1124,6 +1127,10 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
 | I331 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | I302 | fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |

@@ -1,6 +1,6 @@
 # A wiped relief's map lacked the markers that it had been handed
 
-**Fixed.** I321. Wrong answer. Found by an outside test of changes of shift.
+**Fixed.** I321. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An expiring handover took a marker that a lasting one had too
 
-**Fixed.** I324. Wrong answer. Found by an outside test of changes of shift.
+**Fixed.** I324. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ The marker is missing for that moment.
 
 ## Tests
 
-`present::a_marker_outlasts_a_later_handover_if_an_earlier_one_has_it_too`.
+`present::a_marker_outlasts_a_later_handover_if_an_earlier_one_has_it_too`, and the case `map/later_handover_takes_a_lasting_marker`.

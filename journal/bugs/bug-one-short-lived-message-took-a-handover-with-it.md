@@ -1,6 +1,6 @@
 # One short-lived message took a whole handover with it
 
-**Fixed.** I323. Loss. Found by an outside test of changes of shift.
+**Fixed.** I323. Loss. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -16,8 +16,8 @@ One request sends a handover for each time to keep. The longest goes last, and i
 
 ## Cost
 
-The group is told of each, and each takes a commit. Beyond four, the shortest times share a handover.
+The group is told of each, and each takes a commit. Beyond four, [the shortest times share a handover](bug-a-fifth-time-to-keep-shortens-a-quote.md).
 
 ## Tests
 
-The case `heirs/short_message_takes_a_handover_with_it`.
+The cases `heirs/short_message_takes_a_handover_with_it` and `heirs/each_handed_message_keeps_its_own_time`. In the second the short one must go, too.

@@ -29,4 +29,4 @@ need(lambda: not relief.has(new) and not a.has(new), 240)
 time.sleep(3)
 if not CONTROL:
     a.add(g, b)
-verdict(unless(not until(lambda: not is_outdated(), 110, 1), "the replaced brief holds again"))
+verdict(unless(not until(lambda: not is_outdated(), 180, 1), "the replaced brief holds again"))
