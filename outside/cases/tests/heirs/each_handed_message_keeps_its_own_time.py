@@ -1,5 +1,5 @@
-"""I323. One text is kept for 60 s, and one for good. Both are handed to Relief, who passes them on to Next. Both must get
-both, and later have only the lasting one. Control: expiry stays off, and both stay."""
+"""I323. One text is kept for 60 s, and one for good. Both are handed to Relief, who passes them on to Next.
+Both must get both, and later have only the lasting one. Control: expiry stays off, and both stay."""
 
 from harness.case import CONTROL, need, say, unless, until, verdict
 from harness.handover import hand

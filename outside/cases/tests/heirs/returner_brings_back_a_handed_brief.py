@@ -1,6 +1,6 @@
-"""I270. A brief is handed to Relief for good. B leaves, expiry is turned on, and the brief is replaced. Once the new one
-has expired, B is added again, and is sent word that the old one has ended. When that word has expired too, Relief's
-quote must still be outdated. Control: B stays out."""
+"""I270. A brief is handed to Relief for good. B leaves, expiry is turned on, and the brief is replaced.
+Once the new one has expired, B is added again, and is sent word that the old one has ended. When that word has
+expired too, Relief's quote must still be outdated. Control: B stays out."""
 
 import time
 
