@@ -228,7 +228,7 @@ pub fn on_words(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: W
     let mut reply = Words { is_reply: true, wants_all: theirs.wants_all, words: Vec::new() };
     let debts = &mut common.mail.roll_calls.debts;
     match (theirs.wants_all, theirs.is_reply) {
-        (true, true) => debts.on_noted(&mut cx.records, cx.now, peer, Debt::Request),
+        (true, true) => debts.on_request_noted(&mut cx.records, cx.now, peer),
         (true, false) => debts.owe_all(&mut cx.records, cx.now, peer),
         (false, _) => {}
     }

@@ -151,6 +151,14 @@ impl Debts {
         }
     }
 
+    /// A partner will say all again. This node may have promised them the same, and lost that debt with its disk.
+    pub fn on_request_noted(&mut self, records: &mut Records, now: Instant, partner: PersonId) {
+        if self.life.is_some() && self.is_requested(partner) {
+            self.owe_all(records, now, partner);
+        }
+        self.on_noted(records, now, partner, Debt::Request);
+    }
+
     /// An order between this node and someone has expired.
     pub fn forget(&mut self, records: &mut Records, partner: PersonId, order: MessageId) {
         self.settle(records, partner, Debt::Answer(order));

@@ -146,6 +146,23 @@ fn a_giver_gets_its_own_answer_back_and_so_it_outlasts_the_loss_of_both_disks_in
 }
 
 #[test]
+fn a_restored_giver_who_was_out_gets_its_answer_back_from_a_sender_who_is_restored_meanwhile() {
+    let mut it = Order::new();
+    it.mesh.inflict(1, NodeFault::Backup);
+    it.answer(1, true);
+    it.mesh.remove(2, it.group, 1);
+    it.mesh.run_for(secs(5));
+    it.mesh.inflict(0, NodeFault::Backup);
+    for node in [1, 0] {
+        it.mesh.restart(node, NodeFault::Restore);
+        it.mesh.run_for(secs(30));
+    }
+    it.mesh.add(2, it.group, 1);
+    assert_eq!(it.outcome()[0], Some(true));
+    assert!(it.has_told_its_user(1));
+}
+
+#[test]
 fn a_restored_giver_is_told_of_its_own_acknowledgement_that_went_as_a_message() {
     let mut it = Order::new();
     it.mesh.inflict(1, NodeFault::Backup);
