@@ -1,8 +1,8 @@
 //! One message under two numbers.
 //!
 //! A client may retry a send after its node has lost its disk. If the user has passed over all who hold
-//! the first sealing, or that is far back in a long backlog, the node can't know of it, and seals another under
-//! the same ID. So it marks what may be a *repeat*, and a reader gives only the one that comes first.
+//! the first sealing, or none of them [answers in time](crate::sync::retries), the node can't know of it, and seals
+//! another under the same ID. So it marks what may be a *repeat*, and a reader gives only the one that comes first.
 
 use super::{
     sealed::{Body, Envelope},

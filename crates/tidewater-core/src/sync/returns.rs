@@ -72,6 +72,13 @@ impl Returns {
         self.most_shared = self.most_shared.max(shared);
     }
 
+    /// Those who have some of this node's messages, the one who shares most first.
+    pub fn by_share(&self) -> Vec<PersonId> {
+        let mut all = Vec::from_iter(self.holders.iter().filter(|(_, it)| it.has_more()));
+        all.sort_by_key(|(_, it)| std::cmp::Reverse(it.shared));
+        all.into_iter().map(|(&peer, _)| peer).collect()
+    }
+
     pub fn has_answered(&self, peer: PersonId) -> bool {
         self.holders.contains_key(&peer)
     }

@@ -1,8 +1,8 @@
 //! What must not wait for a long backlog: urgent messages, the last screen, and a lost life's last words.
 
 use tidewater_core::{
-    GroupId,
-    api::Content,
+    GroupId, MessageId,
+    api::{Content, DeliveryState},
     codec,
     wire::{Answer, Frame, Talk},
 };
@@ -23,6 +23,11 @@ fn chat(mesh: &mut Script, group: GroupId, numbers: std::ops::Range<usize>) {
 fn order(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) {
     let content = Content { text: text.to_owned(), urgent: true, ..Content::default() };
     mesh.command(by, |node, now| node.send(now, group, content, Some(text)));
+}
+
+fn send_keyed(mesh: &mut Script, group: GroupId, text: &str) -> MessageId {
+    let content = Content { text: text.to_owned(), ..Content::default() };
+    mesh.command(0, |node, now| node.send(now, group, content, Some(text)))
 }
 
 /// Starts a node on the reference link, and lets it find its group.
@@ -161,8 +166,49 @@ fn a_reader_who_was_out_meanwhile_is_shown_a_wiped_senders_old_message_before_it
     assert_eq!(mesh.inbox(AWAY, group), ["said before", "said after"]);
 }
 
+/// Node 0 is back without a message from the middle of its history, since which node 3 has joined.
+fn lose_a_message_from_before_a_join(loss: NodeFault) -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = settled(4, 3);
+    mesh.inflict(0, NodeFault::Backup);
+    chat(&mut mesh, group, 0..3000);
+    let id = send_keyed(&mut mesh, group, "once");
+    chat(&mut mesh, group, 3000..3200);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, loss);
+    come_back(&mut mesh, 0, group);
+    (mesh, group, id)
+}
+
 #[test]
-fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once() {
+#[should_panic(expected = "the joiner reads it")]
+fn known_issue_a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_can_be_asked() {
+    let (mut mesh, group, id) = lose_a_message_from_before_a_join(NodeFault::Wipe);
+    mesh.wait_for(secs(10), |mesh| mesh.group(0, group).unwrap().waiting.is_none());
+    mesh.partition([0..1, 1..4]);
+    assert_eq!(send_keyed(&mut mesh, group, "once"), id);
+    mesh.run_for(secs(200));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert!(!has(&mesh, 3, group, "once"), "the joiner reads it");
+}
+
+#[test_case::test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+fn a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner(loss: NodeFault) {
+    let (mut mesh, group, id) = lose_a_message_from_before_a_join(loss);
+    assert_eq!(send_keyed(&mut mesh, group, "once"), id);
+    send_keyed(&mut mesh, group, "once more");
+    mesh.wait_for(secs(5), |mesh| has(mesh, 3, group, "once more"));
+    assert!(mesh.inbox(0, group).len() < 2000, "the backlog was waited for");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(3, group), ["once more"]);
+    assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
+    assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
+}
+
+/// If no holder can be asked for it, it is sealed again in the end.
+#[test_case::test_matrix([false, true])]
+fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once(is_cut_off: bool) {
     let (mut mesh, group) = settled(3, 3);
     chat(&mut mesh, group, 0..3000);
     let content = Content { text: "once".to_owned(), ..Content::default() };
@@ -174,19 +220,28 @@ fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once() {
     mesh.commit(1, group, 1);
     mesh.inflict(0, NodeFault::Wipe);
     come_back(&mut mesh, 0, group);
+    if is_cut_off {
+        mesh.wait_for(secs(3), |mesh| mesh.group(0, group).unwrap().waiting.is_none());
+        mesh.partition([0..1, 1..3]);
+    }
     assert_eq!(send(&mut mesh), id);
     mesh.send(0, group, "once more");
+    if is_cut_off {
+        mesh.wait_for(secs(190), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Sent);
+        mesh.heal();
+        mesh.wait_for(secs(30), |mesh| has(mesh, 2, group, "once more"));
+    }
     mesh.run_for(secs(3));
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
     mesh.set_link(quick_link());
     mesh.run_for(secs(30));
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
 
-    // This reader is offered the second sealing ahead, long before the first has its turn.
+    // This reader is offered any second sealing ahead, long before the first has its turn.
     mesh.inflict(2, NodeFault::Wipe);
     come_back(&mut mesh, 2, group);
     mesh.run_for(secs(60));
-    assert!(mesh.ahead(2, group).contains(&"once".to_owned()));
+    assert_eq!(mesh.ahead(2, group).contains(&"once".to_owned()), is_cut_off);
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
     let inbox = mesh.inbox(2, group);
     let at = |text: &str| inbox.iter().position(|it| it == text).unwrap();

@@ -1,14 +1,16 @@
 //! Asking for [the latest messages](crate::sync::latest) beside a long backlog, and naming them to others.
 
 use crate::{
+    api::Pick,
     context::Context,
     group::common::Common,
     ids::PersonId,
-    messages::repeats,
-    seam::{GroupOutput, GroupView},
+    messages::{log, repeats, search},
+    seam::{GroupOutput, GroupView, Reach, View},
     sync::{
         Topic, Want,
         latest::{self, Latest},
+        named::Names,
     },
     tuning,
     wire::{Answer, Choice},
@@ -40,6 +42,21 @@ pub fn ask_for_own(cx: &mut Context, common: &mut Common) {
     }
 }
 
+/// Whether the next draft waits, since it may be a [retry](crate::sync::retries) of one further back. Asks a holder if so.
+pub fn holds_next_draft(cx: &mut Context, common: &mut Common) -> bool {
+    let Common { mail, sync, .. } = common;
+    let is_back = |end| mail.inbox.has_shown(&cx.records, cx.me, end);
+    let next = || mail.outbox.next_keyed_id(&cx.records);
+    let Some(id) = sync.retries.poll(cx.now, is_back, next) else { return false };
+    let (choice, net) = (Choice::Retried(id), cx.view());
+    let holder = sync.retries.holders().iter().copied().find(|&it| net.reach(it) != Reach::Down);
+    if let Some(holder) = holder.filter(|_| !common.mesh.is_fetching(net, &[Topic::Latest(choice)]))
+    {
+        common.emit(cx, GroupOutput::Fetch(holder, Want::Latest(Latest::new(choice))));
+    }
+    true
+}
+
 /// Tells the inbox whether such a backlog is still coming. Its gaps will then not be filled soon.
 pub fn poll(common: &mut Common) {
     let Common { mail, mesh, sync, .. } = common;
@@ -54,19 +71,32 @@ pub fn poll(common: &mut Common) {
 }
 
 /// All that a peer has named has come, or all of it that will.
-pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest: &Latest) {
+pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest: &mut Latest) {
+    if let Choice::Retried(id) = latest.choice {
+        let has_given_all = latest.next(common.shared(cx, peer)).is_none();
+        return common.sync.retries.on_answer(peer, id, has_given_all);
+    }
     let Common { id, keys, mail, sync, .. } = common;
     if latest.choice == Choice::Own
         && sync.returns.awaits(peer)
         && let Some(ends) = mail.follow_own(&mut cx.records, cx.now, keys, latest.named())
     {
+        sync.retries.on_gap(&ends, sync.returns.by_share());
         sync.returns.on_followed(peer, ends);
         repeats::note_gap(&mut cx.records, *id);
     }
 }
 
 /// The answer to a peer who asks.
-pub fn serve(cx: &Context, common: &Common, peer: PersonId, choice: Choice) -> Option<Answer> {
+pub fn serve(cx: &mut Context, common: &Common, peer: PersonId, choice: Choice) -> Option<Answer> {
+    let mut names = Names::default();
+    if let Choice::Retried(id) = choice {
+        search::visit(&mut cx.records, common.id, Pick::Entries([id].into()), |records, event| {
+            event.what.latest_message().filter(|it| (it.id, it.sender) == (id, peer))?;
+            names.0.insert(log::Reader::new(records).place_of(event.cursor)?);
+            Some(())
+        });
+    }
     let (shared, inbox) = (common.shared(cx, peer), &common.mail.inbox);
     let names = match choice {
         Choice::Pressing => latest::pressing(shared, common.id),
@@ -75,6 +105,10 @@ pub fn serve(cx: &Context, common: &Common, peer: PersonId, choice: Choice) -> O
             let mut names = latest::last_own(shared, readers)?;
             let ends = inbox.latest_ends(&cx.records, peer).into_iter();
             names.0.extend(ends.filter_map(|end| inbox.place_of_end(&cx.records, peer, end)));
+            names.keep_shared(shared);
+            names
+        }
+        Choice::Retried(_) => {
             names.keep_shared(shared);
             names
         }
