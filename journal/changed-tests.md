@@ -1361,6 +1361,11 @@ Two earlier ones were changed before their first commit:
 | `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | Back |
 | `own-damage.test.js`, "…costs no confirmed message" | It also blanks the whole log, whatever its length |
 | The model without cause (T7) | It has the step by which a member holds whom it doubts, and runs at all five sizes. Three of its properties follow [the rules](membership.md) for that cause, and are unchanged for the other: a guest whom their own ledger does not clear waits for a tap; a join beside its inviter's removal may list its guests, but must not be sound; and a removed member's leave or invitation may be held, but not their removal of another. Two sizes then still break convergence, which is [K73](bugs/bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md). In three, a removal by a removed member or their guest is carried in by a third person, which is [K36](bugs/bug-removed-member-acts-through-the-unaware.md) and K37. Each of those two properties has a test that is expected to fail, and every size must keep the other four |
+## A retry that is no longer sealed twice
+
+`newest_first::a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once` demanded that a reader be offered the second sealing ahead. With a holder in reach there is none now (I310),
+so its story demands that none is offered. A second case cuts the sender off until it seals again, and keeps the old demand.
+
 ## A brief that its inviter passes on at once
 
 `handovers::a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_from_no_joiner` demanded the false copy before the true one, since that came 3 s later. Both now have the same second (I325), so it demands both in either order.

@@ -57,6 +57,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
@@ -145,6 +146,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| wrong answer | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | wrong answer | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
@@ -1133,6 +1135,8 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | I302 | fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
+| I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
