@@ -1369,3 +1369,7 @@ so its story demands that none is offered. A second case cuts the sender off unt
 ## A brief that its inviter passes on at once
 
 `handovers::a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_from_no_joiner` demanded the false copy before the true one, since that came 3 s later. Both now have the same second (I325), so it demands both in either order.
+
+## False signatures
+
+`nuisance::false_signatures_are_checked_without_limit_and_name_nobody` asserted a part of K80. Its demand on the inbox stays plain, and the same story now demands that the culprit is named, which is expected to fail.

@@ -44,11 +44,10 @@ fn a_peer_that_acknowledges_late_lengthens_a_nodes_waits() {
     assert!(round_trips[1] > 2 * round_trips[0], "{round_trips:?}");
 }
 
-/// The simulator charges nothing for a check, so this shows that none is skipped.
-#[test]
-fn false_signatures_are_checked_without_limit_and_name_nobody() {
+/// A member serves node 0 5,000 false signatures, and then a true one.
+fn serve_false_signatures() -> Siege {
     let mut siege = Siege::start(3, 3);
-    let (mut culprit, id) = (siege.turn(2), siege.id);
+    let mut culprit = siege.turn(2);
     let (forger, head) = (&culprit.forger, culprit.forger.head.clone());
     let genuine = forger.message(&head, 1, "last");
     let mut forged = genuine.clone();
@@ -56,9 +55,20 @@ fn false_signatures_are_checked_without_limit_and_name_nobody() {
     let backlog = head.backlog(siege.person(0), [vec![forged; 5000], vec![genuine]].concat());
     culprit.serve(siege.person(0), backlog);
     siege.pass(SETTLE, &mut [&mut culprit]);
+    siege
+}
 
-    assert_eq!(siege.inbox(0, id), ["last"]);
-    assert!(siege.group(0, id).unwrap().flooding.is_empty());
+#[test]
+fn false_signatures_are_not_shown_and_hide_no_true_one() {
+    let siege = serve_false_signatures();
+    assert_eq!(siege.inbox(0, siege.id), ["last"]);
+}
+
+#[test]
+#[should_panic(expected = "nobody is named")]
+fn known_issue_a_member_who_serves_thousands_of_false_signatures_is_named() {
+    let siege = serve_false_signatures();
+    assert_eq!(siege.group(0, siege.id).unwrap().flooding, [siege.person(2)], "nobody is named");
 }
 
 #[test]
