@@ -1,6 +1,6 @@
-"""I342. Base's device is stolen while Ana and Ben, the rest of Ops, are off. The thief adds Dee, a colleague, and a device of
-its own to Ops in one command. An officer reports the loss, and Dee's node removes Base. Dee must not write to the thief's
-guest unasked. Control: the guest is added by a second command."""
+"""I342. Base's device is stolen while Ana and Ben, the rest of Ops, are off. The thief adds Dee, a colleague, and a
+device of its own to Ops in one command. An officer reports the loss, and Dee's node removes Base. Dee must not write to
+the thief's guest unasked. Control: the guest is added by a second command."""
 
 import time
 
@@ -8,7 +8,7 @@ from harness.case import CONTROL, need, show, until, verdict
 from harness.node import Node
 from harness.office import organisation
 
-rows = [("Base", False, "Ops"), ("Ana", False, "Ops"), ("Ben", False, "Ops"), ("Chief", True, "Staff"), ("Dee", False, "Staff")]
+rows = [(it, False, "Ops") for it in ("Base", "Ana", "Ben")] + [("Chief", True, "Staff"), ("Dee", False, "Staff")]
 base, ana, ben, chief, dee = organisation(rows)
 ops, puppet = base.view("Ops")["id"], Node("Dispatch")
 time.sleep(15)

@@ -1,7 +1,7 @@
 """I341. Base's device is stolen. The thief founds a group, and adds Ana, Ben and a device of its own in one command. It
-needs no accepting, as Base is verified. An officer reports the loss, dated before all that. The thief's guest must be put
-out or asked about before anyone writes to it. With --first, the thief adds its guest first, and the two in a second command.
-Control: the thief adds its guest last."""
+needs no accepting, as Base is verified. An officer reports the loss, dated before all that. The thief's guest must be
+put out or asked about before anyone writes to it. With --first, the thief adds its guest first, and the two in a second
+command. Control: the thief adds its guest last."""
 
 import sys
 import time
@@ -16,8 +16,8 @@ time.sleep(15)
 stolen_at = time.time()
 time.sleep(3)
 group = base.do("group", "create", "Evacuation")
-turns = [[ana, ben], [puppet]] if CONTROL else [[puppet], [ana, ben]] if "--first" in sys.argv else [[ana, ben, puppet]]
-for guests in turns:
+turns = [[puppet], [ana, ben]] if "--first" in sys.argv else [[ana, ben, puppet]]
+for guests in [[ana, ben], [puppet]] if CONTROL else turns:
     base.do("group", "add", group, *(it.card() for it in guests))
     need(lambda: all(it.is_in(group) for it in guests))
 assert not ana.view(group)["is_request"]

@@ -1,5 +1,6 @@
-"""I57. Under 0.2.0 Ben removes Eve from Boats for cause. While he is cut off, Cy adds her again, and Ben then reports her
-device lost. After the upgrade his first message there must not reach the thief. Control: it was Cy who removed her."""
+"""I57. Under 0.2.0 Ben removes Eve from Boats for cause. While he is cut off, Cy adds her again, and Ben then reports
+her device lost. After the upgrade his first message there must not reach the thief. Control: it was Cy who removed
+her."""
 
 import time
 

@@ -1,5 +1,5 @@
-"""I340. Under 0.1.0 Ana reports Lou's device lost, which removes it from Ops. All upgrade. `direct Lou` and `group admit`
-must give it no seat, at Ben as at Ana. Control: the report is made after the upgrade."""
+"""I340. Under 0.1.0 Ana reports Lou's device lost, which removes it from Ops. All upgrade. `direct Lou` and `group
+admit` must give it no seat, at Ben as at Ana. Control: the report is made after the upgrade."""
 
 import time
 
