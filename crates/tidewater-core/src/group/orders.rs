@@ -9,7 +9,7 @@ use crate::{
     ids::{MessageId, PersonId},
     ledger::update::Cause,
     messages::{
-        answers::{Row, Word, is_later},
+        answers::{self, Row, Word, is_later},
         debts::{Debt, Life, Words},
         pending::Written,
         roll_call, unsent, versions,
@@ -184,6 +184,7 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
         }
         owe(cx, common, order);
     }
+    undo_answers_of_the_expelled(cx, common);
     acknowledge_to_the_absent(cx, common, pushes);
     let Common { keys, mail, .. } = common;
     let stands = |it| keys.book.seats().stands(it);
@@ -207,6 +208,24 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
             cx.emit(Output::Seek { person: partner, is_eager: is_new && !words.words.is_empty() });
         }
         promise(cx, common, partner, words);
+    }
+}
+
+/// A thief may have answered in the name of someone whom this node did not know to be out for cause.
+fn undo_answers_of_the_expelled(cx: &mut Context, Common { id, keys, mail, .. }: &mut Common) {
+    for (removal, person, until) in std::mem::take(&mut mail.afterwords.expulsions) {
+        // A revocation can be dated anew, so it is held against the answers as they are read.
+        if cx.loss_of(person).is_some() {
+            continue;
+        }
+        let (loss, records) = ((until, cx.ran_at(until)), &mut cx.records);
+        let undone = answers::undo_after(records, (&keys.book, cx.me), (removal, person), loss);
+        let is_own = |&order: &MessageId| {
+            roll_call::subject(records, *id, order).is_some_and(|it| it.sender.is_none())
+        };
+        if undone.iter().any(is_own) {
+            mail.roll_calls.debts.request(records, cx.now, person);
+        }
     }
 }
 

@@ -37,6 +37,8 @@ pub struct Afterwords {
     ledger: Option<(LedgerDigest, u32)>,
     reviewed: BTreeSet<UpdateId>,
     pub datings: Datings,
+    /// Those of them that have put someone out for cause, each with its date, and have yet to be held against the answers.
+    pub expulsions: Vec<(UpdateId, PersonId, u64)>,
 }
 
 /// The row of a removal that had not seen all that was here, with what has been marked for it.
@@ -57,6 +59,7 @@ impl Afterwords {
             });
             if is_held {
                 conclude(desk, inbox, me, &removal, signed_unix_s);
+                self.expulsions.extend(expulsion(&desk.keys.book, me, &removal, signed_unix_s));
             }
             self.ledger = None;
         }
@@ -73,6 +76,9 @@ impl Afterwords {
         let reviewed = std::mem::replace(&mut self.reviewed, ids);
         for removal in removals.iter().filter(|it| !reviewed.contains(&it.id())) {
             review(desk, inbox, &mut self.datings, me, removal);
+            if !self.datings.is_open(removal.id()) {
+                self.expulsions.extend(expulsion(&desk.keys.book, me, removal, 0));
+            }
         }
         let all = reviews_key(desk.keys.book.group());
         for it in desk.records.scan::<Review>(&all, usize::MAX) {
@@ -87,6 +93,21 @@ impl Afterwords {
             }
         }
     }
+}
+
+/// A removal's ID, person and date, if it is of another and for cause, and they have had no seat since.
+fn expulsion(
+    book: &Book,
+    me: PersonId,
+    removal: &SignedUpdate,
+    signed_unix_s: u64,
+) -> Option<(UpdateId, PersonId, u64)> {
+    let (person, generation) = removal.ends()?;
+    (person != me
+        && removal.is_for_cause()
+        && book.is_distrusted(person)
+        && book.seats().get(person)?.generation == generation)
+        .then_some((removal.id(), person, removal.trusts_until()?.max(signed_unix_s)))
 }
 
 /// Holds a removal against the messages that are here, unless that has been done.

@@ -3,15 +3,16 @@
 //! A [`Word`] comes by a tap, by a message, or [straight from the other end](super::debts). It may come
 //! twice, late or from an old disk, so [`is_later`] alone says which one the row keeps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{outbox, roll_call};
+use super::{afterwords, log, outbox, roll_call, search};
 use crate::{
-    api::{Acknowledgement, Acknowledger, Happening, Message},
-    ids::{GroupId, MessageId, PersonId},
-    ledger::official::Heirs,
+    api::{Acknowledgement, Acknowledger, Happening, Message, Pick},
+    codec,
+    ids::{GroupId, MessageId, PersonId, UpdateId},
+    ledger::{book::Book, official::Heirs},
     records::{Key, Records, Table},
 };
 
@@ -163,7 +164,88 @@ pub(crate) fn note_returned(
     })
 }
 
-/// Such a message has expired. If its order is here, what it said goes with that instead.
+/// Takes back the answers that a thief may have given after the date of a removal for cause, unless that has been done.
+/// What is left is what this node would have, had it heard of the removal at once. Gives the orders that have lost one.
+pub(crate) fn undo_after(
+    records: &mut Records,
+    (book, me): (&Book, PersonId),
+    (removal, by): (UpdateId, PersonId),
+    loss @ (until, _): (u64, bool),
+) -> Vec<MessageId> {
+    let (group, all) = (book.group(), Key::of(Table::Answer, book.group()));
+    let done = Key::of(Table::Marked, group).and("answers reviewed").and(removal.0);
+    if records.has(&done) || !records.has_any(&all) {
+        return Vec::new();
+    }
+    records.put(&done, &());
+    let since = |name: Vec<u8>| {
+        let order = MessageId(codec::prefix(&name));
+        let said = Row { group, order, by }.heard(records)?;
+        (said.1.at_unix_s >= Some(until)).then_some((order, said))
+    };
+    let rows = records.names(&all, |name| name.ends_with(&by.0));
+    let mut rows = BTreeMap::from_iter(rows.into_iter().filter_map(since));
+    if rows.is_empty() {
+        return Vec::new();
+    }
+    let Testimony { sound, marked } = Testimony::of(records, (book, me), by, until);
+    rows.retain(|&order, &mut (word, heard)| {
+        let earliest = || roll_call::earliest_answer(records, group, order, by);
+        marked.contains(&order) || heard.follows(word, earliest, Some(loss))
+    });
+    rows.retain(|&order, &mut (word, _)| {
+        let left = sound.get(&order).map_or(Answer::Reached, |it| Answer::Heard(it.0, it.1));
+        records.put(&Row { group, order, by }.key(), &(by, left));
+        left.heard().is_none_or(|it| it.0.can != word.can)
+    });
+    rows.into_keys().collect()
+}
+
+/// What the log has of one person's answers.
+#[derive(Default)]
+struct Testimony {
+    /// By order: the latest that is a message that counts, or a tap that had arrived by some date.
+    sound: BTreeMap<MessageId, (Word, Heard)>,
+    /// The orders that a marked message answers.
+    marked: BTreeSet<MessageId>,
+}
+
+impl Testimony {
+    /// It reads the group's whole log, so it is for rare use.
+    fn of(
+        records: &mut Records,
+        (book, me): (&Book, PersonId),
+        by: PersonId,
+        until: u64,
+    ) -> Testimony {
+        let (mut all, mut taps) = (Testimony::default(), BTreeMap::new());
+        search::visit(records, book.group(), Pick::All, |records, event| {
+            let heard = Heard { cursor: event.cursor, at_unix_s: event.at_unix_s };
+            if let Happening::Acknowledged(it) = &event.what
+                && it.by == by
+                && event.at_unix_s <= Some(until)
+            {
+                taps.insert(it.id, (Word::UNDATED, heard));
+            }
+            let message = event.what.message().filter(|it| it.sender == by)?;
+            let (order, word) = Word::of(&Message { after_removal: false, ..message.clone() })?;
+            let (epoch, quote) = log::Reader::new(records).quote(event.cursor)?;
+            if !afterwords::counts(records, book, me, (&epoch.roster, &quote)) {
+                all.marked.insert(order);
+            } else if all.sound.get(&order).is_none_or(|last| is_later(word, last.0)) {
+                all.sound.insert(order, (word, heard));
+            }
+            Some(())
+        });
+        // Only a marked message shows who has gainsaid a tap. Else that may be the owner, whose message has not come.
+        for (order, tap) in taps.into_iter().filter(|it| all.marked.contains(&it.0)) {
+            all.sound.entry(order).or_insert(tap);
+        }
+        all
+    }
+}
+
+/// A message that answers has expired. If its order is here, what it said goes with that instead.
 pub(crate) fn forget(records: &mut Records, group: GroupId, message: &Message) {
     if let Some(it) = message.answer()
         && roll_call::subject(records, group, it.of).is_none()

@@ -144,6 +144,11 @@ impl Debts {
         }
     }
 
+    /// This node has dropped some answers of a partner's, which it wants again if they are let back in.
+    pub fn request(&mut self, records: &mut Records, now: Instant, partner: PersonId) {
+        self.incur(records, now, partner, Debt::Request);
+    }
+
     /// They have noted something, so the rest need not wait.
     pub fn on_noted(&mut self, records: &mut Records, now: Instant, partner: PersonId, debt: Debt) {
         if self.settle(records, partner, debt) {

@@ -1,5 +1,6 @@
 //! A person's latest answer to an order reaches its sender, whatever becomes of either's seat or disk.
 
+use test_case::test_case;
 use tidewater_core::{
     GroupId, MessageId,
     api::{Acknowledgement, Addressees, Content, Happening},
@@ -342,4 +343,64 @@ fn both_ends_have_the_last_answer_after_any_mix_of_splits_absences_and_lost_disk
             }
         }
     }
+}
+
+/// Node 2 removes node 3 for cause, while node 3 reaches only the order's sender.
+fn expel_across_a_split(it: &mut Order) {
+    it.mesh.partition([[0, 3], [1, 2]]);
+    it.mesh.remove_for_cause(2, it.group, 3);
+    it.mesh.run_for(secs(5));
+}
+
+#[test_case(&[], &[true] => None; "a tap")]
+#[test_case(&[], &[false] => None; "an unable")]
+#[test_case(&[], &[false, true] => None; "two messages")]
+#[test_case(&[false], &[true] => Some(false); "after the owners unable")]
+#[test_case(&[true], &[false] => Some(true); "after the owners tap")]
+#[test_case(&[true], &[true] => Some(true); "the same as the owners")]
+#[test_case(&[true, false], &[true, false] => Some(false); "after both of the owners")]
+fn an_answer_from_after_its_givers_removal_for_cause_is_undone(
+    owners: &[bool],
+    thiefs: &[bool],
+) -> Option<bool> {
+    let mut it = Order::new();
+    owners.iter().for_each(|&can| it.answer(3, can));
+    expel_across_a_split(&mut it);
+    thiefs.iter().for_each(|&can| it.answer(3, can));
+    let outcome = it.outcome()[2];
+    it.mesh.restart(0, NodeFault::Kill);
+    assert_eq!(it.outcome()[2], outcome);
+    outcome
+}
+
+#[test]
+fn an_answer_that_was_undone_is_said_again_once_its_giver_is_back() {
+    let mut it = Order::new();
+    expel_across_a_split(&mut it);
+    it.answer(3, true);
+    assert_eq!(it.outcome()[2], None);
+    it.mesh.add(2, it.group, 3);
+    assert_eq!(it.outcome()[2], Some(true));
+}
+
+#[test]
+fn an_answer_that_its_givers_remover_had_seen_counts_however_late_it_reaches_the_sender() {
+    let mut it = Order::new();
+    it.cut_off(0);
+    it.answer(3, false);
+    it.mesh.remove_for_cause(2, it.group, 3);
+    it.mesh.run_for(secs(5));
+    it.mesh.partition([[0, 3], [1, 2]]);
+    it.mesh.run_for(secs(30));
+    assert_eq!(it.outcome()[2], Some(false));
+}
+
+#[test]
+fn an_answer_from_after_an_ordinary_removal_stays() {
+    let mut it = Order::new();
+    it.mesh.partition([[0, 3], [1, 2]]);
+    it.mesh.remove(2, it.group, 3);
+    it.mesh.run_for(secs(5));
+    it.answer(3, true);
+    assert_eq!(it.outcome()[2], Some(true));
 }
