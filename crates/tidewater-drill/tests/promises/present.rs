@@ -359,6 +359,23 @@ fn what_counts_for_no_member_does_not_count_for_its_sender_who_is_back() {
 }
 
 #[test]
+fn what_counts_for_no_member_does_not_count_for_a_sender_who_is_out_and_back_in_one_split() {
+    let (mut mesh, group) = accepted(4, 4);
+    let order = send(&mut mesh, 3, group, to_everyone("cross"), &[]);
+    mesh.partition([0..3, 3..4]);
+    say(&mut mesh, 3, group, "do not", &revise(order, true));
+    send(&mut mesh, 3, group, somewhere("wire"), &[HAZARD]);
+    mesh.remove(0, group, 3);
+    mesh.run_for(secs(2));
+    mesh.add(0, group, 3);
+    mesh.run_for(secs(2));
+    mesh.heal();
+    mesh.run_for(secs(40));
+    let present = |at| (fate(&mesh, at, group, (3, order)), markers(&mesh, at, group));
+    (0..3).for_each(|at| assert_eq!(present(3), present(at), "it counts for its sender alone"));
+}
+
+#[test]
 fn what_a_thief_has_ended_at_one_member_is_not_ended_for_the_rest_by_a_handover() {
     let (mut mesh, group) = accepted(5, 4);
     let of = send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
