@@ -15,7 +15,6 @@ use crate::{
     epochs::{
         committer,
         header::{Epoch, EpochTag},
-        keyring,
         roster::Roster,
     },
     files::catalogue::Entry,
@@ -172,9 +171,8 @@ fn pass_on(cx: &mut Context, common: &mut Common, owed: Vec<Owed>) {
 /// It vouches for no more than this node has followed.
 fn word(cx: &Context, common: &Common, marks: Vec<MessageId>, to: Vec<PersonId>) -> Outdated {
     let present = common.present(cx);
-    let horizon = outdated::horizon(&cx.records, common.id)
-        .and_then(|it| present.depth(&keyring::load(&cx.records, common.id, it)?.0));
-    let caught_up = to.into_iter().filter_map(|it| present.vouch_for(it, horizon));
+    let followed = present.followed_depth();
+    let caught_up = to.into_iter().filter_map(|it| present.vouch_for(it, followed));
     Outdated { marks, caught_up: caught_up.collect() }
 }
 

@@ -171,17 +171,36 @@ impl Present<'_> {
     }
 
     /// Whether this node was there, or has been told all, since the end of the seat before this person's, and nobody has said so.
+    /// Or only someone who could not speak for an absence before that, and this node can go further back.
     pub fn may_vouch_for(self, person: PersonId) -> bool {
+        let falls_short = |since| {
+            // Word for a first return covers all of the first seat.
+            let first =
+                outdated::caught_up_since(self.records, self.group(), self.first_return(person));
+            first.is_none_or(|it| it < since)
+                && self
+                    .seat(self.me)
+                    .and_then(|it| self.known_depth(it))
+                    .is_some_and(|it| it < since)
+                && self.followed_depth() < since
+        };
         let was_there = || {
-            (self.is_back(person) && self.vouched_depth(person).is_none()).then_some(())?;
+            (self.is_back(person) && self.vouched_depth(person).is_none_or(falls_short))
+                .then_some(())?;
             Some(self.known_depth(self.seat(self.me)?)? < self.unseated(person)?)
         };
         person != self.me && was_there() == Some(true)
     }
 
-    /// What it then says, if it has followed no end up to the depth of some `horizon`.
-    pub fn vouch_for(self, person: PersonId, horizon: Option<u32>) -> Option<CaughtUp> {
-        let own = self.known_depth(self.seat(self.me)?)?.max(horizon.map_or(0, |it| it + 1));
+    /// From where on this node follows the ends that it holds.
+    pub fn followed_depth(self) -> u32 {
+        let depth = |it| self.depth(&keyring::load(self.records, self.group(), it)?.0);
+        outdated::horizon(self.records, self.group()).and_then(depth).map_or(0, |it| it + 1)
+    }
+
+    /// What it then says, given that depth.
+    pub fn vouch_for(self, person: PersonId, followed: u32) -> Option<CaughtUp> {
+        let own = self.known_depth(self.seat(self.me)?)?.max(followed);
         let theirs = self.known_depth(self.earlier_seat(person)?);
         let theirs = theirs.filter(|_| Some(own) <= self.unseated(person)).unwrap_or(own);
         Some(CaughtUp { person, generation: self.seat(person)?.1, since_depth: own.min(theirs) })
@@ -219,6 +238,16 @@ impl Present<'_> {
         match self.seat(person)?.1.checked_sub(1) {
             Some(generation) => Some((person, generation)),
             None => self.seat(*self.keys.keyring.heirs.forebears(person).first()?),
+        }
+    }
+
+    /// Someone's second seat, by any key.
+    fn first_return(self, person: PersonId) -> (PersonId, u32) {
+        match *self.keys.keyring.heirs.forebears(person) {
+            [] => (person, 1),
+            [.., first] if self.seat(first).is_some_and(|it| it.1 > 0) => (first, 1),
+            [.., second, _] => (second, 0),
+            [_] => (person, 0),
         }
     }
 

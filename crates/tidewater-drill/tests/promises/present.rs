@@ -180,6 +180,33 @@ fn what_no_member_in_reach_can_know_is_unknown_until_one_is_who_can() {
     shift.assert_known(&mut mesh, 2, group);
 }
 
+#[test_case(2)]
+#[test_case(3)]
+fn a_returner_whom_a_newcomer_has_vouched_for_is_told_the_rest_by_an_older_member(returns: u32) {
+    let (mut mesh, group) = accepted(4, 3);
+    let shift = Shift::begin(&mut mesh, group);
+    leave(&mut mesh, 2, group);
+    shift.change(&mut mesh, group);
+    join(&mut mesh, 0, group, 3);
+    send(&mut mesh, 3, group, to_everyone("hold the road"), &[]);
+    mesh.partition([0..2, 2..4]);
+    for count in 1..=returns {
+        mesh.add(3, group, 2);
+        mesh.wait_for(secs(30), |mesh| mesh.agree(group, 2..4));
+        mesh.run_for(secs(20));
+        if count < returns {
+            leave(&mut mesh, 2, group);
+        }
+    }
+    mesh.heal();
+    mesh.run_for(secs(60));
+    shift.assert_known(&mut mesh, 2, group);
+    let count = messages(&mesh, 0, group).len();
+    mesh.commit(0, group, 3);
+    mesh.run_for(secs(120));
+    assert_eq!(messages(&mesh, 0, group).len(), count, "word is given without end");
+}
+
 #[test_case(true; "while out")]
 #[test_case(false; "in another camp")]
 fn a_brief_that_was_changed_twenty_times_does_not_come_back(was_out: bool) {
