@@ -694,3 +694,34 @@ fn a_member_who_only_reads_is_not_told_that_messages_wait() {
         assert!((0..4).all(|node| mesh.group(node, group).unwrap().waiting.is_none()));
     }
 }
+
+#[test]
+fn the_event_of_a_retry_reads_the_same_once_its_first_try_is_back_and_expires_with_that() {
+    let (mut mesh, group) = expiring(3);
+    mesh.inflict(0, NodeFault::Backup);
+    save(&mut mesh, 0, group, "first");
+    let send = |mesh: &mut Script| {
+        let content = Content { text: "send the boat".into(), ..Content::default() };
+        let id = mesh.command(0, |node, now| node.send(now, group, content, Some("boat")));
+        mesh.run_for(secs(10));
+        id
+    };
+    let id = send(&mut mesh);
+    mesh.partition([0..1, 1..3]);
+    mesh.restart(0, NodeFault::Restore);
+    assert_eq!(send(&mut mesh), id);
+    let accepted = |mesh: &Script| {
+        let events = mesh.node(0).unwrap().0.events_after(0, usize::MAX).unwrap().into_iter();
+        Vec::from_iter(
+            events.filter(|it| matches!(&it.what, Happening::Accepted(it) if it.id == id)),
+        )
+    };
+    let first = accepted(&mesh);
+    assert_eq!(first.len(), 1);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
+    assert_eq!(accepted(&mesh), first);
+    mesh.run_for(secs(GONE_S));
+    assert_eq!(accepted(&mesh), []);
+}
