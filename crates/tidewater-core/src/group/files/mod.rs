@@ -82,9 +82,10 @@ impl Files {
             review::fetch_if_due(cx, common, fetches, &entry, (true, is_given));
         }
         let has_erased = std::mem::take(&mut common.mail.expiry.has_erased);
+        let has_cleared = std::mem::take(&mut common.mail.has_cleared);
         let review = review.as_mut()?;
         canvasses.poll(cx, common);
-        review.poll(cx, common, (fetches, canvasses, given), has_erased);
+        review.poll(cx, common, (fetches, canvasses, given), has_erased || has_cleared);
         // A check may find damage, which is then to be fetched.
         for id in debts.poll(cx, common, fetches) {
             canvasses.on_promise(id);

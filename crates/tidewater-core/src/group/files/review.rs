@@ -1,7 +1,7 @@
 //! Going through all of a group's files, a few at a time.
 //!
 //! No duty is stored, so a node works them out: at its start, whenever the members change or messages
-//! expire, when there is room for what it has turned away, and each half hour.
+//! expire or are cleared, when there is room for what it has turned away, and each half hour.
 //! It audits each half hour too, and when a keeper may have been lost.
 
 use std::collections::BTreeSet;
@@ -119,7 +119,7 @@ impl Review {
         cx: &mut Context,
         common: &Common,
         (fetches, canvasses, given): (&mut Fetches, &mut Canvasses, &mut Given),
-        has_erased: bool,
+        have_messages_changed: bool,
     ) {
         let new = Round { began: Age::new(cx.records.ran()), ..Round::default() };
         let mut round = self.round.unwrap_or(new);
@@ -134,7 +134,7 @@ impl Review {
         }
         let state =
             (common.keys.book.digest(), common.quota.footing(), common.is_dismissed, occasions);
-        if self.seen.replace(state) != self.seen || has_erased {
+        if self.seen.replace(state) != self.seen || have_messages_changed {
             self.duties.ask(cx.now);
             for former in self.members.drain(..).filter(|&it| !common.clears(it)) {
                 audits::forget(&mut cx.records, common.id, former);

@@ -27,6 +27,24 @@ fn a_small_file_reaches_every_reader_unasked_on_lossy_links() {
 }
 
 #[test]
+fn a_small_file_comes_unasked_once_its_message_is_cleared() {
+    let (mut mesh, group) = accepted(7, 7);
+    mesh.partition([0..5, 5..7]);
+    let all = [(); 4].map(|()| send(&mut mesh, 6, group, 3000));
+    mesh.run_for(secs(5));
+    mesh.remove_for_cause(0, group, 6);
+    mesh.run_for(secs(2));
+    mesh.partition([NodeSet::from_iter((0..5).chain([6])), [5].into()]);
+    mesh.run_for(secs(60));
+    (0..5).for_each(|at| assert_eq!(crate::marks::marked(&mesh, at, group).len(), 4));
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| {
+        (0..5).all(|at| crate::marks::marked(mesh, at, group).is_empty())
+    });
+    mesh.wait_for(secs(30), |mesh| all.iter().all(|it| it.is_at(mesh, 0..5)));
+}
+
+#[test]
 fn the_largest_file_goes_only_to_its_keepers_and_is_read_after_its_sender_is_gone() {
     let (mut mesh, group) = accepted(9, 9);
     let sent = save(&mut mesh, 0, group, MAX_FILE_BYTES);
