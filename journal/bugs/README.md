@@ -649,6 +649,11 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | security | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
 | wrong answer | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
+| lateness | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
+| wrong answer | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
+| wrong answer | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
+| wrong answer | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
+| wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | security | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | security | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 
@@ -1092,6 +1097,13 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | I49 | partly fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| I304 | fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| I306 | fixed | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
+| I303 | fixed | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
+| I305 | fixed | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
+| I307 | fixed | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
 | I82 | fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
