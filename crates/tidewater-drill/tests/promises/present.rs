@@ -639,6 +639,34 @@ fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ende
     assert_eq!(markers(&mesh, 3, group), ["wire?"]);
 }
 
+#[test_case(false; "all is back")]
+#[test_case(true; "it is cut off first")]
+fn a_removed_node_stops_putting_off_a_new_retry_key_once(is_cut_off: bool) {
+    let (mut mesh, group) = accepted(4, 4);
+    let send = |mesh: &mut Script| {
+        let content = Content { text: "never sent".into(), ..Content::default() };
+        refusal(mesh, 0, |node, now| node.send_with(now, group, content, &[], Some("new")))
+    };
+    mesh.inflict(0, NodeFault::Backup);
+    (0..100).for_each(|_| _ = say(&mut mesh, 0, group, &"backlog".repeat(100), &[]));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    while mesh.standing(0, group) != Some(Standing::Out) {
+        mesh.run_for(crate::ms(1));
+    }
+    assert_eq!(send(&mut mesh), Error::Busy);
+    if is_cut_off {
+        mesh.partition([0..1, 1..4]);
+    }
+    mesh.run_for(secs(120));
+    for _ in 0..100 {
+        assert_eq!(send(&mut mesh), Error::NotAMember);
+        mesh.run_for(secs(3));
+    }
+}
+
 #[test]
 fn a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry() {
     let (mut mesh, group) = accepted(4, 4);
