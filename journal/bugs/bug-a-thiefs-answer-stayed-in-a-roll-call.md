@@ -18,7 +18,7 @@ The date was not simply added to those that a roll call is read with. That would
 
 ## Cost
 
-One walk over a group's answers for each such removal, and one over its log if any is late. A true tap that reaches the sender after the removal's date is `awaited` again, as it would be had the sender heard first. A remover's slow clock moves that date back. A tap that arrives in the date's own second stays.
+One walk over a group's answers for each such removal, and one over its log if any is late. A true tap that reaches the sender after the removal's date is `awaited` again, as it would be had the sender heard first. A remover's slow clock moves that date back, unless a message has had the remover asked when it signed. A tap that arrives in the date's own second stays.
 
 ## Tests
 
