@@ -53,6 +53,7 @@ ones, and [docs/protocol.md](../docs/protocol.md) the present rules. The develop
 | | [surroundings](surroundings.md) | What can a device read of its place, and what does a real network do that the drill does not? |
 | | [real processes](real-processes.md) | Why were 1,000 real processes three times as slow as simulated ones? |
 | | [one way's jam](network-one-way.md) | Why were the brakes off in a collapse, and on where the air was idle? |
+| | [a shared toll](network-shared-toll.md) | What fills air that stays just full, and who is left to wait? |
 | | [network budget](network-budget.md) | What stops a jam in which no answer comes? |
 | | [cost of the fixes](cost-of-the-fixes.md) | What have the fixes since 0.2.0 cost in speed? |
 | | [network combined](network-combined.md) | Why are four changes that each gained not all merged? |

@@ -64,6 +64,5 @@ A true queue within it may be taken for the route after 8 s, where it was after 
 
 ## Not traced
 
-- On swarm seed 225 a held guest's tap seems to seat its own author, who says `refused` for 4 s.
 - On seed 6 the returner of `advances` waits over 10 s to write.
 - In one build some members of `schisms` said nothing of a schism after 60 s (K50), and a wiped node of `keepsakes` lacked a block and a deletion. Both passed once the rules above were narrowed.

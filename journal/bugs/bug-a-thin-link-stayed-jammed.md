@@ -51,6 +51,10 @@ may take a minute to be found. In a jam nobody is found down. A member can feign
 - `jams::fifty_people_on_one_slow_access_point_are_shown_everything` is the first case. It now has nothing unshown, in 63,000 datagrams in place of 889,000.
 - What is left: [deep queues](bug-a-deep-queue-stays-full.md), and [small groups](bug-small-groups-jam-on-short-queues.md).
 
+## A later attempt
+
+On lossy air that stays just full, some nodes pay a heavy toll while their neighbours pay none, and fill the air with requests to them. [To share the toll](../network-shared-toll.md) drains two of the four worst fields. It is not merged, since two fault tests fail with it.
+
 ## Attempts to break it
 
 A second reader found that four members behind a satellite hop kept the brake on for good, which made the p99 11.5 s in place of 0.9. A peer's own round trips now count, and it is 0.9 s again.

@@ -75,9 +75,26 @@ fn fifty_whose_route_grows_as_losses_begin_do_not_throttle_themselves_for_minute
     assert!(matches!(outlook, None | Some(Outlook::Late { .. })), "{outlook:?}");
 }
 
+/// The same, where a round trip grows by 250 ms and not by 150.
+#[test_matrix(1..=3)]
+#[should_panic(expected = "they still throttle themselves")]
+fn known_issue_fifty_whose_route_grows_by_more_do_not_throttle_themselves_for_a_minute(seed: u64) {
+    let text = swarm::scenario(148).replace("delay_ms = 80", "delay_ms = 130");
+    let outlook = swarm::trial(&Scenario { seed, ..text.parse().unwrap() }).outlook;
+    assert!(!matches!(outlook, Some(Outlook::Wrong(_))), "{outlook:?}");
+    assert!(!matches!(outlook, Some(Outlook::Stuck(_))), "they still throttle themselves");
+}
+
 #[test]
 fn a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
     assert_drains_in_five_minutes(148);
+}
+
+#[test]
+#[should_panic(expected = "its words disagree")]
+fn known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself() {
+    let failures = swarm::trial(&swarm::scenario(225).parse().unwrap()).failures;
+    assert!(failures.is_empty(), "its words disagree: {failures:#?}");
 }
 
 #[test]
