@@ -53,7 +53,7 @@ The patch has the last rule of the table, and the first of the next section:
 | 74000106: unshown; p99 | 10,015; 154 s | 0; 95 s |
 | 74000120 | 29; 99 s | 0; 56 s |
 | 61090217 | 6,606; 145 s | 4,407; 112 s |
-| 29 fresh fields from 76000000: held; unshown; geometric mean of the p99 | 24; 0; 2.9 s | 24; 0; 2.9 s |
+| 30 fresh fields from 76000000: held; unshown; geometric mean of the p99 | 25; 0; 2.8 s | 25; 0; 2.8 s |
 
 Seventeen of those ran exactly as before. The p99 of 76000024 went from 92 s to 46, and that of 76000023 from 7 to 17. The shared toll alone, on 40: 36 held for 35, with 2.3 s for both. **So fresh fields show no gain,** and none of them leaves anything unshown.
 The runs of `main.toml` and 8420003 with the patch did not finish.
