@@ -3,12 +3,13 @@
 //! A message is erased once all its readers have had it. If they are invited again, its followers must
 //! not wait for it, and one that the user has deleted must not be shown again. So two counts of each run
 //! outlast the group, under a hash: the last that was shown before the deletion, and the last that had its
-//! turn, unseen, while the group was hidden.
+//! turn, unseen, while the group was hidden. So do those that had been offered ahead of their turns.
 
 use super::{inbox::Progress, log};
 use crate::{
     codec,
     ids::{GroupId, Number, PersonId, Run},
+    ranges::Ranges,
     records::{Key, Records, Table},
     tuning,
 };
@@ -21,6 +22,11 @@ type Counts = Vec<((PersonId, Run), u32)>;
 /// The user deletes what has been shown.
 pub fn note_deletion(records: &mut Records, group: GroupId) {
     records.put(&deletion_key(group), &counts(records, group));
+    for (run, progress) in runs(records, group).filter(|it| it.1.ahead().next().is_some()) {
+        let mut ahead: Ranges = records.get(&ahead_key(group, run)).unwrap_or_default();
+        progress.ahead().for_each(|count| _ = ahead.insert(count));
+        records.put(&ahead_key(group, run), &ahead);
+    }
 }
 
 /// The group is about to be erased.
@@ -44,13 +50,19 @@ pub fn keep(records: &mut Records, group: GroupId) {
 
 /// The last count of each run that has had its turn.
 fn counts(records: &Records, group: GroupId) -> Counts {
+    runs(records, group).filter_map(|(run, progress)| Some((run, progress.last_shown()?))).collect()
+}
+
+fn runs(
+    records: &Records,
+    group: GroupId,
+) -> impl Iterator<Item = ((PersonId, Run), Progress)> + use<> {
     let shown = Key::of(Table::Shown, group);
     let runs = records.scan_named::<Progress>(&shown, &shown, tuning::MOST_BYGONE_RUNS);
-    let last = |(name, progress): (Vec<u8>, Progress)| {
+    runs.into_iter().filter_map(|(name, progress)| {
         let (sender, run) = codec::decode(&name)?;
-        Some(((PersonId(sender), run), progress.last_shown()?))
-    };
-    runs.into_iter().filter_map(last).collect()
+        Some(((PersonId(sender), run), progress))
+    })
 }
 
 /// Whether anything had had its turn in this group before it was erased.
@@ -66,7 +78,14 @@ pub fn has_had(records: &Records, group: GroupId, sender: PersonId, number: Numb
 
 /// Whether it had been shown when the user deleted the group.
 pub fn is_deleted(records: &Records, group: GroupId, sender: PersonId, number: Number) -> bool {
-    records.get(&key(DELETED, group, (sender, number.run))) >= Some(number.count)
+    let run = (sender, number.run);
+    records.get(&key(DELETED, group, run)) >= Some(number.count)
+        || records.get::<Ranges>(&ahead_key(group, run)).is_some_and(|it| it.contains(number.count))
+}
+
+fn ahead_key(group: GroupId, run: (PersonId, Run)) -> Key {
+    let name: [u8; 12] = codec::hash("run that was ahead", &(group, run));
+    Key::own(Table::Shown).and("ahead").and(name)
 }
 
 fn deletion_key(group: GroupId) -> Key {

@@ -21,11 +21,15 @@ pub const MOST_BYTES: usize = 1 + tuning::MOST_LONE_REMOVALS * (size_of::<Ended>
 /// Oldest first, each with whether its group has yet to hear of it.
 type Rows = Vec<(Ended, bool)>;
 
-/// Notes new ones, asks about recalled ones, and drops those of deleted groups. Says whether any was new.
+/// Notes new ones, asks about recalled ones, and drops those whose group is deleted or whose person is back.
+/// Says whether any was new.
 pub fn poll(cx: &mut Context, groups: &mut Groups, is_kept: impl Fn(GroupId) -> bool) -> bool {
     let before = rows(&cx.records);
     let mut rows = before.clone();
-    rows.retain(|((id, ..), _)| is_kept(*id));
+    rows.retain(|&((id, person, generation), _)| {
+        let seat = groups.get(id).ok().and_then(|it| it.seat_of(person));
+        is_kept(id) && seat.is_none_or(|it| it.generation <= generation)
+    });
     for ((id, person, generation), is_recalled) in &mut rows {
         if *is_recalled && groups.get(*id).is_ok_and(|it| it.seats(cx.me)) {
             groups.with(cx, *id, |group, cx| group.ask_about(cx, (*person, *generation)));

@@ -2,7 +2,7 @@
 
 use tidewater_core::{
     GroupId,
-    api::{Content, DeliveryState},
+    api::{Content, DeliveryState, Happening},
     forensics,
 };
 use tidewater_drill::{
@@ -159,4 +159,23 @@ fn a_sender_who_lacks_its_own_message_has_readers_wait_for_it_no_longer() {
     mesh.send(0, group, "fourth");
     mesh.run_for(secs(10));
     assert_eq!(mesh.inbox(READER, group), ["second", "third", "fourth"]);
+}
+
+#[test]
+fn a_message_that_was_deleted_while_it_was_ahead_is_not_shown_after_a_new_invitation() {
+    let (mut mesh, group) = reader_behind_a_gap();
+    mesh.send(0, group, "second");
+    meet_the_joiners(&mut mesh, group);
+    mesh.wait_for(secs(30), |mesh| mesh.ahead(READER, group) == ["second"]);
+    mesh.remove(READER, group, READER);
+    mesh.run_for(secs(10));
+    mesh.command(READER, |node, now| node.delete(now, group));
+    mesh.heal();
+    mesh.wait_for(secs(600), |mesh| mesh.events(READER, group) == [Happening::Deleted]);
+
+    mesh.add(0, group, READER);
+    mesh.converge(group, 0..6);
+    mesh.send(0, group, "third");
+    mesh.run_for(secs(60));
+    assert_eq!(mesh.inbox(READER, group), ["first", "third"]);
 }

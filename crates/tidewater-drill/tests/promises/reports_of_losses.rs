@@ -39,6 +39,13 @@ fn a_device_that_is_found_is_asked_about_no_more() {
 
 /// Node 0 has removed node 1, who is off, from a group of the two, and then loses its disk.
 fn forget_a_lone_removal(fault: NodeFault) -> (Script, GroupId) {
+    forget_a_lone_removal_after(fault, |_, _| ())
+}
+
+fn forget_a_lone_removal_after(
+    fault: NodeFault,
+    meanwhile: fn(&mut Script, GroupId),
+) -> (Script, GroupId) {
     let (mut mesh, all) = settled(4, 4);
     let pair = mesh.create_group(0..2);
     mesh.run_for(secs(10));
@@ -49,6 +56,7 @@ fn forget_a_lone_removal(fault: NodeFault) -> (Script, GroupId) {
     mesh.inflict(1, NodeFault::Kill);
     mesh.remove(0, pair, 1);
     mesh.run_for(secs(20));
+    meanwhile(&mut mesh, pair);
     mesh.inflict(0, fault);
     mesh.inflict(1, NodeFault::Start);
     (mesh, pair)
@@ -80,4 +88,20 @@ fn known_issue_a_restored_node_that_reaches_only_the_removed_person_waits_for_it
     let (mut mesh, pair) = forget_a_lone_removal(NodeFault::Restore);
     mesh.partition([0..2, 2..4]);
     write_after_the_loss(&mut mesh, pair);
+}
+
+#[test]
+fn nobody_is_asked_about_a_lone_removal_whose_person_was_added_again() {
+    let (mut mesh, pair) = forget_a_lone_removal_after(NodeFault::Restore, |mesh, pair| {
+        mesh.inflict(1, NodeFault::Start);
+        mesh.add(0, pair, 1);
+        mesh.converge(pair, 0..2);
+        mesh.inflict(1, NodeFault::Kill);
+    });
+    mesh.hold([1]);
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(10));
+    mesh.release([1]);
+    mesh.send(0, pair, "welcome back");
+    mesh.wait_for(secs(30), |mesh| has(mesh, 1, pair, "welcome back"));
 }

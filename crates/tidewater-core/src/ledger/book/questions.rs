@@ -43,6 +43,15 @@ impl Book {
         }
     }
 
+    /// Makes a question of a seat that this node has ended and forgotten. Only its user can have given a later
+    /// one, so that is none.
+    pub fn ask_about_forgotten(&mut self, records: &mut Records, seat: (PersonId, u32)) {
+        if !self.seats.has_ended(seat.0, seat.1) {
+            self.raise_question(seat);
+            records.put(&Key::of(Table::Aside, self.group), &self.aside);
+        }
+    }
+
     /// Makes a question, once, of each member whom a cleared member has removed in a ledger that is refused.
     /// That member calls the removal applied, and could have made it here too.
     pub fn ask_about_refused(&mut self, records: &mut Records, me: PersonId, theirs: &Ledger) {
