@@ -19,7 +19,7 @@ old(*signed, "create", "Relief")
 old("provision", "1.csv", "--out", "kit", "--charter", *signed[1:])
 old(*signed, "revoke", "Ana", "--since", "1h")
 roster = "name,groups\nBase,Team\nAna,Team;Boats\nZed,Boats\nYan,Boats\n"
-if "--still-lost" in show(provision(roster, "kit2")).stderr:
+if "--still-lost" in show(provision(roster, "kit2")).stderr and not CONTROL:
     show(provision(roster, "kit2", words=["--still-lost"]))
 zed, thief = Node(data=folder_of("kit2", "Zed")), Node(data=folder_of("kit", "Ana"))
 show(zed.cli("org", "revocations"))

@@ -13,7 +13,7 @@ Ana,,,All;Medics;Boats,
 Cy,{HOST}:{port},,All;Medics;Boats,
 Pia,,,All;Medics;Boats,yes
 """
-ok(show(provision(roster, "kit2", words=["--not-at-desk"])))
+ok(show(provision(roster, "kit2", words=[] if CONTROL else ["--not-at-desk"])))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 for node in cy, ana:
     show(node.cli("group", "admit", "kit2/joins.csv"))

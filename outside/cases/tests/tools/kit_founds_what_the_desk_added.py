@@ -16,7 +16,7 @@ pia, quim = (enrol(desk, it, "--roster", "more.csv") for it in ("Pia", "Quim"))
 need(lambda: pia.is_in("Boats") and quim.is_in("Boats"))
 boats = pia.view("Boats")["id"]
 roster += f"Cy,{HOST}:{port},,All;Boats,\n"
-if "--at-desk" in show(provision(roster, "kit2")).stderr and "Boats" in desk.do("desk", "list"):
+if "--at-desk" in show(provision(roster, "kit2")).stderr and not CONTROL and "Boats" in desk.do("desk", "list"):
     show(provision(roster, "kit2", words=["--at-desk", "Boats"]))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 show(desk.cli("group", "admit", "kit2/joins.csv"))

@@ -24,7 +24,9 @@ for version in "0.1.0", "0.2.0":
     cruz = Node(data=folder_of(later, "Cruz"), port=port["Cruz"])
     need(lambda: ana.is_in("River") and ben.is_in("River"))
     river = ana.view("River")["id"]
-    admit_with_id(ana, f"{later}/joins.csv", river)
+    if version == "0.1.0" and not CONTROL:
+        admit_with_id(ana, f"{later}/joins.csv", river)
+    ana.do("group", "admit", f"{later}/joins.csv")
     faults += unless(until(lambda: cruz.is_in(river), 60), f"{version}: the later kit's member is not in")
     ana.send(river, "All here")
     faults += [f"{version}: {it} reads nothing" for it in (ben, cruz) if not it.comes_to_read("All here", 60)]

@@ -30,7 +30,10 @@ for node in nodes:
 cy = Node(data=folder_of("kit3", "Cy"), port=port["Cy"])
 again = show(ana.cli("group", "admit", "kit2/joins.csv"))
 for node in dee, ben:
-    admit_with_id(node, "kit3/joins.csv", ben.view("Medics")["id"])
+    if CONTROL:
+        show(node.cli("group", "admit", "kit3/joins.csv"))
+    else:
+        admit_with_id(node, "kit3/joins.csv", ben.view("Medics")["id"])
 verdict(
     unless(until(lambda: cy.is_in("Medics"), 40), "no node puts Cy into Medics")
     + unless(not dee.lists(own, cy), "Cy is in Dee's private group")
