@@ -1297,7 +1297,7 @@ Its judge let a quoted file go with its own message. It now demands it for as lo
 
 ## Tools that now ask
 
-Each keeps its story and its verdict, and answers the new question as a user would. None has had a second reader.
+Each keeps its story and its verdict, and answers the new question as a user would.
 
 | test | change |
 |---|---|
@@ -1361,6 +1361,7 @@ Two earlier ones were changed before their first commit:
 | `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | Back |
 | `own-damage.test.js`, "…costs no confirmed message" | It also blanks the whole log, whatever its length |
 | The model without cause (T7) | It has the step by which a member holds whom it doubts, and runs at all five sizes. Three of its properties follow [the rules](membership.md) for that cause, and are unchanged for the other: a guest whom their own ledger does not clear waits for a tap; a join beside its inviter's removal may list its guests, but must not be sound; and a removed member's leave or invitation may be held, but not their removal of another. Two sizes then still break convergence, which is [K73](bugs/bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md). In three, a removal by a removed member or their guest is carried in by a third person, which is [K36](bugs/bug-removed-member-acts-through-the-unaware.md) and K37. Each of those two properties has a test that is expected to fail, and every size must keep the other four |
+
 ## A retry that is no longer sealed twice
 
 `newest_first::a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once` demanded that a reader be offered the second sealing ahead. With a holder in reach there is none now (I310),
@@ -1373,3 +1374,23 @@ so its story demands that none is offered. A second case cuts the sender off unt
 ## False signatures
 
 `nuisance::false_signatures_are_checked_without_limit_and_name_nobody` asserted a part of K80. Its demand on the inbox stays plain, and the same story now demands that the culprit is named, which is expected to fail.
+
+## A second reading, from 5bcaa0fc to f60c31da
+
+Someone who wrote none of them read each change to an existing test, case, harness, judge or model. The eleven cases of "Tools that now ask" were run, with their controls, and nothing else. No scenario, seed or breakage has changed, and no test is gone.
+
+| test | verdict | recorded |
+|---|---|---|
+| The six cases that write a group's ID | **Looser.** A group of 0.1.0, one that 0.2.0's `group admit` founded, and that of a desk's file outside an organisation need not be found unasked. That is O1's price, and has an upgrade step | yes |
+| Of those, `charters_kits_and_backups_open` and the control of `joins_file_opens` | **Looser than O1 needs:** a question passed for a kit of 0.2.0 or of this release too, and the first had lost its check of the exit status. Both demands are back | no |
+| The controls of `desk_leaves_own_group`, `kit_founds_what_the_desk_added` and `kit_of_an_upgraded_charter_lacks_revocations` | **Looser:** a needless question passed. It fails again | no |
+| Their stories, `desk_seats_in_a_namesake`, and the test in `seating` | One answer more, with an upgrade step. The verdicts are as strict, and I82's and that in `seating` stricter | yes |
+| The model without cause | Stricter by four sizes. **Looser at its one earlier size,** which had passed without the three new excuses. The one for a guest who waits goes by the ledger's own `clears`, so it would share a mistake there | the excuses, not the loss |
+| The model for cause | The same properties. Its heals may now take the step of a hold too, as nodes do | in part |
+| `nuisance::false_signatures_…` | **Looser:** to name an innocent member now passes for the expected failure | the split, not the loss |
+| `handovers::a_false_copy_of_the_brief_…` | **Looser** by the order of two pins, which now have one second. Both must still be shown, and members only the true one | yes |
+| `newest_first::a_retry_of_a_message_from_the_middle_…` | As strict. The old story keeps its limits, and forbids the second sealing. The new one keeps the demand on that, after up to 190 s and 30 s | yes |
+| `lost::check_late_revocation`, `out::a_settled_removal_…`, `own-damage.test.js`, `former_holders`, `atak_feed_freezes` | Stricter | yes |
+| Expected failures that are now plain, in `shifts`, `keepsakes`, `sticks`, `vacancies`, `limits` and `open.txt` | Stricter. That in `shifts` is rewritten: it demands the save, and loses a second disk | as fixes |
+| `shift_swarm`, `stories_of_copies`, the vectors, the sessions made by hand, `reports_of_losses`, and the harnesses of guests and ATAK | As strict. Old stories draw the same choices. In `joins_file_opens` Dee now goes first, before the file has an ID | no |
+| The fuzzer | It says three more frames, so some inputs now mean something else | no |
