@@ -20,7 +20,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
-| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
@@ -58,6 +57,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
+| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
@@ -148,17 +154,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
-| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | wrong answer | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | wrong answer | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
-| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | wrong answer | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | wrong answer | [An expiring handover took a marker that a lasting one had too](bug-an-expiring-handover-took-anothers-marker.md) |
 | wrong answer | [A wiped relief's map lacked the markers that it had been handed](bug-a-wiped-relief-lacked-its-handed-markers.md) |
 | wrong answer | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
-| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
@@ -167,7 +169,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | loss | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
 | loss | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
-| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
 | loss | [One short-lived message took a whole handover with it](bug-one-short-lived-message-took-a-handover-with-it.md) |
 | loss | [A deletion erased an answer whose order's sender was out](bug-a-deletion-erased-an-answer-for-someone-who-was-out.md) |
 | loss | [A returner who had deleted the group could not open its handed files](bug-a-returner-could-not-open-its-handed-files.md) |
@@ -432,7 +433,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A restored sender made a cycle, and its messages never entered an inbox again](bug-a-leftover-followed-its-own-successor.md) |
 | wrong answer | [A restored sender was shown out of order, when its one holder had just been removed](bug-own-message-held-by-the-just-removed.md) |
 | wrong answer | [A retry after a wipe moved its message](bug-a-retry-after-a-wipe-moved-its-message.md) |
-| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | wrong answer | [Small things of typed input](bug-small-things-of-typed-input.md) |
 | wrong answer | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
 | wrong answer | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
@@ -656,7 +656,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
 | wrong answer | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
 | wrong answer | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
-| wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | security | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | security | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 
@@ -860,7 +859,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
 | I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
 | I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
-| I28 | fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| I28 | partly fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
 | I160 | fixed | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
 | I161 | fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
@@ -1102,12 +1101,12 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| I304 | fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| I304 | partly fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | I306 | fixed | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
 | I303 | fixed | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
 | I305 | fixed | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
 | I307 | fixed | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
-| I82 | fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| I82 | partly fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
@@ -1136,11 +1135,11 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I322 | fixed | [A deletion erased an answer whose order's sender was out](bug-a-deletion-erased-an-answer-for-someone-who-was-out.md) |
 | I323 | fixed | [One short-lived message took a whole handover with it](bug-one-short-lived-message-took-a-handover-with-it.md) |
 | I324 | fixed | [An expiring handover took a marker that a lasting one had too](bug-an-expiring-handover-took-anothers-marker.md) |
-| I325 | fixed | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
-| I326 | fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| I325 | partly fixed | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
+| I326 | partly fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | I327 | fixed | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | I328 | fixed | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
-| I300 | fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
+| I300 | partly fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
 | I331 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
@@ -1149,7 +1148,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
 | I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| I302 | fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
 | I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |

@@ -1,6 +1,6 @@
 # A marked end hid a true one from a returner
 
-**Fixed.** I300. Wrong answer. Found by an outside check of a record under load.
+**Partly fixed.** I300. Wrong answer. Found by an outside check of a record under load.
 
 ## How it showed
 
@@ -14,10 +14,12 @@ Word of an end names only what has ended. It was dropped for whatever a marked m
 
 Where this node was out since, such an order is `unknown`, and such a marker unconfirmed. To believe the word would let a thief end them through one member who has not heard. A second mark that names the end would tell the two apart, but no holder of an earlier one has its row.
 
-## Cost
+## What is left
 
-They stay so, until a member ends them once more.
+The order is `unknown` and not `withdrawn`, and the returner can still acknowledge it. It stays so, as does the marker, until a member ends it once more.
 
 ## Tests
 
 `present::a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ended`.
+
+What is left: the case `orders/returner_can_acknowledge_a_cancelled_order`.

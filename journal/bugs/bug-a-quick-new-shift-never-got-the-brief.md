@@ -1,6 +1,6 @@
 # A new shift that removed the old one at once never got the brief
 
-**Fixed.** I325. Loss. Found by an outside test of changes of shift.
+**Partly fixed.** I325. Loss. Found by an outside test of changes of shift.
 
 ## How it showed
 
@@ -14,10 +14,17 @@ Holders wait 3 s or more for their turns, and someone who is out passes nothing 
 
 An inviter does not wait for a turn if the group has had a brief, as it did not for a returner.
 
+## What is left
+
+If the inviter is cut off between its commit and that copy, the others still wait for their turns, and a removal within those seconds leaves no brief.
+The gap is narrow. Two plain cuts, made as soon as another member listed the joiners, came too late, and the brief arrived. So the case has a long brief, and lets the inviter's datagrams through a few at a time.
+
 ## Cost
 
-People who are added one by one get a copy each. If the inviter is cut off between its commit and that copy, the others still wait for their turns, and a removal within those seconds leaves no brief.
+People who are added one by one get a copy each.
 
 ## Tests
 
 `present::a_new_shift_that_removes_the_old_one_at_once_has_the_brief`.
+
+What is left: the case `seats/quick_shift_lacks_brief_of_cut_off_inviter`.

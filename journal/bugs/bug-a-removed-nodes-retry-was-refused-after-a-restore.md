@@ -1,6 +1,6 @@
 # A saved message's retry was refused after a restore and a removal
 
-**Fixed.** I302. Wrong answer. Found by an outside check of a record under load.
+**Partly fixed.** I302. Wrong answer. Found by an outside check of a record under load.
 
 ## How it showed
 
@@ -14,10 +14,12 @@ The ledger comes back before the messages by which a retry is known.
 
 While a node that has lost a disk is fetching anything in that group, a send with a retry key is `busy` instead.
 
-## Cost
+## What is left
 
-A node that has no member in reach, or is wiped and has yet to hear of the group, can't tell, and still refuses.
+A node that has heard of its removal, and then has no member in reach, can't tell. Once its links are down it refuses again. So does one that is wiped and has yet to hear of the group, which no test shows.
 
 ## Tests
 
 `present::a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry`.
+
+What is left: the case `restores/removed_node_alone_refuses_a_retry`.

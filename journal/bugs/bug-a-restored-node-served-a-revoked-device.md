@@ -33,4 +33,4 @@ Up to two colleagues more are waited for after a second loss that comes before t
 In `forgotten_notices`: `a_restored_node_gives_a_revoked_device_no_message_also_after_a_restart` and `a_restored_node_gives_a_revoked_device_no_file`, which failed before, and `a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over`.
 In `revocations`: `a_restored_box_hands_its_first_visitor_nothing`, which failed before, and `a_restored_box_that_has_heard_an_officer_serves_a_lone_visitor_also_after_a_restart`. The case `readers/restored_node_serves_lost_device`.
 
-What is left: `revocations::known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing`.
+What is left: `revocations::known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing`, and the case `readers/restored_box_stick_serves_lost_device`.

@@ -1,6 +1,6 @@
 # A returner gave a replaced file as the latest correction's
 
-**Fixed.** I326. Wrong answer. Found by an outside test of changes of shift.
+**Partly fixed.** I326. Wrong answer. Found by an outside test of changes of shift.
 
 ## How it showed
 
@@ -14,10 +14,12 @@ It had missed the correction that replaced the file, and read a later one of the
 
 A correction that names a version which is not here has no file until that comes, by itself or in a handover. An enclosed file is not taken by a reader who has that correction, and another file for it, from the author.
 
-## Cost
+## What is left
 
 Someone who has missed only a correction of the caption has no file for the next. The earlier version still has its own. A correction that came before this release keeps its bearer.
 
 ## Tests
 
 The case `heirs/returner_gives_a_replaced_file`.
+
+What is left: the case `heirs/returner_lacks_a_file_whose_caption_was_corrected`.

@@ -1,6 +1,6 @@
 # A thief's answer stayed in a roll call
 
-**Fixed.** I304. Wrong answer. Found by an outside check of a record of requests under faults.
+**Partly fixed.** I304. Wrong answer. Found by an outside check of a record of requests under faults.
 
 ## How it showed
 
@@ -16,10 +16,16 @@ Each dated removal for cause is held against that person's answers once, by the 
 
 The date was not simply added to those that a roll call is read with. That would drop a sound message that reached the sender late, and leave a thief's "unable".
 
+## What is left
+
+A true tap that reaches the sender after the removal's date is `awaited` again, as it would be had the sender heard first. A remover's slow clock moves that date back, unless a message has had the remover asked when it signed. A tap that arrives in the date's own second stays. The case shows only the first of these.
+
 ## Cost
 
-One walk over a group's answers for each such removal, and one over its log if any is late. A true tap that reaches the sender after the removal's date is `awaited` again, as it would be had the sender heard first. A remover's slow clock moves that date back, unless a message has had the remover asked when it signed. A tap that arrives in the date's own second stays.
+One walk over a group's answers for each such removal, and one over its log if any is late.
 
 ## Tests
 
 `latest_answers::an_answer_from_after_its_givers_removal_for_cause_is_undone`, and the three after it.
+
+What is left: the case `orders/true_tap_is_dropped_after_a_removal`.
