@@ -57,6 +57,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
@@ -218,7 +219,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
-| security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
 | security | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
@@ -915,7 +915,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
 | I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
 | I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
-| I345 | fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
+| I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
 | O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
