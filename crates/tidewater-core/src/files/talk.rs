@@ -29,7 +29,7 @@ pub enum FileTalk {
     IsItThere,
     /// The answer, if so.
     ItIsHere,
-    /// Like `Keep`, to someone who can't read it: "This is its label, and my handover in this place quotes it."
+    /// Like `Keep`, to someone who can't read it: "This is its label, and the handover in this place quotes it."
     KeepQuoted(u64, Box<(Label, Place)>),
 }
 

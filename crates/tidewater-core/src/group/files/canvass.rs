@@ -228,6 +228,10 @@ impl Canvass {
                 is_keeper = true;
                 continue;
             }
+            // An onlooker's copy is left to other onlookers, who know of none.
+            let word = self.questions.get(&peer).and_then(|it| it.word);
+            let is_unaware = aim == Aim::Leave && matches!(word, Some((Holding::Unknown, _)));
+            let occasion = if is_unaware { quoted::occasion(&entry) } else { occasion };
             let standing = self.ask(cx, &entry, peer, occasion);
             let is_excused = (aim, standing) == (Aim::Audit, Standing::Silent)
                 && audits::silence(cx, common.id, peer) < tuning::KEEPER_PATIENCE;

@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     epochs::keyring,
     files::{Label, catalogue::Entry},
-    group::common::Common,
+    group::{common::Common, orders},
     ids::{FileId, MessageId, PersonId},
     messages::{Origin, twins::Place},
     seam::{Class, Output},
@@ -110,28 +110,46 @@ pub fn holders(
     Some((all, roster.len().min(tuning::KEEPERS) - 1))
 }
 
-/// A peer says that its handover in this place quotes a file. Catalogues that, within bounds, since it can't be checked.
+/// The handover for which this node holds a file that it can't read.
+pub fn occasion(entry: &Entry) -> Option<Place> {
+    ranks::places(entry).next().filter(|_| is_nameless(entry))
+}
+
+fn is_nameless(entry: &Entry) -> bool {
+    entry.messages.iter().all(|it| it.0 == NAMELESS)
+}
+
+/// A peer says that the handover in this place quotes a file: its sharer, or a holder who has deleted the group.
+/// Catalogues that, within bounds, since it can't be checked.
 pub fn take(cx: &mut Context, common: &Common, peer: PersonId, label: Label, place: Place) {
     let (records, group) = (&cx.records, common.id);
-    let is_peers = |place| handovers::sender_at(records, group, place) == Some(peer);
+    let Some(handover) = handovers::at(records, group, place) else { return };
+    let sharer = handovers::sender_at(records, group, place);
     let messages = vec![(NAMELESS, Origin::Quoted(place))];
     let new = Entry { label, messages, is_wanted: false };
     if !(label.is_possible(group)
-        && is_peers(place)
-        && handovers::at(records, group, place).is_some()
+        && orders::is_believed(cx, common, peer)
+        && ranks::is_served(cx, common, &new, peer)
         && ranks::is_welcome(cx, common, &new))
     {
         return;
     }
     let Some(mut entry) = Entry::load(records, group, label.id()) else {
-        let is_awaited = |entry: &Entry| {
+        let is_awaited = |entry: &&Entry| {
             !cx.vault.is_whole(entry.label.id())
-                && entry.messages.iter().all(|it| it.0 == NAMELESS)
-                && ranks::places(entry).any(is_peers)
+                && ranks::places(entry).any(|it| handovers::sender_at(records, group, it) == sharer)
         };
-        if (label.sender == peer || cx.vault.fits_easily(&label))
-            && Entry::all(records, group).filter(is_awaited).count() < tuning::MOST_QUOTED_FETCHES
-        {
+        let all = Vec::from_iter(Entry::all(records, group).filter(is_nameless));
+        let awaited = all.iter().filter(is_awaited).count();
+        let named = all.iter().filter(|it| ranks::places(it).any(|it| it == place)).count();
+        // Others leave the sharer half of its turns, and name no more files than it has quotes.
+        let has_turn = match sharer == Some(peer) {
+            true => awaited < tuning::MOST_QUOTED_FETCHES,
+            false => {
+                awaited < tuning::MOST_QUOTED_FETCHES / 2 && named < handover.messages as usize
+            }
+        };
+        if has_turn && (label.sender == peer || cx.vault.fits_easily(&label)) {
             new.enter(&mut cx.records);
             cx.vault.adopt(cx.now, &label);
         }

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     context::Context,
     files::{Excuse, FileTalk, Holding, Label, Piece, catalogue::Entry, vault},
-    group::{common::Common, post::has_left},
+    group::{common::Common, orders::is_believed, post::has_left},
     ids::{FileId, GroupId, PersonId},
     seam::{Class, Demand, Output, View},
     time::Instant,
@@ -97,6 +97,7 @@ impl Debts {
     }
 
     /// Someone who was removed may ask after any file that they can read, and have only their own fetched.
+    /// If that was without cause, then also those of handovers, of which nobody else tells onlookers.
     pub fn on_keep(
         &mut self,
         cx: &mut Context,
@@ -125,7 +126,10 @@ impl Debts {
         } else if cx.vault.is_whole(id) && may_release(cx, common, &entry, peer) {
             self.due_at = Some(cx.now);
             None
-        } else if (common.clears(peer) || peer == label.sender || has_left(cx, common, peer))
+        } else if (common.clears(peer)
+            || peer == label.sender
+            || has_left(cx, common, peer)
+            || is_believed(cx, common, peer) && !handovers::of(cx, &entry).is_empty())
             && will_fetch(cx, common, &entry)
             && fetches.add(cx.now, &label, Reason::Keeping, Some(peer))
         {

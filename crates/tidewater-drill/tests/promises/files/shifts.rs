@@ -314,3 +314,24 @@ fn has_blob(mesh: &Script, node: NodeIndex, sent: &Sent) -> bool {
     let blobs = tidewater_core::Disk::blobs(mesh.disk(node)).unwrap().list();
     blobs.iter().any(|it| it.1 == sent.bytes.len() + 48 * pieces - 16)
 }
+
+#[test_case::test_case(true)]
+#[test_case::test_case(false)]
+fn onlookers_take_more_files_from_a_removed_sharer_only_if_that_was_without_cause(has_cause: bool) {
+    let (mut mesh, group) = accepted(4, 1);
+    (0..40).for_each(|it| _ = send(&mut mesh, 0, group, 1000 + it));
+    join(&mut mesh, 0, group, &[1, 2, 3]);
+    mesh.inflict(3, NodeFault::Kill);
+    let set_caps = |mesh: &mut Script, bytes| {
+        (1..3).for_each(|it| _ = mesh.call(it, |node, _| node.set_file_cap(bytes)));
+    };
+    set_caps(&mut mesh, 0);
+    let handover = hand_over(&mut mesh, 0, group, &[3]).unwrap();
+    mesh.run_for(secs(15));
+    _ = if has_cause { mesh.remove_for_cause(1, group, 0) } else { mesh.remove(1, group, 0) };
+    mesh.run_for(secs(15));
+    set_caps(&mut mesh, 1 << 30);
+    mesh.run_for(secs(900));
+    assert_eq!(is_saved(&mesh, group, handover), !has_cause);
+    assert_eq!([1, 2].map(|it| blobs(&mesh, it) > 20), [!has_cause; 2]);
+}
