@@ -61,6 +61,11 @@ impl Label {
         self.group == group && self.size as usize <= MAX_FILE_BYTES
     }
 
+    /// One of no file, which needs at least the room of so many bytes.
+    pub(super) fn standing_for(self, bytes: u64) -> Label {
+        Label { size: bytes.try_into().unwrap_or(u32::MAX), ..self }
+    }
+
     /// How many pieces it has.
     pub fn pieces(&self) -> Piece {
         1 + (self.size as usize).div_ceil(BLOCK_BYTES) as Piece

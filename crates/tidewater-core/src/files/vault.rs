@@ -334,6 +334,19 @@ impl Vault {
         fits
     }
 
+    /// The same for several of one sender's, which are of use only together.
+    pub fn insist_on_room_for_all(
+        &mut self,
+        records: &Records,
+        now: Instant,
+        labels: &[Label],
+    ) -> bool {
+        let new = Vec::from_iter(labels.iter().filter(|it| !self.is_whole(it.id())));
+        debug_assert!(new.iter().all(|it| it.sender == new[0].sender));
+        let bytes = new.iter().map(|it| price(it)).sum();
+        new.first().is_none_or(|it| self.insist_on_room(records, now, &it.standing_for(bytes)))
+    }
+
     /// Whether there is such a file.
     pub fn is_room_awaited(&self) -> bool {
         self.awaited.is_some()

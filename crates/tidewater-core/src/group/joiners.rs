@@ -219,8 +219,13 @@ impl Group {
         is_barred(cx, &self.common, person)
     }
 
-    /// Whether the past may be shared with these people. If so, the next message waits until they can read it.
-    pub fn prepare_handover(&mut self, cx: &mut Context, to: &[PersonId]) -> Result<(), Error> {
+    /// Whether the past may be shared with these people, in these files. If so, the next message waits until they can read it.
+    pub fn prepare_handover(
+        &mut self,
+        cx: &mut Context,
+        to: &[PersonId],
+        parts: &[crate::files::Label],
+    ) -> Result<(), Error> {
         self.seats(cx.me).then_some(()).ok_or(Error::NotAMember)?;
         let is_fit = |&person: &PersonId| {
             person != cx.me && self.common.clears(person) && !self.bars_from_handovers(cx, person)
@@ -231,6 +236,14 @@ impl Group {
         // It may lack a withdrawal that members in reach have, or have one of its user's that is not sealed yet.
         if self.hellos.is_listening() || self.common.mail.outbox.is_waiting() {
             return Err(Error::NotCaughtUp);
+        }
+        // A refusal says that nothing was sent, so no part may meet one that the first does not.
+        if parts.len() > 1 {
+            if !cx.vault.insist_on_room_for_all(&cx.records, cx.now, parts) {
+                return Err(Error::FilesFull);
+            } else if !self.common.mail.outbox.has_room_for(parts.len(), self.members()) {
+                return Err(Error::Busy);
+            }
         }
         self.common.keys.head.await_readers(&mut cx.records, to.iter().copied());
         Ok(())

@@ -164,7 +164,9 @@ impl Node {
             node.send_file(now, file, Content::default(), &[Extension::Handover(handover)], key)
         };
         if !self.has_sent(group, retry_key) {
-            self.command(now, group, |group, cx| group.prepare_handover(cx, &sealed.0.to))?;
+            let unsent = others.iter().filter(|it| !self.has_sent(group, it.1.as_deref()));
+            let files = Vec::from_iter(unsent.map(|it| it.0.1.label).chain([sealed.1.label]));
+            self.command(now, group, |group, cx| group.prepare_handover(cx, &sealed.0.to, &files))?;
             for (other, key) in others {
                 debug_assert_eq!((other.1.label.group, &other.0.to), (group, &sealed.0.to));
                 if !self.has_sent(group, key.as_deref()) {
