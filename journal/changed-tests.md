@@ -1367,6 +1367,11 @@ Two earlier ones were changed before their first commit:
 `newest_first::a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once` demanded that a reader be offered the second sealing ahead. With a holder in reach there is none now (I310),
 so its story demands that none is offered. A second case cuts the sender off until it seals again, and keeps the old demand.
 
+## A lasting photo in a handover that expires
+
+`copies/short_handover_takes_lasting_photo` made its first handover expire by quoting a short-lived text too. Such a text now goes apart, so no expiring handover had the photo. The group now keeps messages for 60 s while the first is sent.
+The case also waits until the reliefs have opened the photo's quote in it, and until it has expired. Its demand is unchanged.
+
 ## A brief that its inviter passes on at once
 
 `handovers::a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_from_no_joiner` demanded the false copy before the true one, since that came 3 s later. Both now have the same second (I325), so it demands both in either order.

@@ -1,11 +1,12 @@
-"""D7. A photo is kept for good. A first handover also quotes a text that is kept for 60 s, so it expires too. A
-second, for good, has only the photo. The old shift leaves and deletes. The reliefs must keep the photo. Control: only
-the second handover."""
+"""D7. A photo is kept for good. It is first handed over while the group keeps messages for 60 s, so that expires.
+A second handover is for good. The old shift leaves and deletes. The reliefs must keep the photo.
+Control: only the second handover."""
 
 import os
 import time
 
 from harness.case import CONTROL, need, say, unless, until, verdict
+from harness.handover import quotes
 from harness.node import Node
 
 old = [Node(f"day{i}") for i in range(3)]
@@ -14,13 +15,6 @@ a = old[0]
 g = a.found("Ops", *old[1:])
 G = f"/v1/groups/{g}"
 data = os.urandom(100000)
-a.call("PUT", G + "/keep", {"keep_s": 60})
-time.sleep(2)
-t = a.send(g, "door code")
-need(lambda: a.state(g, t) == "saved")
-a.call("PUT", G + "/keep", {"keep_s": None})
-time.sleep(3)
-since = int(time.time())
 f = a.send_file(g, "bridge.jpg", data, "bridge")
 need(lambda: a.state(g, f) == "saved")
 a.add(g, *new)
@@ -34,15 +28,22 @@ def hand():
     return h
 
 
-time.sleep(45)
+def keep(keep_s):
+    a.call("PUT", G + "/keep", {"keep_s": keep_s})
+    need(lambda: all(it.view(g).get("keep_s") == keep_s for it in old + new))
+
+
 if not CONTROL:
-    hand()
-need(lambda: not a.has(t), 90)
+    keep(60)
+    first = hand()
+    need(lambda: all(n.has(first) and n.fetch(g, first) and quotes(g, n, first) == ["bridge"] for n in new))
+    keep(None)
 h = hand()
 for n in new:
     assert n.fetch(g, h)
     n.get(G + f"/messages/{h}/quotes")
     assert n.fetch(g, f) == data
+need(lambda: CONTROL or all(n.has(first) for n in new), 0)
 say("all reliefs have opened the photo in the lasting handover")
 for x in old:
     x.post(G + "/leave")
@@ -57,6 +58,7 @@ def copies():
 
 
 say("copies", copies())
+need(lambda: CONTROL or not any(n.has(first) for n in new), 180)
 until(lambda: not copies(), 90, 1)
 say("copies", copies())
 n = new[0]
