@@ -27,6 +27,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
+| hang | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
 | hang | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
@@ -152,10 +153,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| hang | [A handover was never saved if its sharer was removed just after it](bug-a-removed-sharers-handover-was-never-saved.md) |
+| hang | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | wrong answer | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
+| wrong answer | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
+| wrong answer | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | wrong answer | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | wrong answer | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
@@ -1147,6 +1152,11 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
 | I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
+| I400 | fixed | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
+| I401 | fixed | [A handover was never saved if its sharer was removed just after it](bug-a-removed-sharers-handover-was-never-saved.md) |
+| I403 | fixed | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
+| I404 | open | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
+| I405 | fixed | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
 | I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
