@@ -40,6 +40,12 @@ function readAngles(text) {
   return [readAngle(lat, match.groups?.ns), readAngle(lon, match.groups?.ew)];
 }
 
+const NUMBER = String.raw`([-+]?(?:\d{1,3}(?:\.\d+)?|\.\d+)(?:E[-+]\d+)?)`;
+const PRINTED = new RegExp(`^${NUMBER} *[,;] *${NUMBER}$`);
+
+/** A program may print degrees as `.5` or `1e-05`. With no sign after it, an E may be for east. */
+const readPrinted = (text) => (/[.E]/.test(text) ? PRINTED.exec(text)?.slice(1).map(Number) : null);
+
 /** The middle of the square that a grid reference names, if that is a kilometre wide or less. */
 function readGrid(text) {
   const [, zone, band, square, digits] =
@@ -97,7 +103,7 @@ export function parsePosition(typed) {
     .replace(/^[([{]\s*|\s*[)\]}]$/g, "")
     .replace(/(^|[\s,;])\+(?=\d)/g, "$1");
   const text = reworded(plain);
-  const [lat, lon] = readGrid(text) ?? readAngles(withPoints(text)) ?? [];
+  const [lat, lon] = readGrid(text) ?? readPrinted(text) ?? readAngles(withPoints(text)) ?? [];
   return Math.abs(lat) <= 90 && Math.abs(lon) <= 180 ? fromDegrees(lat, lon) : null;
 }
 

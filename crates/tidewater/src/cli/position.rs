@@ -27,8 +27,9 @@ pub fn parse(typed: &str) -> Result<Position, &'static str> {
     let text = String::from_iter(unfenced(typed).replace(UNSEEN, "").chars().map(plain));
     let text = text.trim_start_matches([' ', '(', '[', '{']).trim_end_matches([' ', ')', ']', '}']);
     let text = &reworded(text).unwrap_or_else(|| text.to_owned());
-    let signed = || halves(text).and_then(|(lat, lon)| angle(lat).zip(angle(lon)));
-    grid(text).or_else(|| lettered(text)).or_else(signed).and_then(from_degrees).ok_or(ADVICE)
+    let signed = || halves(text).and_then(|(lat, lon)| sexagesimal(lat).zip(sexagesimal(lon)));
+    let place = grid(text).or_else(|| printed(text)).or_else(|| lettered(text)).or_else(signed);
+    place.and_then(from_degrees).ok_or(ADVICE)
 }
 
 /// None if that is not on Earth.
@@ -111,9 +112,13 @@ fn halves(text: &str) -> Option<(&str, &str)> {
     text.split_once(';').or_else(by_comma).or_else(by_space)
 }
 
-/// A program may print degrees in any way that it prints a number.
-fn angle(text: &str) -> Option<f64> {
-    text.trim().trim_end_matches('°').replace(',', ".").parse().ok().or_else(|| sexagesimal(text))
+/// A program may print degrees as `.5` or `1e-05`. With no sign after it, an E may be for east.
+fn printed(text: &str) -> Option<(f64, f64)> {
+    let number = r"([-+]?(?:\d{1,3}(?:\.\d+)?|\.\d+)(?:E[-+]\d+)?)";
+    let (_, [lat, lon]) = parts(&format!("^{number} *[,;] *{number}$"), text)?.extract();
+    // "29,76" is half a position.
+    text.contains(['.', 'E']).then_some(())?;
+    lat.parse().ok().zip(lon.parse().ok())
 }
 
 /// Degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction, and none has another's sign.
