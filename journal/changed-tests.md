@@ -1361,6 +1361,9 @@ Two earlier ones were changed before their first commit:
 | `former_holders::known_issue_a_message_that_only_a_removed_holder_has_enters_the_inbox` | Back |
 | `own-damage.test.js`, "…costs no confirmed message" | It also blanks the whole log, whatever its length |
 | The model without cause (T7) | It has the step by which a member holds whom it doubts, and runs at all five sizes. Three of its properties follow [the rules](membership.md) for that cause, and are unchanged for the other: a guest whom their own ledger does not clear waits for a tap; a join beside its inviter's removal may list its guests, but must not be sound; and a removed member's leave or invitation may be held, but not their removal of another. Two sizes then still break convergence, which is [K73](bugs/bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md). In three, a removal by a removed member or their guest is carried in by a third person, which is [K36](bugs/bug-removed-member-acts-through-the-unaware.md) and K37. Each of those two properties has a test that is expected to fail, and every size must keep the other four |
+## A group that `--at-desk` does not know
+
+`seating::a_later_kit_founds_a_group_with_phones_only_on_the_users_word` still demands that a mistyped group is refused, by the refusal's new words (I443).
 
 ## A retry that is no longer sealed twice
 

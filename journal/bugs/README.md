@@ -69,6 +69,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| wrong answer | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
@@ -146,15 +147,20 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | wrong answer | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | wrong answer | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
+| loss | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
 | loss | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
 | loss | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
+| security | [The advice for `--at-desk` seated the desk in a group](bug-advice-seated-the-desk.md) |
 | security | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
 | security | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
 | security | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
+| wrong answer | [The command line read positions that the app refused](bug-the-command-line-read-positions-that-the-app-refused.md) |
+| wrong answer | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | hang | [A handover was never saved if its sharer was removed just after it](bug-a-removed-sharers-handover-was-never-saved.md) |
 | hang | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
+| hang | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
@@ -608,6 +614,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [When a jammer stopped, each member of a large group passed every message to every other](bug-a-flood-follows-a-jammer.md) |
 | lateness | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
 | loss and wrong answer | [A copy of a running node's folder passed for sound, and lacked saved messages](bug-copy-of-a-running-folder-passed-for-sound.md) |
+| other | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
 | other | [The verdict blamed a second join of one seat](bug-verdict-blamed-a-second-join-of-one-seat.md) |
 | other | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | other | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
@@ -918,6 +925,12 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
 | I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
 | I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
+| I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
+| I442 | fixed | [The advice for `--at-desk` seated the desk in a group](bug-advice-seated-the-desk.md) |
+| I440 | fixed | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
+| I443 | partly fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| I441 | fixed | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
+| I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
 | I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
 | I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
 | I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |

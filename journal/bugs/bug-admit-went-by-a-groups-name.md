@@ -61,6 +61,9 @@ That costs one ID, written by hand, for each group of 0.1.0, each that 0.2.0's `
 
 O2: a node whose store was made, copied or marked as restored after the list was made founds nothing without `--found`. That covers a replacement whose loss was dated early too. It compares two devices' clocks: a slow one at the node lets the old bug through.
 
-What is left is a desk's old copy. It has no dated list, and every desk from a kit begins as a copy, so the same rule would have each desk ask before each group.
+An outside test of fixes pointed out that this rule was skipped if a spreadsheet had rewritten the list's time, or its clock was ahead. A time that can't be read, or is yet to come, now takes `--found` too (`tools/list_without_a_true_time_founds_again`). That costs a question if a list from a fast clock is run at once.
+Once its time has passed, such a list is the same as one made after the restore (`tools/list_from_a_fast_clock_founds_again`, expected to fail). An empty time is still taken for a list of 0.2.0.
+
+What is also left is a desk's old copy. It has no dated list, and every desk from a kit begins as a copy, so the same rule would have each desk ask before each group.
 
 The tests are those two cases, and `seating::a_list_with_no_id_seats_nobody_in_another_teams_group`. The case `tools/desks_old_copy_founds_again` is expected to fail.

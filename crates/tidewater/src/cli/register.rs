@@ -16,7 +16,7 @@ use tidewater_core::{GroupId, PersonId};
 
 use crate::{
     draft,
-    folder::{create_private_dir, read_if_there, write_private},
+    folder::{create_dir_for_owner, read_if_there, write_private},
     roster::{joins::Listing, key},
     tables::{any_case, read_csv, write_csv},
 };
@@ -142,7 +142,7 @@ impl Register {
 
     /// Keeps a copy to go back to, should the next kit be lost before it is handed out.
     pub fn save_before_kit(&self, folder: &Path) -> Result<()> {
-        create_private_dir(&folder.join(BEFORE))?;
+        create_dir_for_owner(&folder.join(BEFORE))?;
         self.save(&folder.join(BEFORE))
     }
 

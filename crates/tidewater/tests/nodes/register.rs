@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::{MetadataExt, chown},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -96,6 +97,20 @@ fn a_kit_that_is_lost_before_it_is_handed_out_is_made_again_and_its_keys_stay_re
     assert!(succeeds(&mut office.run(&PROVISION)).contains("All: 1 members"));
     assert_eq!(identities(folder), [folder.join("kit/0001-base/identity")]);
     assert!(fs::read_to_string(folder.join("relief/revoked")).unwrap().starts_with(&lost));
+}
+
+#[test]
+fn a_kit_that_root_makes_leaves_all_in_the_charter_to_its_owner() {
+    let office = Office::open();
+    let charter = office.0.path().join("relief");
+    // Only root can give it away.
+    chown(&charter, Some(4747), Some(4747)).ok();
+    fs::write(office.0.path().join("people.csv"), "Name,Groups\nBase,All").unwrap();
+    succeeds(&mut office.run(&PROVISION));
+    let owner = |path: &str| charter.join(path).metadata().unwrap().uid();
+    for path in ["before-last-kit", "before-last-kit/groups.csv", "before-last-kit/register.csv"] {
+        assert_eq!(owner(path), owner("."), "{path}");
+    }
 }
 
 #[test]

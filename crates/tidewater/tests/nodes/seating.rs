@@ -342,7 +342,7 @@ fn a_later_kit_founds_a_group_with_phones_only_on_the_users_word() {
     fs::write(office.0.path().join("people.csv"), rows).unwrap();
     let with = |more: &[&'static str]| [&chartered("kit2")[..], more].concat();
     fails_saying(&mut roster.provision(&with(&[])), "already: Boats, Vans.");
-    fails_saying(&mut roster.provision(&with(&["--at-desk", "Bots"])), "nobody with only a phone");
+    fails_saying(&mut roster.provision(&with(&["--at-desk", "Bots"])), "has no group \"Bots\"");
     fails_saying(&mut roster.provision(&with(&["--at-desk", "boats"])), "already: Vans.");
     let made = roster.made(&with(&["--at-desk", "boats", "--not-at-desk"]));
     assert_eq!(made["to_add"], json!({ "Boats": ["Cy"] }));

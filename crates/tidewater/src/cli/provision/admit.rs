@@ -132,9 +132,11 @@ pub fn run(file: &Path, to_found: &[String], client: &Client, out: Output) -> Re
     for name in to_found {
         ensure!(by_group.keys().any(|it| key(it) == key(name)), "the file has no group {name:?}");
     }
+    let mut registered = Vec::new();
     // A file of 0.2.0 lists nobody, but its kit may have the register.
     if let Some(kit) = file.parent().filter(|it| Register::is_in(it)) {
         let Register { people, groups, .. } = Register::read(kit)?;
+        registered.extend(people.iter().map(|it| it.id));
         let is_a_desks =
             |name: &str| groups.iter().any(|it| it.is_a_desks && key(&it.name) == key(name));
         for (group, joins) in
@@ -150,7 +152,8 @@ pub fn run(file: &Path, to_found: &[String], client: &Client, out: Output) -> Re
         groups: client.get("/v1/groups")?,
         origins: client.get("/v1/roster-groups")?,
     };
-    let here = Here { client, known, founded: file.with_file_name(FOUNDED), to_found, out };
+    let here =
+        Here { client, known, registered, founded: file.with_file_name(FOUNDED), to_found, out };
     let admit = |(group, joins): (String, Vec<_>)| {
         let outcome = here.admit(&joins);
         let left = |error| Admitted { left: Some(format!("{error:#}")), ..Admitted::default() };
@@ -166,6 +169,8 @@ pub fn run(file: &Path, to_found: &[String], client: &Client, out: Output) -> Re
 struct Here<'a> {
     client: &'a Client,
     known: Known,
+    /// Those in the register beside the file, which a kit has outside an organisation.
+    registered: Vec<PersonId>,
     founded: PathBuf,
     /// The groups of which the user says that nobody has founded them.
     to_found: &'a [String],
@@ -242,10 +247,14 @@ impl Here<'_> {
                 {
                     bail!(self.doubt(name))
                 }
-                None if is_told => self.found(name, me),
+                None if is_told => self.found(name, me).inspect(|_| {
+                    self.out.note(&format!(
+                        "This node has founded {name}, and reads it until it leaves."
+                    ));
+                }),
                 None => bail!(
                     "{NOT_IN_IT}. If it is a group of phones that no desk has founded yet, run this \
-                     at the desk with --found {name:?}"
+                     at the desk with --found {name:?}. The desk then reads that group"
                 ),
             };
         };
@@ -267,7 +276,14 @@ impl Here<'_> {
             (None, Some((_, first)))
                 if self.is_unfounded(name, &founders, founder_id.is_some()) =>
             {
-                let made: Option<Timestamp> = first.made.parse().ok();
+                // A time that a spreadsheet has rewritten, or that is yet to come, shows nothing.
+                let made = first.made.parse().ok().filter(|it| *it <= Timestamp::now());
+                ensure!(
+                    is_told || made.is_some() || first.made.is_empty(),
+                    "the file's column made has no time in the past, so nothing shows whether this node \
+                     has been put back since, and had founded the group. Ask its people: if they have \
+                     it, bring this node in their reach; if not, give --found {name:?}"
+                );
                 ensure!(
                     is_told || self.were_lost_before(&founders, made)?,
                     "the device that this one replaces may have founded it. Ask its people: if they \
@@ -287,10 +303,12 @@ impl Here<'_> {
         }
     }
 
-    /// Whether all on a list are in this node's organisation, in which rosters have one group of each name.
+    /// Whether all on a list are in this node's organisation, or in one register with it. There, rosters have one group of each name.
     fn are_colleagues(&self, joins: &[(PersonId, Join)]) -> bool {
         let theirs = |it: &Join| Card::from_text(&it.card).ok()?.profile.organisation();
+        let mut ids = joins.iter().map(|it| it.0).chain([self.known.me]);
         self.known.organisation.is_some_and(|own| joins.iter().all(|it| theirs(&it.1) == Some(own)))
+            || ids.all(|it| self.registered.contains(&it))
     }
 
     /// The group in which all of a new group's people have had a seat, so that it gains nobody.

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_core::identity::Card;
 
 use crate::{
@@ -47,6 +47,14 @@ impl Plan {
     pub fn of(roster: Roster, register: &Register, args: &ProvisionArgs) -> Result<Plan> {
         let phones = roster.people.iter().filter(|it| it.has_only_phone);
         let mut desks = BTreeSet::from_iter(phones.flat_map(|it| it.groups.clone()));
+        for name in &args.at_desk {
+            // A roster of only the new rows may lack the phones for which the desk founded it.
+            let mut listed = roster.people.iter().flat_map(|it| &it.groups);
+            let group = listed.find(|it| key(it) == key(name));
+            desks.insert(
+                group.with_context(|| format!("the roster has no group {name:?}"))?.clone(),
+            );
+        }
         let Roster { people, notes } = roster.without_phones();
         let mut places = HashMap::<_, Vec<_>>::new();
         places.extend(register.people.iter().map(|it| (key(&it.name), Vec::new())));
@@ -56,15 +64,11 @@ impl Plan {
         let earlier = BTreeSet::from_iter(register.people.iter().flat_map(Entry::groups));
         let of_desks = register.groups.iter().filter(|it| it.is_a_desks).map(|it| &*it.name);
         let mut earlier = BTreeSet::from_iter(earlier.into_iter().chain(of_desks).map(key));
-        for name in &args.at_desk {
-            let has_phones = desks.iter().any(|it| key(it) == key(name));
-            ensure!(has_phones, "the roster has nobody with only a phone in a group {name:?}");
-        }
         desks.retain(|it| !earlier.contains(&key(it)));
         earlier.extend(args.at_desk.iter().map(|it| key(it)));
         let with_folders = BTreeSet::from_iter(people.iter().flat_map(|it| &it.groups));
         let is_the_kits = |it: &String| with_folders.contains(it) && !earlier.contains(&key(it));
-        let unsure = some_of(Vec::from_iter(desks.extract_if(.., is_the_kits)));
+        let unsure = Vec::from_iter(desks.extract_if(.., is_the_kits)).join(", ");
 
         let mut plan = Plan { desks, notes, ..Plan::default() };
         for person in people {
@@ -115,7 +119,7 @@ impl Plan {
         Ok(plan)
     }
 
-    /// `unsure` names the new groups that have both phones and folders.
+    /// `unsure` names the new groups that have both phones and folders. A question names all that its answer covers.
     fn ask_about_the_past(
         &mut self,
         register: &Register,
@@ -126,15 +130,16 @@ impl Plan {
         if !unsure.is_empty() && !register.people.is_empty() && !args.not_at_desk {
             self.ask(args, format!(
                 "this roster has new groups with people who have only a phone, which a desk may have founded \
-                 already: {unsure}. Give --at-desk GROUP for each that `tidewater desk list` shows, \
-                 and --not-at-desk for the rest"
+                 already: {unsure}. Give --at-desk GROUP for each that `tidewater desk list` shows \
+                 for anyone without \"(a member has to add them)\", and --not-at-desk for the rest"
             ))?;
         }
-        let old = some_of(register.revoked_without_notice().map(|id| {
+        let old = Vec::from_iter(register.revoked_without_notice().map(|id| {
             let name = register.people.iter().find(|it| it.id == id).map(|it| &*it.name);
             format!("{} ({})", short(id), name.unwrap_or("not in the register"))
         }));
         if !old.is_empty() {
+            let old = old.join(", ");
             self.ask(args, format!(
                 "a kit would put in force, for good, what an earlier release has revoked: {old}. Delete \
                  the line of any device that is in use from the charter's file `revoked`, and give \
