@@ -13,4 +13,4 @@ roster = (ROOT / "kit.csv").read_text() + f"Cy,{HOST}:{port},,Boats,\n"
 ok(provision(roster, "kit2", CONTROL, [] if CONTROL else ["--earlier", "kit"]))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 show(desk.cli("group", "admit", "kit2/joins.csv"))
-verdict(unless(until(lambda: cy.is_in("Boats"), 15), "the desk that founded Boats for the roster refuses the kit's file"))
+verdict(unless(until(lambda: cy.is_in("Boats"), 15), "the desk that founded Boats refuses the kit's file"))

@@ -1,5 +1,5 @@
 """I445. Ben's kit is lost in the post, and a kit for Cy has been handed out since. The operator follows the guide's
-"If a kit is lost before it is handed out". Ben must get a folder, and `charter revoke Cy` must still revoke Cy's device.
+"If a kit is lost before it is handed out". Ben must get a folder, and `charter revoke Cy` must revoke Cy's device.
 Control: Cy's kit was made before Ben's."""
 
 import csv
@@ -13,7 +13,7 @@ roster = "name,groups\n"
 for name in ("Ana", "Cy", "Ben") if CONTROL else ("Ana", "Ben", "Cy"):
     roster += f"{name},Ops\n"
     ok(provision(roster, name))
-[cy] = csv.DictReader(open(ROOT / "Cy/people.csv"))
+[cy] = csv.DictReader((ROOT / "Cy/people.csv").read_text().splitlines())
 ok(charter("revoke", "Ben", "--since", "1s"))
 if not CONTROL and "delete its people's rows from `register.csv`" in (PROJECT / "docs/field-guide.md").read_text():
     register = ROOT / "relief/register.csv"
@@ -25,4 +25,4 @@ show(provision(roster, "again"))
 faults = unless(any((ROOT / "again").glob("*-ben")), "Ben gets no folder")
 faults += unless(not any((ROOT / "again").glob("*-cy")), "Cy gets a second identity")
 show(charter("revoke", "Cy", "--since", "1s"))
-verdict(faults + unless(cy["id"] in (ROOT / "relief/revoked").read_text(), "`revoke Cy` leaves the device that Cy has in force"))
+verdict(faults + unless(cy["id"] in (ROOT / "relief/revoked").read_text(), "`revoke Cy` misses Cy's device"))

@@ -2,9 +2,7 @@
 the operator follows `provision`'s question: no device that it names is in use, so she gives --still-lost.
 The device in use must not be put out. Control: only three were revoked."""
 
-import time
-
-from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, show, unless, until, verdict
+from harness.case import CONTROL, HOST, ROOT, need, ok, released, run, show, unless, until, verdict
 from harness.node import Node, free_port
 from harness.office import folder_of
 
@@ -31,4 +29,4 @@ if asked.returncode:
 dee = Node(data=folder_of("kit2", "Dee"), port=port["Dee"])
 show(base.cli("group", "admit", "kit2/joins.csv"))
 until(lambda: name not in base.members("Ops"), 15)
-verdict(unless(name in base.members("Ops"), f"{name}, whom the question never named, is out of Ops and revoked for good"))
+verdict(unless(name in base.members("Ops"), f"{name}, whom the question never named, is revoked for good"))
