@@ -276,31 +276,39 @@ impl Here<'_> {
             (None, Some((_, first)))
                 if self.is_unfounded(name, &founders, founder_id.is_some()) =>
             {
-                // A time that a spreadsheet has rewritten, or that is yet to come, shows nothing.
-                let made = first.made.parse().ok().filter(|it| *it <= Timestamp::now());
-                ensure!(
-                    is_told || made.is_some() || first.made.is_empty(),
-                    "the file's column made has no time in the past, so nothing shows whether this node \
-                     has been put back since, and had founded the group. Ask its people: if they have \
-                     it, bring this node in their reach; if not, give --found {name:?}"
-                );
-                ensure!(
-                    is_told || self.were_lost_before(&founders, made)?,
-                    "the device that this one replaces may have founded it. Ask its people: if they \
-                     have it, one of them confirms this device; if not, give --found {name:?}"
-                );
-                let own_since = tidewater_store::own_since_unix_ns(self.client.folder().path())?;
-
-                ensure!(
-                    is_told || made.is_none_or(|it| own_since <= it.as_nanosecond()),
-                    "this node's data has been made, moved or put back since the list was, and it may \
-                     have founded the group before. Ask its people: if they have it, bring this node \
-                     in their reach; if not, give --found {name:?}"
-                );
+                if !is_told {
+                    self.check_never_run(first, &founders)?;
+                }
                 self.found(name, founder)
             }
             _ => bail!(self.doubt(name)),
         }
+    }
+
+    /// Fails if a founder may have run the list before, and this node would not know.
+    fn check_never_run(&self, first: &Join, founders: &[PersonId]) -> Result<()> {
+        let name = &first.group;
+        // A time that a spreadsheet has rewritten, or that is yet to come, shows nothing.
+        let made = first.made.parse().ok().filter(|it| *it <= Timestamp::now());
+        ensure!(
+            made.is_some() || first.made.is_empty(),
+            "the file's column made has no time in the past, so nothing shows whether this node \
+             has been put back since, and had founded the group. Ask its people: if they have \
+             it, bring this node in their reach; if not, give --found {name:?}"
+        );
+        ensure!(
+            self.were_lost_before(founders, made)?,
+            "the device that this one replaces may have founded it. Ask its people: if they \
+             have it, one of them confirms this device; if not, give --found {name:?}"
+        );
+        let own_since = tidewater_store::own_since_unix_ns(self.client.folder().path())?;
+        ensure!(
+            made.is_none_or(|it| own_since <= it.as_nanosecond()),
+            "this node's data has been made, moved or put back since the list was, and it may \
+             have founded the group before. Ask its people: if they have it, bring this node \
+             in their reach; if not, give --found {name:?}"
+        );
+        Ok(())
     }
 
     /// Whether all on a list are in this node's organisation, or in one register with it. There, rosters have one group of each name.
