@@ -142,12 +142,13 @@ impl Turn {
 }
 
 /// Whether a message would go to all members at once. A node that is catching up may lack what has replaced it.
-/// But someone who is out may never answer.
+/// But someone who is out may never answer. While a removal is being dated, what its thief wrote still counts.
 fn is_abreast(common: &Common, is_listening: bool) -> bool {
     let lists = |&it: &PersonId| common.keys.head.epoch().is_some_and(|head| head.roster.lists(it));
     post::wait_reason(common, is_listening).is_none()
         && common.keys.book.seats().standing().iter().all(lists)
         && !common.mail.outbox.is_waiting()
+        && !common.mail.afterwords.datings.is_any_open()
         && !common.mesh.wants().any(|it| common.seats(it.0) && matches!(it.1, Want::Messages(_)))
         && common.quota.footing() == Footing::Touched
 }
@@ -234,7 +235,12 @@ impl Group {
             return Err(Error::BadHandover);
         }
         // It may lack a withdrawal that members in reach have, or have one of its user's that is not sealed yet.
-        if self.hellos.is_listening() || self.common.mail.outbox.is_waiting() {
+        // Or it has yet to mark what a thief wrote.
+        let mail = &self.common.mail;
+        if self.hellos.is_listening()
+            || mail.outbox.is_waiting()
+            || mail.afterwords.datings.is_any_open()
+        {
             return Err(Error::NotCaughtUp);
         }
         // A refusal says that nothing was sent, so no part may meet one that the first does not.

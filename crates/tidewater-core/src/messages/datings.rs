@@ -65,6 +65,11 @@ impl Datings {
         self.open.contains_key(&removal)
     }
 
+    /// Whether something counts that may be undone in a moment.
+    pub fn is_any_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.open.values().map(|it| it.ask_at.min(it.ends_at)).min()
     }

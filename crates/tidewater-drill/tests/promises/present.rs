@@ -779,3 +779,21 @@ fn known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_o
     mesh.run_for(secs(120));
     assert_eq!(markers(&mesh, 2, group), ["wire"], "it has undone its own");
 }
+
+/// Nodes 2 and 3 learn of a removal and a join together, while neither the remover nor the joiner is on.
+#[test]
+fn a_thiefs_brief_is_not_passed_on_while_its_removal_is_being_dated() {
+    for seed in 1..=8 {
+        let (mut mesh, group) = settled_on(Script::start_with(seed, 6, crate::quick_link()), 5);
+        (0..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+        pin(&mut mesh, 0, group, "true");
+        mesh.partition([[0, 1, 5], [2, 3, 4]]);
+        mesh.remove_for_cause(0, group, 4);
+        join(&mut mesh, 0, group, 5);
+        pin(&mut mesh, 4, group, "false");
+        [0, 4, 5].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.heal();
+        mesh.run_for(secs(60));
+        (1..4).for_each(|at| assert_eq!(brief(&mesh, at, group), ["true"], "at {at}, seed {seed}"));
+    }
+}
