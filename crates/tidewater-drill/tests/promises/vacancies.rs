@@ -265,3 +265,24 @@ fn known_issue_an_admin_who_takes_back_its_own_seat_beside_another_is_one_again(
     mesh.converge(group, 1..4);
     assert_eq!(admins(&mesh, group), [2, 3], "the victim is no admin");
 }
+
+#[test_case(true)]
+#[test_case(false)]
+fn a_replacement_is_an_admin_although_the_thiefs_victim_is_brought_back_first(is_on: bool) {
+    let (mut mesh, group) = robbed(&[0, 2], None);
+    (!is_on).then(|| mesh.inflict(2, NodeFault::Kill));
+    bring_back(&mut mesh, 1, group, &[2]);
+    replace(&mut mesh, 0, 5);
+    confirm(&mut mesh, 1, group, 5);
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, group), [2, 5]);
+}
+
+#[test]
+fn an_admin_who_is_brought_back_while_off_is_one_again_once_it_is_on() {
+    let (mut mesh, group) = robbed(&[0, 2], None);
+    mesh.inflict(2, NodeFault::Kill);
+    bring_back(&mut mesh, 1, group, &[2]);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.wait_for(secs(60), |mesh| admins(mesh, group) == [2]);
+}

@@ -12,6 +12,8 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{book::Book, settings::Setting, update::Action},
     records::{Key, Records, Table},
+    seam::View,
+    tuning,
 };
 
 /// A person and a generation.
@@ -33,15 +35,12 @@ pub fn check(cx: &Context, common: &Common) -> Result<(), Error> {
 pub fn fill(cx: &mut Context, common: &mut Common) -> bool {
     let (lost, book, losses) = (lost_admins(cx, common), &common.keys.book, &common.losses);
     lost.iter().for_each(|&it| _ = note_leaver(&mut cx.records, book, it));
-    if lost.is_empty() || book.authority().chooser != Some(cx.me) || !losses.is_over() {
+    if lost.is_empty() {
+        return fill_beside_victims(cx, common);
+    } else if book.authority().chooser != Some(cx.me) || !losses.is_over() {
         return false;
     }
-    let is_heir = |&&it: &&PersonId| {
-        common.keys.keyring.heirs.forebears(it).iter().any(|old| lost.contains(old))
-    };
-    let heirs = book.seats().standing().iter().filter(is_heir).filter(|&&it| common.clears(it));
-    let seat = |&it: &PersonId| Some((it, book.seats().standing_seat(it)?.generation));
-    let mut seats = Vec::from_iter(heirs.filter_map(seat));
+    let mut seats = heirs(common, &lost);
     let has_heir = !seats.is_empty();
 
     let listed = book.settings().admins().unwrap_or_default();
@@ -49,7 +48,8 @@ pub fn fill(cx: &mut Context, common: &mut Common) -> bool {
         |&it: &PersonId| losses.admins_due().is_none() && is_brought_back(cx, common, it, &lost);
     let back = listed.iter().filter_map(|&it| next_seat(book, it)).filter(|it| is_back(&it.0));
     seats.extend(back);
-    if seats.is_empty() {
+    // Only an admin can make another. So one who is off would keep the replacement out of office.
+    if !has_heir && !seats.iter().any(|it| may_be_on(cx, book, it.0)) {
         return false;
     }
     // An ended seat gives no right. It stays listed for whoever may yet be brought back, or replaced.
@@ -61,6 +61,48 @@ pub fn fill(cx: &mut Context, common: &mut Common) -> bool {
     };
     seats.extend(losses.admins_due().unwrap_or(listed).iter().filter(is_awaited));
     commands::set(cx, common, Setting::Admins(seats)).is_ok()
+}
+
+/// Makes an admin of a replacement that was confirmed only after victims, this node among them, had filled the vacancy.
+fn fill_beside_victims(cx: &mut Context, common: &mut Common) -> bool {
+    let (book, losses) = (&common.keys.book, &common.losses);
+    if !losses.is_victim(cx.me) || !losses.is_over() || losses.admins_due().is_some() {
+        return false;
+    }
+    let (admins, listed) = (book.authority().admins, book.settings().admins().unwrap_or_default());
+    if !admins.contains(&cx.me) || !admins.iter().all(|&it| losses.is_victim(it)) {
+        return false;
+    }
+    let is_lost = |&&(person, generation): &&SeatId| {
+        book.is_revoked(person)
+            && book.seats().get(person).is_some_and(|it| it.generation == generation)
+            && losses.would_stand(&cx.records, book, person)
+    };
+    let lost = Vec::from_iter(listed.iter().filter(is_lost).map(|it| it.0));
+    let mut seats = heirs(common, &lost);
+    seats.retain(|it| !listed.contains(it));
+    if seats.is_empty() {
+        return false;
+    }
+    seats.extend(listed.iter().filter(|it| !lost.contains(&it.0)));
+    commands::set(cx, common, Setting::Admins(seats)).is_ok()
+}
+
+/// The seats of these people's confirmed replacements.
+fn heirs(common: &Common, lost: &[PersonId]) -> Vec<SeatId> {
+    let seats = common.keys.book.seats();
+    let is_heir = |&&it: &&PersonId| {
+        common.keys.keyring.heirs.forebears(it).iter().any(|old| lost.contains(old))
+    };
+    let heirs = seats.standing().iter().filter(is_heir).filter(|&&it| common.clears(it));
+    heirs.filter_map(|&it| Some((it, seats.standing_seat(it)?.generation))).collect()
+}
+
+/// Whether a member has just been heard, or the group is too large for this node to tell.
+fn may_be_on(cx: &Context, book: &Book, member: PersonId) -> bool {
+    member == cx.me
+        || cx.view().heard_at(member).is_some_and(|at| cx.now - at < tuning::LISTEN_LIMITS.1)
+        || book.seats().standing().len() > tuning::MOST_HEARD_IN_PERSON + 1
 }
 
 /// This node's user has just brought these people back. If it is an admin's, those who were admins are so again.
