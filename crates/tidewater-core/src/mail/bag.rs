@@ -156,6 +156,16 @@ impl Bag {
         self.entries.contains_key(&which)
     }
 
+    /// Whether a user has left something here as other than a stranger.
+    pub fn knows(&self, user: PersonId) -> bool {
+        self.users.get(&user).is_some_and(|it| it.share != Share::Stranger)
+    }
+
+    /// Whether a stranger has handed one in.
+    pub fn is_strangers(&self, which: (Label, Order)) -> bool {
+        self.entries.get(&which).is_some_and(|it| it.origin.share == Share::Stranger)
+    }
+
     /// A user's standing bundle.
     pub fn standing(&self, user: PersonId, label: Label) -> Option<Order> {
         self.users.get(&user)?.standing.get(&label).copied()

@@ -117,6 +117,11 @@ impl Recall {
         self.owed.iter().any(|&it| it != peer) && self.witnesses.iter().all(|&it| it == peer)
     }
 
+    /// Whether this peer is waited for, or has been heard as a colleague.
+    pub fn knows(&self, peer: PersonId) -> bool {
+        self.owed.contains(&peer) || self.witnesses.contains(&peer)
+    }
+
     /// Whether nothing may be sealed.
     pub fn is_waiting(&self) -> bool {
         !self.owed.is_empty()

@@ -1,4 +1,7 @@
 //! This node as a box or a courier. It serves anyone, since it can't tell members from others.
+//!
+//! An old disk may have forgotten a revocation. So what it had is [withheld](Withheld) from whoever may be a
+//! colleague, until another is heard. All else goes on.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,13 +13,14 @@ use crate::{
     api,
     codec::{self, Bytes},
     context::Context,
-    identity::{Profile, Signed},
+    identity::{CardTag, Profile, Signed},
     ids::{PersonId, Subnet},
     mail::{
         bag::{Bag, Origin, Share},
         bundle::{Label, MAX_BUNDLE_BYTES},
         talk::{Errand, Listing, MailTalk, Order, Piece, Reply, Span},
     },
+    records::{Key, Table},
     seam::{Demand, View},
     time::{Instant, Now},
     tuning,
@@ -32,6 +36,26 @@ pub struct Carrier {
     taken: VecDeque<((PersonId, u32), Reply)>,
     round_at: Instant,
     used_at: Option<Instant>,
+}
+
+/// What one user is neither shown nor given.
+#[derive(Clone, Copy)]
+struct Withheld {
+    /// The last bundle that the old disk had.
+    last: Order,
+    /// Whether the user is known for a colleague. Anyone else gets what strangers have left, but may be a thief who keeps quiet.
+    is_all: bool,
+}
+
+impl Withheld {
+    fn has(self, bag: &Bag, which: (Label, Order)) -> bool {
+        which.1 <= self.last && (self.is_all || !bag.is_strangers(which))
+    }
+
+    /// A part of the bag passes for another disk's, so that the user reads from the start when it is shown more.
+    fn card(self, own: CardTag) -> CardTag {
+        codec::hash("part of a bag", &(own, self.is_all))
+    }
 }
 
 impl Carrier {
@@ -55,8 +79,7 @@ impl Carrier {
 
     /// Drops what is too old, and offers itself on its own subnet. Mail is not for crossing thin links.
     pub fn poll(&mut self, cx: &mut Context) {
-        // A box may have no group to do that.
-        cx.review_recall();
+        self.review_loss(cx);
         self.offered_at.retain(|&person, (at, pause)| {
             // It may have been lost, and a courier does not stay for long.
             if cx.now - *at >= tuning::MAIL_LOOK && cx.view().heard_at(person) < Some(*at) {
@@ -95,11 +118,14 @@ impl Carrier {
         (id, errand): (u32, Errand),
         is_colleague: impl Fn(&Context, Option<&Signed<Profile>>) -> bool,
     ) -> Option<Reply> {
-        cx.review_recall();
+        let last = self.review_loss(cx).filter(|_| cx.recall.doubts(user));
+        let is_all = cx.recall.knows(user) || self.bag.knows(user);
+        let withheld = last.map(|last| Withheld { last, is_all });
+        let is_withheld = |span: &Span| withheld.is_some_and(|it| it.has(&self.bag, span.of));
         Some(match errand {
-            // `Busy` would have a lone visitor wait here for good, and send nothing meanwhile.
-            Errand::Get(..) if cx.recall.doubts(user) => return None,
-            Errand::List(labels) => Reply::Listings(self.list(cx, user, &labels)),
+            // It goes by an earlier listing. If it were told that they are gone, it might never ask again.
+            Errand::Get(spans) if spans.iter().any(is_withheld) => return None,
+            Errand::List(labels) => Reply::Listings(self.list(cx, (user, withheld), &labels)),
             Errand::Get(..) if !cx.view().has_room(Demand::Pieces(user)) => Reply::Busy,
             Errand::Get(spans) => {
                 self.used_at = Some(cx.now);
@@ -121,16 +147,33 @@ impl Carrier {
         })
     }
 
+    /// While a lost disk is unsettled, gives the last bundle from before it. A box may have no group to look into that.
+    fn review_loss(&self, cx: &mut Context) -> Option<Order> {
+        let (loss, key) = (cx.review_recall()?, Key::own(Table::Mail).and("old disk"));
+        let noted = cx.records.get::<(CardTag, Order)>(&key).filter(|it| it.0 == loss);
+        if noted.is_none() {
+            cx.records.put(&key, &(loss, self.bag.last()));
+        }
+        Some(noted.map_or(self.bag.last(), |it| it.1))
+    }
+
     /// A page in all.
-    fn list(&self, cx: &Context, user: PersonId, labels: &[(Label, Order)]) -> Vec<Listing> {
+    fn list(
+        &self,
+        cx: &Context,
+        (user, withheld): (PersonId, Option<Withheld>),
+        labels: &[(Label, Order)],
+    ) -> Vec<Listing> {
         let (mut listings, mut bytes) = (Vec::new(), 0);
         for &(label, after) in labels.iter().take(tuning::MOST_ASKED) {
             let fits = |it: &_| {
                 bytes += codec::encode(it).len().max(tuning::LEAST_LISTED_PRICE);
                 bytes <= tuning::PAGE_BYTES
             };
-            let bundles = self.bag.list(label, after).take_while(fits).collect();
-            let (card, last) = (cx.own.profile().card, self.bag.last());
+            let is_shown = |order| withheld.is_none_or(|it| !it.has(&self.bag, (label, order)));
+            let shown = self.bag.list(label, after).filter(|it| is_shown(it.0));
+            let (bundles, own) = (shown.take_while(fits).collect(), cx.own.profile().card);
+            let (card, last) = (withheld.map_or(own, |it| it.card(own)), self.bag.last());
             let (yours, is_whole) = (self.bag.standing(user, label), bytes <= tuning::PAGE_BYTES);
             let listing = Listing { card, last, yours, bundles, is_whole };
             listings.extend((is_whole || !listing.bundles.is_empty()).then_some(listing));

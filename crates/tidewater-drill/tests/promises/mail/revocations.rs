@@ -107,3 +107,36 @@ fn known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_de
     mesh.run_for(secs(600));
     assert!(!has(&mesh, 1, group, "secret"), "the revoked device has read it");
 }
+
+#[test]
+fn a_restored_box_lets_its_first_visitor_finish_and_gives_it_the_old_once_another_is_heard() {
+    let (mut mesh, group) = restored_box();
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(200));
+    assert!(super::mail(&mesh, 2).carriers[0].visited_s_ago.is_some(), "no visit has ended");
+    assert!(!has(&mesh, 2, group, "secret"));
+    mesh.inflict(4, NodeFault::Start);
+    mesh.wait_for(secs(900), |mesh| has(mesh, 2, group, "secret"));
+}
+
+/// Nodes 0 and 1 are not enrolled, and never meet. The box's only colleague, node 3, is gone.
+#[test]
+fn a_restored_box_carries_outsiders_mail_both_old_and_new() {
+    let mut mesh = start(4);
+    mesh.enrol(2..4, [3]);
+    let (mut mesh, group) = super::team(mesh, 2);
+    appoint(&mut mesh, 2, 0..2);
+    mesh.run_for(secs(90));
+    [1, 3].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.send(0, group, "old");
+    mesh.run_for(secs(90));
+    mesh.inflict(2, NodeFault::Backup);
+    mesh.restart(2, NodeFault::Restore);
+    mesh.send(0, group, "new");
+    mesh.run_for(secs(200));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.restart(2, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Start);
+    assert_eq!(super::mail(&mesh, 1).carriers.len(), 1);
+    mesh.wait_for(secs(200), |mesh| ["old", "new"].iter().all(|it| has(mesh, 1, group, it)));
+}
