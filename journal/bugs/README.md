@@ -1182,6 +1182,10 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
 | I200 | open | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
 | I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| I420 | fixed | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
+| I422 | fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
+| I423 | fixed | [A thief's brief was passed on while its removal was being dated](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) |
+| I424 | open | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
 | I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
 | I309 | fixed | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
 | I402 | fixed | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |

@@ -12,7 +12,7 @@ A device was stolen and off, and a member's folder was copied. The device was re
 
 ## Fix
 
-`Recall::doubts` is the one rule. While the node waits for someone else than the asker, and no other colleague has shown the same notices or been passed over, an enrolled asker gets no message and no piece of a file. A carrier can't tell who is enrolled, so it gives no such visitor a bundle.
+`Recall::doubts` is the one rule. While the node waits for someone else than the asker, and no other colleague has shown the same notices or been passed over, an enrolled asker gets no message and no piece of a file. A carrier can't tell who is enrolled, so it gave no such visitor a bundle. That [stopped all mail](bug-a-restored-box-stopped-all-mail.md), and it now withholds only the old.
 Those colleagues are kept on the disk, or a box whose contact is dead would be shut again after each start.
 
 A member says `Busy`. A box says nothing, since a waking visitor that is told `Busy` waits for good, and sends nothing meanwhile.
@@ -25,7 +25,7 @@ A stick that an operator writes at a restored box is not held back. Nor does a n
 
 ## Cost
 
-After a restore, a member who has only one colleague in reach gives that one nothing until a second is heard, or its user passes someone over. A restored box's first visitor, if mail waits for it, neither reads nor leaves any until another colleague has been there. Its own messages can wait 130 s in each such visit.
+After a restore, a member who has only one colleague in reach gives that one nothing until a second is heard, or its user passes someone over. A restored box's first visitor, if mail waits for it, does not get that until another colleague has been there.
 Up to two colleagues more are waited for after a second loss that comes before the first is settled.
 
 ## Tests
