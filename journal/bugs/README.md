@@ -58,6 +58,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
@@ -178,7 +179,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | lateness | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
-| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | loss | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
 | loss | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
 | loss | [One short-lived message took a whole handover with it](bug-one-short-lived-message-took-a-handover-with-it.md) |
@@ -1159,7 +1159,7 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I328 | fixed | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
 | I300 | partly fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
-| I331 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| I331 | partly fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
 | I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
