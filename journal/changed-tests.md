@@ -1402,3 +1402,5 @@ Someone who wrote none of them read each change to an existing test, case, harne
 | Expected failures that are now plain, in `shifts`, `keepsakes`, `sticks`, `vacancies`, `limits` and `open.txt` | Stricter. That in `shifts` is rewritten: it demands the save, and loses a second disk | as fixes |
 | `shift_swarm`, `stories_of_copies`, the vectors, the sessions made by hand, `reports_of_losses`, and the harnesses of guests and ATAK | As strict. Old stories draw the same choices. In `joins_file_opens` Dee now goes first, before the file has an ID | no |
 | The fuzzer | It says three more frames, so some inputs now mean something else | no |
+
+Both findings in Rust were then mended as that reader proposed: the model's smallest size has none of the three allowances, and the test of false signatures lets no innocent member be named.

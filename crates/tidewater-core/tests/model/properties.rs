@@ -98,7 +98,7 @@ pub const SITUATIONS: [Condition; 10] = [
 fn converges(group: &Group, state: &State) -> bool {
     let rules = &mut *group.rules();
     let Some(end) = healed(rules, state) else { return false };
-    let waits = |me| waits_for_a_tap(rules, &end, me);
+    let waits = |me| has_uncleared_guests(group, rules) && waits_for_a_tap(rules, &end, me);
     let agree = members(rules, &end).filter(|&(a, b)| !waits(a) && !waits(b)).all(|(a, b)| {
         let is_schism = end.seat(rules, a, b).is_none() && end.seat(rules, b, a).is_none();
         let is_schism = is_schism
@@ -116,10 +116,15 @@ fn converges(group: &Group, state: &State) -> bool {
     agree && nobody_is_left_out && end.people().all(can_send)
 }
 
+/// Whether the rules for removals without cause come into play. With two updates the stricter ones must hold.
+fn has_uncleared_guests(group: &Group, rules: &Rules) -> bool {
+    rules.cause == Cause::Ordinary && group.limits.updates > 2
+}
+
 /// A guest whose inviter had been removed without cause has a seat that even its own ledger does not clear.
 fn waits_for_a_tap(rules: &Rules, state: &State, me: Person) -> bool {
     let seats = rules.ledger(state.nodes[me].ledger).seats();
-    rules.cause == Cause::Ordinary && seats.stands(rules.ids[me]) && !seats.clears(rules.ids[me])
+    seats.stands(rules.ids[me]) && !seats.clears(rules.ids[me])
 }
 
 /// Whether `a` has invited `b` after some removal, and `b` goes by a ledger in which that removed
@@ -195,7 +200,7 @@ fn members_keep_their_updates(group: &Group, state: &State) -> bool {
 
 /// After a removal without cause such a join lists its guests, but must not clear them.
 fn has_no_puppets(group: &Group, state: &State) -> bool {
-    let is_ordinary = group.rules().cause == Cause::Ordinary;
+    let is_ordinary = has_uncleared_guests(group, &group.rules());
     !any_ledger(group, state, |ledger| {
         removals(ledger).any(|(removal, ended)| {
             let gave_the_ended_seat = |join: &&SignedUpdate| {
@@ -231,7 +236,7 @@ fn removed_members_are_powerless(group: &Group, state: &State) -> bool {
                 || state.asked.contains(&Change::Invite(author))
                 || !rules.ledger(state.nodes[me].ledger).updates().any(|it| {
                     let removes_another = it.ends().is_some_and(|seat| seat.0 != it.author);
-                    it.id() == update && (rules.cause != Cause::Ordinary || removes_another)
+                    it.id() == update && (!has_uncleared_guests(group, &rules) || removes_another)
                 })
         })
     })

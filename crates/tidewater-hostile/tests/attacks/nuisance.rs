@@ -62,6 +62,7 @@ fn serve_false_signatures() -> Siege {
 fn false_signatures_are_not_shown_and_hide_no_true_one() {
     let siege = serve_false_signatures();
     assert_eq!(siege.inbox(0, siege.id), ["last"]);
+    assert!(siege.group(0, siege.id).unwrap().flooding.iter().all(|&it| it == siege.person(2)));
 }
 
 #[test]
