@@ -73,9 +73,19 @@ pub struct Cards {
 pub struct Listed {
     /// Their contact cards. If one is bad, nobody is added.
     pub cards: Vec<String>,
-    /// By ID: their revoked devices, if one of those was listed for this group.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub lost: BTreeMap<PersonId, Vec<PersonId>>,
+    /// Those among them whose revoked device was listed for this group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<LostDevices>,
+}
+
+/// Someone's revoked devices.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LostDevices {
+    /// The ID of their present one.
+    pub person: PersonId,
+    /// Those of the revoked ones.
+    pub devices: Vec<PersonId>,
 }
 
 /// People to let in.
@@ -303,6 +313,7 @@ async fn admit(
     Json(Listed { cards, lost }): Json<Listed>,
 ) -> Reply<Newcomers> {
     let request = ("admit", group, cards.clone());
+    let lost = BTreeMap::from_iter(lost.into_iter().map(|it| (it.person, it.devices)));
     let invited = retry
         .once(&api, request, move |node, now| node.admit_after_losses(now, group, &cards, &lost));
     Ok(Json(Newcomers { invited: invited.await? }))

@@ -20,7 +20,7 @@ use tidewater_core::{
 use super::plan::Plan;
 use crate::{
     api::{
-        groups::{Created, Listed, Newcomers},
+        groups::{Created, Listed, LostDevices, Newcomers},
         node::{Me, Name},
         organisation::Membership,
     },
@@ -189,7 +189,8 @@ impl Here<'_> {
                 lost.entry(*id).or_default().push(device);
             }
         }
-        let listed = Listed { cards, lost: lost.clone() };
+        let devices = |(person, devices)| LostDevices { person, devices };
+        let listed = Listed { cards, lost: lost.clone().into_iter().map(devices).collect() };
         let Newcomers { invited } =
             self.client.post(&format!("/v1/groups/{}/newcomers", group.id), listed)?;
         for (id, Join { name, .. }) in joins {
