@@ -31,7 +31,7 @@ pub fn program_in(home: &std::path::Path) -> PathBuf {
 pub struct Installed {
     pub origin: String,
     pub gate_name: String,
-    /// The address on loopback that it calls from.
+    /// The address that it calls from, unless the system is to choose.
     pub ip: Ipv4Addr,
     trust: Arc<ClientConfig>,
 }
@@ -44,7 +44,7 @@ impl Installed {
         Installed {
             origin: desk.link.trim_end_matches('/').to_owned(),
             gate_name: gate.unwrap().names.remove(0),
-            ip: Ipv4Addr::LOCALHOST,
+            ip: Ipv4Addr::UNSPECIFIED,
             trust: ClientConfig::builder()
                 .with_root_certificates(roots)
                 .with_no_client_auth()
