@@ -59,6 +59,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | kind | bug |
 |---|---|
 | loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
 | security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
@@ -1190,3 +1191,4 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I309 | fixed | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
 | I402 | fixed | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
 | I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
+| I461 | partly fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |

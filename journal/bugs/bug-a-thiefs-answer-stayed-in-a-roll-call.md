@@ -18,7 +18,7 @@ The date was not simply added to those that a roll call is read with. That would
 
 ## What is left
 
-A true tap that reaches the sender after the removal's date is `awaited` again, as it would be had the sender heard first. A remover's slow clock moves that date back, unless a message has had the remover asked when it signed. A tap that arrives in the date's own second stays. The case shows only the first of these.
+That rule went by the sender's clock alone, which [cost true taps](bug-a-fast-clock-cost-a-true-acknowledgement.md). A tap must now be dated after the removal too, so one that a thief has backdated stays. So does one that arrives in the date's own second.
 
 ## Cost
 
@@ -28,4 +28,4 @@ One walk over a group's answers for each such removal, and one over its log if a
 
 `latest_answers::an_answer_from_after_its_givers_removal_for_cause_is_undone`, and the three after it.
 
-What is left: the case `orders/true_tap_is_dropped_after_a_removal`.
+What is left: `latest_answers::known_issue_a_tap_that_a_thief_has_backdated_is_undone`.

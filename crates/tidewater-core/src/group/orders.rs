@@ -218,8 +218,8 @@ fn undo_answers_of_the_expelled(cx: &mut Context, Common { id, keys, mail, .. }:
         if cx.loss_of(person).is_some() {
             continue;
         }
-        let (loss, records) = ((until, cx.ran_at(until)), &mut cx.records);
-        let undone = answers::undo_after(records, (&keys.book, cx.me), (removal, person), loss);
+        let records = &mut cx.records;
+        let undone = answers::undo_after(records, (&keys.book, cx.me), (removal, person), until);
         let is_own = |&order: &MessageId| {
             roll_call::subject(records, *id, order).is_some_and(|it| it.sender.is_none())
         };

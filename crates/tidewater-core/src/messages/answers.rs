@@ -170,7 +170,7 @@ pub(crate) fn undo_after(
     records: &mut Records,
     (book, me): (&Book, PersonId),
     (removal, by): (UpdateId, PersonId),
-    loss @ (until, _): (u64, bool),
+    until: u64,
 ) -> Vec<MessageId> {
     let (group, all) = (book.group(), Key::of(Table::Answer, book.group()));
     let done = Key::of(Table::Marked, group).and("answers reviewed").and(removal.0);
@@ -189,9 +189,9 @@ pub(crate) fn undo_after(
         return Vec::new();
     }
     let Testimony { sound, marked } = Testimony::of(records, (book, me), by, until);
+    // One wrong clock, here or at the giver, must not cost a true tap.
     rows.retain(|&order, &mut (word, heard)| {
-        let earliest = || roll_call::earliest_answer(records, group, order, by);
-        marked.contains(&order) || heard.follows(word, earliest, Some(loss))
+        marked.contains(&order) || heard.at_unix_s > Some(until) && word.clocks.0 > until
     });
     rows.retain(|&order, &mut (word, _)| {
         let left = sound.get(&order).map_or(Answer::Reached, |it| Answer::Heard(it.0, it.1));

@@ -404,3 +404,35 @@ fn an_answer_from_after_an_ordinary_removal_stays() {
     it.answer(3, true);
     assert_eq!(it.outcome()[2], Some(true));
 }
+
+/// Node 3 taps, and is removed for cause by node 2 ten seconds later. One node's clock is off by so much.
+fn outcome_of_a_true_tap(node: NodeIndex, skew_s: f64) -> Option<bool> {
+    let mut it = Order::new();
+    it.mesh.inflict(node, NodeFault::Clock(skew_s));
+    it.answer(3, true);
+    it.mesh.run_for(secs(10));
+    it.mesh.remove_for_cause(2, it.group, 3);
+    it.outcome()[2]
+}
+
+#[test_case(0; "the senders")]
+#[test_case(3; "the givers")]
+fn a_true_tap_outlasts_a_removal_for_cause_although_one_clock_is_fast(node: NodeIndex) {
+    assert_eq!(outcome_of_a_true_tap(node, 120.0), Some(true));
+}
+
+#[test]
+#[should_panic(expected = "the true tap is gone")]
+fn known_issue_a_true_tap_outlasts_a_removal_for_cause_by_a_slow_clock() {
+    assert_eq!(outcome_of_a_true_tap(2, -120.0), Some(true), "the true tap is gone");
+}
+
+#[test]
+#[should_panic(expected = "the thief's tap counts")]
+fn known_issue_a_tap_that_a_thief_has_backdated_is_undone() {
+    let mut it = Order::new();
+    it.mesh.inflict(3, NodeFault::Clock(-120.0));
+    expel_across_a_split(&mut it);
+    it.answer(3, true);
+    assert_eq!(it.outcome()[2], None, "the thief's tap counts");
+}
