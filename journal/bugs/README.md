@@ -20,13 +20,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
-| wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
-| wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
-| wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
+| hang | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
 | hang | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -58,22 +55,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
 | security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
-| wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
-| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
-| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
-| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
-| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
-| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
-| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
-| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
-| wrong answer | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
-| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
-| wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
@@ -91,6 +75,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
+| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
 | loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
@@ -104,6 +90,16 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
+| wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
+| wrong answer | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
@@ -130,6 +126,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
 | hang | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
+| hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
+| hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -140,13 +138,18 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [Many nodes that are wiped together jam their own network](bug-many-wiped-together-jam-their-network.md) |
 | lateness | [On a quick, clean link a lost datagram was repeated late, and is repeated only once](bug-a-lost-datagram-is-repeated-late-and-once.md) |
 | lateness | [A member who only promises a file delays it by five minutes](bug-a-member-who-only-promises-a-file-delays-it-by-five-minutes.md) |
-| hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
-| hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 
 ## Fixed
 
 | kind | bug |
 |---|---|
+| wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
+| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| wrong answer | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
+| hang | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
+| wrong answer | [A thief's brief was passed on while its removal was being dated](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) |
 | wrong answer | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | wrong answer | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
 | loss | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
@@ -158,13 +161,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
 | wrong answer | [The command line read positions that the app refused](bug-the-command-line-read-positions-that-the-app-refused.md) |
 | wrong answer | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
-| wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
-| wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | hang | [A handover was never saved if its sharer was removed just after it](bug-a-removed-sharers-handover-was-never-saved.md) |
 | hang | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
 | hang | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
 | hang | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
-| wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | security | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | wrong answer | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
 | wrong answer | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
@@ -231,7 +231,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A stranger's group passed for a direct conversation with a colleague](bug-a-stranger-sat-in-a-direct-conversation.md) |
 | security | [A summary hid the time to keep, and expired messages were kept for good](bug-a-summary-hid-the-time-to-keep.md) |
 | security | [A thief's guest stayed, and nobody could send, while the other admin was away](bug-a-puppet-outlasted-an-absent-admin.md) |
-| security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
 | security | [A thief's message was unmarked for whoever got it after that device had been invited again](bug-a-new-seat-hid-a-thiefs-mark.md) |
 | security | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
 | security | [A wipe forgot the question about a fallen removal](bug-a-wipe-forgot-the-question-about-a-fallen-removal.md) |
@@ -693,7 +692,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -726,8 +725,6 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | ID | state | bug |
 |---|---|---|
 | K1 | partly fixed | [One thin link that many shared stayed full of the nodes' own talk, and messages were never shown](bug-a-thin-link-stayed-jammed.md); [A crowd's own soundings kept its air full for good](bug-soundings-kept-the-air-full.md) |
-| I301 | fixed | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
-| I347 | partly fixed | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | K2 | partly fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
 | K3 | partly fixed | [A replacement never got a message that was written on a thief's fallen branch](bug-an-heir-never-asked-the-sender.md) |
 | K4 | open | [An old commit was passed on as new, and saved messages never reached the other site](bug-an-old-commit-was-passed-on-as-new.md) |
@@ -796,8 +793,8 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | K75 | open | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
-| K79 | partly fixed | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | K78 | fixed | [One row that won't decode stops the whole node](bug-one-row-that-wont-decode-stops-the-whole-node.md) |
+| K79 | partly fixed | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | K80 | partly fixed | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | K81 | fixed | [A false site outlasts its author's removal](bug-a-false-site-outlasts-its-authors-removal.md) |
 | K82 | open | [A tampered member can keep a joiner or a place waiting](bug-a-tampered-member-can-keep-a-joiner-or-a-place-waiting.md) |
@@ -850,42 +847,6 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
 | S11 | partly fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
-| I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
-| I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
-| I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
-| I72 | fixed | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
-| I73 | open | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
-| I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
-| I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
-| I76 | partly fixed | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
-| I77 | partly fixed | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
-| I1 | fixed | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
-| I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
-| I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
-| I11 | fixed | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
-| I12 | fixed | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
-| I30 | fixed | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
-| I31 | fixed | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
-| I21 | fixed | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
-| I22 | fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
-| I20 | fixed | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
-| I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
-| I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
-| I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
-| I28 | partly fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
-| I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
-| I160 | fixed | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
-| I161 | fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
-| I162 | fixed | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
-| I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
-| I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
-| I130 | fixed | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
-| I132 | fixed | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
-| J2 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
-| J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
-| J4 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
-| J6 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
-| J7 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
 | C1 | fixed | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
 | C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
@@ -909,33 +870,6 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | C21 | fixed | [`read --last 1` printed nothing](bug-read-last-printed-nothing.md) |
 | C22 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | C23 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
-| I140 | open | [Short wakes read a box slowly](bug-short-wakes-read-a-box-slowly.md) |
-| I40 | fixed | [A desk took a group that was given by hand for a roster's](bug-a-desk-took-a-group-given-by-hand-for-a-rosters.md) |
-| I41 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
-| I42 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
-| I43 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
-| I44 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
-| I50 | open | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
-| I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
-| I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
-| I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
-| I141 | fixed | [Small things of typed input](bug-small-things-of-typed-input.md) |
-| I230 | fixed | [A removed member's feed gave old markers as current](bug-a-removed-feeder-gave-old-markers.md) |
-| I231 | fixed | [The feed for ATAK refused TLS 1.2](bug-the-feed-refused-tls-1-2.md) |
-| I232 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
-| I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
-| I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
-| I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
-| I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
-| I442 | fixed | [The advice for `--at-desk` seated the desk in a group](bug-advice-seated-the-desk.md) |
-| I440 | fixed | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
-| I443 | partly fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
-| I441 | fixed | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
-| I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
-| I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
-| I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
-| I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
-| I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
 | O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
@@ -991,27 +925,16 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | A14 | fixed | [The log's dialog forgets what was chosen](bug-the-logs-dialog-forgets-what-was-chosen.md) |
 | A15 | fixed | [A message that waited in the page has a late time](bug-a-message-that-waited-for-its-node-has-the-wrong-time.md) |
 | A16 | fixed | [An open sheet or search misses a correction](bug-an-open-sheet-or-search-result-keeps-corrected-words.md) |
+| A17 | fixed | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | A18 | fixed | [Someone who has hidden stays on a map](bug-someone-who-has-hidden-stays-on-a-map.md) |
 | A19 | fixed | [A message's position has no pin on the map](bug-a-messages-position-has-no-pin-on-the-map.md) |
 | A20 | fixed | [The map's ages stand still while the node is stopped](bug-the-maps-ages-stand-still-while-the-node-is-stopped.md) |
-| A17 | fixed | [A marker that was taken off does not come back](bug-a-marker-that-was-taken-off-cant-be-brought-back.md) |
 | A21 | fixed | [An order that is acknowledged by mail is called unconfirmed](bug-an-acknowledged-message-is-called-unconfirmed.md) |
 | A22 | fixed | [The last phone to be unpaired keeps its screen](bug-an-unpaired-phone-keeps-its-screen.md) |
 | A23 | fixed | [One stray tap loses a brief](bug-a-briefs-text-is-lost-when-its-sheet-closes.md) |
 | A24 | fixed | [The banner of a lone start is hard to read](bug-the-banner-no-member-has-answered-is-cut-off-on-a-phone.md) |
 | A25 | fixed | [Three things in the app are hard to read](bug-parts-of-the-app-are-hard-to-read.md) |
 | A26 | fixed | [Three small things mislead in the app](bug-some-marks-in-the-app-are-stale.md) |
-| L1 | fixed | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
-| Q2 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
-| Q3 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
-| U1 | fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
-| U2 | fixed | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
-| U3 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
-| U4 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
-| U5 | fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
-| U6 | fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
-| U7 | fixed | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
-| U8 | fixed | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |
 | V1 | fixed | [Mail was called loaded after a failed disk had dropped it](bug-mail-was-called-loaded-after-the-disk-dropped-it.md) |
 | V2 | fixed | [One start with a wrong clock erased the mail keys, and a carrier's bag](bug-a-wrong-clock-erased-mail-keys-and-bags.md) |
 | V3 | fixed | [A retry of something that had been sent was refused](bug-a-retry-of-what-was-sent-was-refused.md) |
@@ -1035,8 +958,6 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | P6 | fixed | [Two lost disks, however far apart, lost an acknowledgement](bug-two-lost-disks-lost-an-acknowledgement.md) |
 | P7 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
 | P8 | fixed | [An expired text stays in an open dialog](bug-an-expired-text-stays-in-an-open-dialog.md) |
-| Q12 | fixed | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
-| Q13 | fixed | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | B1 | partly fixed | [A restored identity waited for no colleague, and called only six people](bug-a-restored-identity-waited-for-nobody.md) |
 | B2 | fixed | [A full node never made room, though four others held every file](bug-a-full-keeper-never-made-room.md) |
 | B3 | fixed | [A box dropped a group's texts for the same user's photos](bug-a-box-dropped-texts-for-photos.md) |
@@ -1055,6 +976,22 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | D5 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D6 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
 | D7 | fixed | [What the rule for copies missed or broke](bug-what-the-rule-for-copies-missed.md) |
+| L1 | fixed | [Early writes used up the wait for the box](bug-early-writes-used-up-the-wait-for-the-box.md) |
+| L2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
+| L3 | fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
+| L4 | fixed | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
+| L5 | fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| L6 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
+| U1 | fixed | [Photos kept other groups' texts out of the box](bug-photos-kept-texts-out-of-the-box.md) |
+| U2 | fixed | [An old desk took an upgraded phone back, and its app no longer opened](bug-an-old-desk-took-a-phone-back.md) |
+| U3 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
+| U4 | fixed | [A full box dropped a stick's texts, and said nothing](bug-a-box-dropped-a-sticks-texts.md) |
+| U5 | fixed | [A box whose store was set aside opened its gate, and carried no mail](bug-a-damaged-box-stopped-carrying.md) |
+| U6 | fixed | [Health marked right clocks as wrong](bug-health-blamed-right-clocks.md) |
+| U7 | fixed | [A file that was passed over in a request was never fetched from the box](bug-a-request-passed-over-files-in-the-box.md) |
+| U8 | fixed | [One bad bit in a stick's first line refused all of it](bug-a-bad-first-line-refused-a-stick.md) |
+| U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
+| U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | E1 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
 | E3 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
@@ -1064,25 +1001,32 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | H3 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H4 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
 | H5 | fixed | [What the second fixes missed](bug-what-the-second-fixes-missed.md) |
+| M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
+| M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
+| M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| M4 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
+| J1 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| J2 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J3 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J4 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
+| J6 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J7 | fixed | [What the rule for new seats broke](bug-what-the-rule-for-new-seats-broke.md) |
+| J8 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
+| J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | Q1 | fixed | [Leavers erased the history that a replacement was owed](bug-leavers-erased-a-replacements-history.md) |
+| Q2 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
+| Q3 | fixed | [Visits stalled on jitter, or were too short to write](bug-visits-that-never-got-to-write.md) |
 | Q4 | fixed | [A deleted draft was sent anew without its file](bug-a-deleted-draft-was-sent-without-its-file.md) |
+| Q5 | fixed | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |
 | Q6 | fixed | [An answer that was given while its order's sender was out never crossed by mail](bug-an-answer-never-crossed-by-mail.md) |
+| Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
 | Q8 | fixed | [The log left a replacement out of a saved message's holders](bug-a-saved-event-lost-a-replacement.md) |
 | Q9 | fixed | [A replacement that had left got no history back after a lost disk](bug-a-replacement-who-left-lost-its-history.md) |
 | Q10 | fixed | [A wiped sender said that a leaver had never acknowledged](bug-a-wiped-sender-forgot-a-leavers-answer.md) |
 | Q11 | fixed | [A withdrawal expired before the correction that it ended](bug-a-withdrawal-expired-before-a-correction.md) |
-| L2 | fixed | [What the fixes to answers broke or missed](bug-what-one-row-for-an-answer-broke.md) |
-| L3 | fixed | [A holder can lose its disk between its receipt and the word *saved*](bug-a-holder-dies-after-its-receipt.md) |
-| L4 | fixed | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
-| L5 | fixed | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
-| M1 | fixed | [A waking node wrote to someone whose removal lay in the box](bug-a-waking-node-skipped-the-box.md) |
-| L6 | fixed | [A lone member never learns by mail that admins refuse its update](bug-a-lone-member-never-gives-way-by-mail.md) |
-| U9 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
-| U10 | fixed | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
-| M2 | fixed | [An invitation stayed applied while its guest was kept out](bug-an-outweighed-invitation-stayed-applied.md) |
-| M3 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
-| M4 | fixed | [Two yeses after a split left a group dead](bug-two-yeses-killed-a-group.md) |
-| Q5 | fixed | [A guest who had deleted the group left again, unseen](bug-a-guest-who-had-deleted-the-group-left-again.md) |
+| Q12 | fixed | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
+| Q13 | fixed | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
 | W1 | partly fixed | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
 | W2 | fixed | [A restored node forgot that a device was reported lost](bug-a-restore-forgot-a-report-of-a-loss.md) |
 | W3 | fixed | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
@@ -1099,56 +1043,111 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | Y5 | fixed | [Sharing a remainder shared what was withheld](bug-sharing-a-remainder-shared-what-was-withheld.md) |
 | Y6 | fixed | [A forward put back a marker that was taken off](bug-a-forward-put-back-a-marker-that-was-taken-off.md) |
 | Y7 | fixed | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
-| Q7 | fixed | [A thief's acknowledgement counted after the revocation](bug-a-thiefs-acknowledgement-counted.md) |
-| J1 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
-| J5 | fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
-| J8 | fixed | [An admin who was unmade is back after a split](bug-an-admin-who-was-unmade-is-back-after-a-split.md) |
-| J9 | fixed | [Losing the only admin's device opens the group](bug-a-lost-sole-admin-opens-the-group.md) |
 | Z1 | partly fixed | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
 | Z2 | fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
 | Z3 | partly fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
 | Z4 | partly fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
 | Z6 | fixed | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
+| Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
+| I1 | fixed | [A marker that a joiner took off came back](bug-a-marker-that-a-joiner-took-off-comes-back.md) |
+| I2 | fixed | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
+| I3 | fixed | [A handover to a returner lacked what they had deleted with the group](bug-a-returner-was-not-handed-their-earlier-hours.md) |
+| I4 | fixed | [A quoted file was erased while its handover was kept](bug-a-quoted-file-expired-before-its-handover.md) |
+| I5 | fixed | [A deletion left a handed-over file on one disk](bug-a-deletion-left-a-handed-file-on-one-disk.md) |
+| I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
+| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| I9 | fixed | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
+| I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
+| I11 | fixed | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
+| I12 | fixed | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
+| I20 | fixed | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
+| I21 | fixed | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
+| I22 | fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
+| I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
+| I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
+| I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
+| I28 | partly fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
+| I30 | fixed | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
+| I31 | fixed | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
+| I40 | fixed | [A desk took a group that was given by hand for a roster's](bug-a-desk-took-a-group-given-by-hand-for-a-rosters.md) |
+| I41 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| I42 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
+| I43 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
+| I44 | fixed | [`group admit` took a replacement for a newcomer](bug-admit-took-a-replacement-for-a-newcomer.md) |
 | I45 | fixed | [One puppet opened the group of an only admin](bug-a-puppet-opened-a-sole-admins-group.md) |
 | I46 | fixed | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
-| I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
-| I2 | fixed | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
-| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
+| I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
 | I49 | partly fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
-| I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| I49 | open | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
-| I81 | open | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| I304 | partly fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
-| I306 | fixed | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
-| I303 | fixed | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
-| I305 | fixed | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
-| I307 | fixed | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
-| I82 | partly fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
-| I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
-| I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
-| I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
-| I86 | fixed | [An upgraded gate carried no mail](bug-an-upgraded-gate-carried-no-mail.md) |
+| I50 | open | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | I51 | fixed | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
+| I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
+| I53 | fixed | [A comma, and a column's style, gave seats](bug-a-comma-and-a-columns-style-gave-seats.md) |
+| I55 | fixed | [A gate's key reopened a restored desk](bug-a-gates-key-reopened-a-restored-desk.md) |
 | I56 | fixed | [Nobody could confirm a replacement whose lost device's removal had no date](bug-nobody-could-date-a-lost-devices-removal.md) |
 | I57 | partly fixed | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
+| I58 | fixed | [A desk and a kit founded the same group](bug-a-desk-and-a-kit-founded-the-same-group.md) |
 | I60 | fixed | [After a ruling an outsider was asked about the victim for good](bug-a-ruled-victim-was-in-question-for-good.md) |
 | I61 | fixed | [An outsider learned again of a revocation that had been taken back](bug-an-outsider-relearned-a-revocation.md) |
 | I62 | fixed | [An admin's leave undid a choice of admins across a split](bug-a-leave-undid-a-choice-of-admins.md) |
 | I63 | fixed | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | I64 | fixed | [Outsiders were told to bring back a revoked device](bug-outsiders-were-offered-a-revoked-device.md) |
 | I65 | fixed | [A settled accusation opens again when its answerer's device is lost](bug-an-acquittal-falls-with-a-lost-device.md) |
-| I340 | fixed | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
-| I341 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
-| I342 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
-| I220 | fixed | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
 | I66 | fixed | [An expelled admin became one again by a plain invitation](bug-an-expelled-admin-was-one-again.md) |
-| Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
-| I3 | fixed | [A handover to a returner lacked what they had deleted with the group](bug-a-returner-was-not-handed-their-earlier-hours.md) |
-| I4 | fixed | [A quoted file was erased while its handover was kept](bug-a-quoted-file-expired-before-its-handover.md) |
-| I5 | fixed | [A deletion left a handed-over file on one disk](bug-a-deletion-left-a-handed-file-on-one-disk.md) |
-| I9 | fixed | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
+| I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
+| I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
+| I72 | fixed | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
+| I73 | open | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
+| I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
+| I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
+| I76 | partly fixed | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
+| I77 | partly fixed | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
+| I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
+| I82 | partly fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
+| I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
+| I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
+| I86 | fixed | [An upgraded gate carried no mail](bug-an-upgraded-gate-carried-no-mail.md) |
+| I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
+| I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
+| I130 | fixed | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
+| I132 | fixed | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
+| I140 | open | [Short wakes read a box slowly](bug-short-wakes-read-a-box-slowly.md) |
+| I141 | fixed | [Small things of typed input](bug-small-things-of-typed-input.md) |
+| I142 | fixed | [The drill could not read an unknown remover](bug-the-drill-could-not-read-an-unknown-remover.md) |
+| I150 | fixed | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
+| I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
+| I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
+| I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| I160 | fixed | [A forward confirmed a doubtful marker](bug-a-forward-confirmed-a-doubtful-marker.md) |
+| I161 | fixed | [A handed-over message could not be forwarded](bug-a-handed-over-message-could-not-be-forwarded.md) |
+| I162 | fixed | [ATAK showed one of two rival markers](bug-atak-showed-one-of-two-rival-markers.md) |
+| I200 | open | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
+| I220 | fixed | [A thief who unmade and removed the other admin left the group open](bug-a-thief-who-unmade-and-removed-an-admin-opened-the-group.md) |
+| I230 | fixed | [A removed member's feed gave old markers as current](bug-a-removed-feeder-gave-old-markers.md) |
+| I231 | fixed | [The feed for ATAK refused TLS 1.2](bug-the-feed-refused-tls-1-2.md) |
+| I232 | fixed | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
+| I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
+| I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
+| I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| I300 | partly fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
+| I301 | fixed | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
+| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| I303 | fixed | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
+| I304 | partly fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| I305 | fixed | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
+| I306 | fixed | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
+| I307 | fixed | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
+| I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
+| I309 | fixed | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
+| I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | I320 | fixed | [A returner who had deleted the group could not open its handed files](bug-a-returner-could-not-open-its-handed-files.md) |
 | I321 | fixed | [A wiped relief's map lacked the markers that it had been handed](bug-a-wiped-relief-lacked-its-handed-markers.md) |
 | I322 | fixed | [A deletion erased an answer whose order's sender was out](bug-a-deletion-erased-an-answer-for-someone-who-was-out.md) |
@@ -1158,37 +1157,35 @@ Of these 402 IDs, 286 are fixed, 49 partly fixed and 65 open, and 2 were no bugs
 | I326 | partly fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | I327 | fixed | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | I328 | fixed | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
-| I300 | partly fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
+| I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | I331 | partly fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
-| I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
-| I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
+| I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| I340 | fixed | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
+| I341 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I342 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
+| I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
+| I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
+| I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
+| I347 | partly fixed | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | I400 | fixed | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
 | I401 | fixed | [A handover was never saved if its sharer was removed just after it](bug-a-removed-sharers-handover-was-never-saved.md) |
+| I402 | fixed | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
 | I403 | fixed | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
 | I404 | open | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | I405 | fixed | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
-| I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
-| I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
-| I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
-| I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
-| I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
-| I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
-| I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
-| I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
-| I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
-| I200 | open | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
-| I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 | I420 | fixed | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
+| I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | I422 | fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | I423 | fixed | [A thief's brief was passed on while its removal was being dated](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) |
 | I424 | open | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
-| I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
-| I309 | fixed | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
-| I402 | fixed | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
-| I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
+| I440 | fixed | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
+| I441 | fixed | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
+| I442 | fixed | [The advice for `--at-desk` seated the desk in a group](bug-advice-seated-the-desk.md) |
+| I443 | partly fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
+| I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
 | I461 | partly fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
