@@ -1,5 +1,6 @@
-"""I424. Lou founds a group with the outsider Pat, and Ana. Lou's device is lost, and the officer's --since is generous. Ana is
-asked about Pat, and lets him stay. Lou's replacement then adds Cy. Cy's message must not wait for a tap about that.
+"""I424. Lou founds a group with the outsider Pat, and Ana. Lou's device is lost, and the officer's --since is generous.
+Ana is asked about Pat, and lets him stay. Lou's replacement then adds Cy. Cy's message must not wait for a tap about
+that.
 Control: --since is exact."""
 
 import time

@@ -1,5 +1,6 @@
-"""I422. Ana and Dan are the admins. Ana's thief removes Dan, who is off. The field guide's steps follow in order: report,
-bring back, enrol, confirm. Ana's new device must be an admin, and somebody in reach must be able to add and remove.
+"""I422. Ana and Dan are the admins. Ana's thief removes Dan, who is off. The field guide's steps follow in order:
+report, bring back, enrol, confirm. Ana's new device must be an admin, and somebody in reach must be able to add and
+remove.
 Control: the replacement is confirmed before Dan is brought back."""
 
 import time
