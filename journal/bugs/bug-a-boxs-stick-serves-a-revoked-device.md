@@ -8,7 +8,7 @@ At first no fix was built. A box could not tell whose slots a bundle has, and th
 
 **Fix.** In an organisation a bundle is followed by a tab for each slot: a hash of the organisation, the salt and the reader. `Bag::get`, the only way out of a bag, blanks the slots of revoked devices. No signature covers a slot, so all other readers still open the bundle.
 
-**Cost.** Four bytes a reader. Whoever has a bundle and someone's card can tell that they are among its readers. A copy that was made before the revocation, and a bundle of 0.2.0, which has no tabs, open as before.
+**Cost.** Four bytes a reader. Whoever has a bundle and someone's card can tell that they are among its readers. A copy that was made before the revocation, and a bundle of 0.2.0, which has no tabs, open as before. The latter is [I50](bug-an-upgraded-box-served-a-revoked-device.md).
 
 **An outsider's mail.** At first a writer outside the organisation added no tabs. Now each tab is made with its reader's organisation, as the ledger first has it, so a thief can't shake it off by a new profile.
 

@@ -1,6 +1,6 @@
 # A file that was replaced came back
 
-**Fixed.** I22. Wrong answer. Found by an outside test of the clients.
+**Partly fixed.** I22. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 

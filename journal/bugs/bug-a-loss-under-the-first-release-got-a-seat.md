@@ -1,6 +1,6 @@
 # A device that was reported lost under 0.1.0 got a seat by a tool
 
-**Fixed.** I340. Leak. Found by an outside test of the operator's tools.
+**Partly fixed.** I340. Leak. Found by an outside test of the operator's tools.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A replaced brief in a handover held again once its replacement had expired
 
-**Fixed.** I332. Wrong answer. Found by an outside test of the clients.
+**Partly fixed.** I332. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ That word stays for as long as the wordless copy that ends the older pin, which 
 
 ## Cost
 
-One row. A copy that came before this fix has none. [Other ends had the same fault](bug-a-handover-outlived-what-had-ended-its-quote.md).
+One row. A copy that came before this fix, as under 0.2.0, has none. [Other ends had the same fault](bug-a-handover-outlived-what-had-ended-its-quote.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A saved handover does not save the files that it quotes
 
-**Fixed.** I100. Loss. Found by a developer, beside [I5](bug-a-deletion-left-a-handed-file-on-one-disk.md).
+**Partly fixed.** I100. Loss. Found by a developer, beside [I5](bug-a-deletion-left-a-handed-file-on-one-disk.md).
 
 ## How it shows
 

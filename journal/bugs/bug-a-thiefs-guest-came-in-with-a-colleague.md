@@ -1,6 +1,6 @@
 # A thief's guest who was added together with a colleague was trusted
 
-**Fixed.** I341, I342. Leak. Found by an outside test of the operator's tools.
+**Partly fixed.** I341, I342. Leak. Found by an outside test of the operator's tools.
 
 ## How it showed
 
@@ -18,6 +18,10 @@ To doubt them all would hold up every group of a kit whose founder's `--since` i
 ## Cost
 
 A tap for each such guest, where no witness is in reach. Those whom a revoked officer had enrolled count as outsiders. A member of no organisation, or of another, can't tell who is one, and leaves this to the lost device's colleagues.
+
+## What is left
+
+Such a member writes to the guest unasked. And if the thief founds a group and adds its guest before two colleagues, those remove each other, and the guest is left with the group.
 
 ## Tests
 

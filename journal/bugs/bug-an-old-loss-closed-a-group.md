@@ -1,6 +1,6 @@
 # An old loss closed a group when its last admin left
 
-**Fixed.** I8. Wrong answer. Found by an outside test of lost devices and admins.
+**Partly fixed.** I8. Wrong answer. Found by an outside test of lost devices and admins.
 
 ## How it showed
 
