@@ -74,6 +74,29 @@ The same method, eaf4b825 against bbe6e4ce, which lacks [the rules for a longer 
 Every promise held. The p99 was 7 and 11% worse on the two quiet seeds, which may be a real cost, and a node takes 3.4 MB more.
 Of 90 fresh fields 75 held, against 74. Two left 10,044 readings unshown, against three and 40,073. None broke `agreement` or `order`, against two.
 
+## At f60c31da
+
+The same method, eaf4b825 against f60c31da, with no simulations between the runs. These are all the runs.
+
+| seed | | p50, ms | p99 | max | `saved_ms` p99 | air, MB | `rss_mb` p99 | `cpu_ms_per_s` p50 | waited for the host, s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1409001 | before | 98 | 249 | 2,309 | 232 | 546.8 | 37.3 | 11.5 | 26 |
+| | after | 97 | 233 | 1,490 | 209 | 546.2 | 40.9 | 11.7 | 3 |
+| 1409002 | before | 97 | 236 | 1,742 | 214 | 564.3 | 37.1 | 11.6 | 24 |
+| | after, **broke `saved`** | 107 | **449** | 2,395 | 467 | 581.1 | 40.9 | 13.8 | 28 |
+| 1409003 | before | 91 | 215 | 1,564 | 179 | 481.5 | 36.6 | 10.0 | 7 |
+| | after | 97 | 234 | 2,065 | 195 | 482.4 | 40.2 | 10.8 | 18 |
+
+Everything was shown, and five runs kept every promise. A node takes 3.7 MB more. The p99 was 7% better, 91% worse and 9% worse, and processor time 1, 20 and 8% higher.
+
+**On 1409002 the judge found `saved_too_early` twice,** among 6,049 messages. Each time, one of the two holders that the sender named is not among the first three to be shown the message:
+
+    group 10: node 620 reported message e05793252b8b0fe6 saved at 109.294 s, naming [936, 308]; first shown to [node 801 at 108.711 s, node 674 at 108.711 s, node 308 at 108.718 s]
+    group 212: node 286 reported message 415df3bc55301cd8 saved at 109.102 s, naming [562, 240]; first shown to [node 562 at 108.796 s, node 25 at 108.797 s, node 919 at 108.798 s]
+
+So three others had been shown each before it was called saved. In that run the drill's own relay was late by 81 ms (p99) and 7 s at most, against about 2 ms and at most 21 in the other five.
+A stall that made the events of nodes 936 and 240 late would explain it, but that is a guess. The history was not kept, the run was not repeated, and neither the stall's cause nor a fault of the nodes is ruled out.
+
 ## Earlier figures
 
 `main.toml` on 1,000 real processes, which share 32 cores and one virtual disk, run alternately with the first design, 35454d65. Each had its own drill, and nothing was tuned on these seeds.
