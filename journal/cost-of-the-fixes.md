@@ -89,13 +89,14 @@ The same method, eaf4b825 against f60c31da, with no simulations between the runs
 
 Everything was shown, and five runs kept every promise. A node takes 3.7 MB more. The p99 was 7% better, 91% worse and 9% worse, and processor time 1, 20 and 8% higher.
 
-**On 1409002 the judge found `saved_too_early` twice,** among 6,049 messages. Each time, one of the two holders that the sender named is not among the first three to be shown the message:
+**On 1409002 the judge found `saved_too_early` twice,** among 6,049 messages.
 
     group 10: node 620 reported message e05793252b8b0fe6 saved at 109.294 s, naming [936, 308]; first shown to [node 801 at 108.711 s, node 674 at 108.711 s, node 308 at 108.718 s]
     group 212: node 286 reported message 415df3bc55301cd8 saved at 109.102 s, naming [562, 240]; first shown to [node 562 at 108.796 s, node 25 at 108.797 s, node 919 at 108.798 s]
 
-So three others had been shown each before it was called saved. In that run the drill's own relay was late by 81 ms (p99) and 7 s at most, against about 2 ms and at most 21 in the other five.
-A stall that made the events of nodes 936 and 240 late would explain it, but that is a guess. The history was not kept, the run was not repeated, and neither the stall's cause nor a fault of the nodes is ruled out.
+Those times of "saved" are when the drill recorded it, after three others had been shown each. The judge goes by the sender's own date, which it does not print, and which must have been over 250 ms before the second showing.
+In that run the drill's own relay was late by 81 ms (p99) and 7 s at most, against about 2 ms and at most 21 in the other five.
+A stall that had the holders' events [written down late](drill.md#a-holder-that-was-written-down-late) would explain it, but that is a guess. The history was not kept, the run was not repeated, and neither the stall's cause nor a fault of the nodes is ruled out.
 
 ## Earlier figures
 
