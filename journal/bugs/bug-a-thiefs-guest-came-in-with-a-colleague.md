@@ -26,3 +26,4 @@ Such a member writes to the guest unasked. And if the thief founds a group and a
 ## Tests
 
 `lost_devices::an_outsider_whom_a_thief_adds_in_one_join_with_colleagues_reads_nothing_and_goes_at_a_tap` and the one after it, and the cases `losses/thief_founds_a_group_with_its_guest` and `losses/thief_adds_its_guest_beside_a_colleague`.
+What is left: the cases `losses/outsider_writes_to_a_thiefs_guest` and `losses/thief_adds_its_guest_before_the_colleagues`.

@@ -24,3 +24,4 @@ If the victim goes off between its return and the confirmation, the replacement 
 ## Tests
 
 In `vacancies`: `a_replacement_is_an_admin_although_the_thiefs_victim_is_brought_back_first`, and for the wait `an_admin_who_is_brought_back_while_off_is_one_again_once_it_is_on`. The case `losses/victim_is_brought_back_before_the_confirmation`.
+What is left: the case `losses/victim_goes_off_before_the_confirmation`.
