@@ -36,6 +36,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
 | lateness | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
+| lateness | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
+| lateness | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
 | lateness | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
 | lateness | [A split of one large subnet floods it with ARP](bug-a-split-of-one-large-subnet-floods-it-with-arp.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
@@ -1177,6 +1179,20 @@ Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs
 | I403 | fixed | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
 | I404 | open | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | I405 | fixed | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
+| I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
+| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
+| I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
+| I460 | partly fixed | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
+| I462 | partly fixed | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
+| I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
+| I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
+| I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
+| I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
+| I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
+| I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
+| I200 | open | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
+| I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 | I420 | fixed | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
 | I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | I422 | partly fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |

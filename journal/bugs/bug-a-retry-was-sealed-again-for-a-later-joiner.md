@@ -22,13 +22,14 @@ would have waited for all of the history.
 
 ## Cost
 
-A new `Choice` on the wire. While that backlog is coming, each message with a key takes one more round trip, one after another, and the holder looks through its log's outlines.
-With no holder in reach, the first such draft and all behind it wait for 180 s.
+A new `Choice` on the wire. While that backlog is coming, each message with a key takes one more round trip, one after another, and two holders look through their logs' outlines.
+On a thin link that trip waits behind the backlog, and took 2 to 12 s ([I462](bug-one-dead-holder-stopped-keyed-messages.md)).
+With no holder in reach, or only later joiners, the first such draft and all behind it wait for 180 s ([I460](bug-a-keyed-message-waited-with-a-holder-in-reach.md)).
 
 ## What is left
 
 After those 180 s it is sealed as before, as it is when the user has passed over all holders. A new message can't be told from a retry then, and to wait on would silence a node that is cut off.
-Only the holder in reach that shares most with the node is asked. If that one has yet to get the message, or its user has deleted it, it is sealed again too.
+The first answer of two holders counts. If that one has yet to get the message, or its user has deleted it, it is sealed again too.
 
 ## Tests
 

@@ -72,11 +72,10 @@ impl Returns {
         self.most_shared = self.most_shared.max(shared);
     }
 
-    /// Those who have some of this node's messages, the one who shares most first.
-    pub fn by_share(&self) -> Vec<PersonId> {
-        let mut all = Vec::from_iter(self.holders.iter().filter(|(_, it)| it.has_more()));
-        all.sort_by_key(|(_, it)| std::cmp::Reverse(it.shared));
-        all.into_iter().map(|(&peer, _)| peer).collect()
+    /// Those who have some of this node's messages, each with how many messages the two share.
+    pub fn shares(&self) -> Vec<(PersonId, u64)> {
+        let all = self.holders.iter().filter(|(_, it)| it.has_more());
+        all.map(|(&peer, it)| (peer, it.shared)).collect()
     }
 
     pub fn has_answered(&self, peer: PersonId) -> bool {

@@ -41,6 +41,8 @@ pub const IDLE_ROUND: Duration = s(20);
 pub const WATCHED_SILENCE: Duration = s(10);
 /// So many are asked of those who claim one head, or who hold this node's own messages of an earlier life.
 pub const HOLDERS_ASKED: usize = 4;
+/// So many are asked at once whether a draft is a retry, so that one who has just died holds up nothing.
+pub const ASKED_FOR_A_RETRY: usize = 2;
 /// The arrivals that can explain a difference between two tallies.
 pub const RECENT_MESSAGES: usize = 64;
 /// After a start, a node waits to hear from everyone in a small group, and this many in a large.

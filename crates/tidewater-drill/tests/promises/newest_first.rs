@@ -6,7 +6,11 @@ use tidewater_core::{
     codec,
     wire::{Answer, Frame, Talk},
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{LinkKeys, NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{has, late, ms, numbered, quick_link, reference_link, secs, settled, shown, tap};
 
@@ -204,6 +208,89 @@ fn a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner(lo
     assert_eq!(mesh.inbox(3, group), ["once more"]);
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
     assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
+}
+
+/// Node 0 has lost its disk, and has gone on behind a backlog that takes minutes. The `absent` have yet to answer it.
+fn go_on_behind_a_backlog(mesh: &mut Script, group: GroupId, absent: Option<NodeIndex>) {
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.run_for(secs(5));
+    mesh.set_link(LinkKeys { node_kbit_s: Some(64.0), ..quick_link() });
+    absent.into_iter().for_each(|it| mesh.partition([0..it, it..it + 1]));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.wait_for(secs(30), |mesh| mesh.group(0, group).is_some());
+    mesh.run_for(secs(15));
+    mesh.heal();
+    let first = send_keyed(mesh, group, "back");
+    mesh.wait_for(secs(120), |mesh| mesh.delivery(0, group, first).state == DeliveryState::Saved);
+}
+
+/// Whether node 0 seals so many new orders in that time, with its backlog still coming.
+fn seals_orders(mesh: &mut Script, group: GroupId, count: usize, seconds: u64) -> bool {
+    let ids = Vec::from_iter((0..count).map(|it| send_keyed(mesh, group, &format!("order {it}"))));
+    mesh.run_for(secs(seconds));
+    assert!(mesh.inbox(0, group).len() < 2900, "the backlog has come");
+    let state = |&id| mesh.delivery(0, group, id).state;
+    ids.iter().map(state).all(|it| matches!(it, DeliveryState::Sent | DeliveryState::Saved))
+}
+
+#[test]
+fn a_holder_who_answered_late_is_asked_about_a_keyed_message_once_the_first_has_died() {
+    let (mut mesh, group) = settled(3, 3);
+    chat(&mut mesh, group, 0..3000);
+    go_on_behind_a_backlog(&mut mesh, group, Some(2));
+    mesh.partition([vec![0, 2], vec![1]].map(NodeSet::from_iter));
+    mesh.run_for(secs(10));
+    assert!(seals_orders(&mut mesh, group, 1, 20));
+}
+
+#[test_case::test_matrix([1, 2, 3])]
+fn a_holder_who_has_just_died_holds_up_no_keyed_message(dead: NodeIndex) {
+    let (mut mesh, group) = settled(4, 4);
+    chat(&mut mesh, group, 0..3000);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    mesh.partition([NodeSet::from_iter((0..4).filter(|&it| it != dead)), (dead..dead + 1).into()]);
+    assert!(seals_orders(&mut mesh, group, 1, 5));
+}
+
+#[test]
+#[should_panic(expected = "they go one at a time")]
+fn known_issue_twenty_keyed_messages_behind_a_lost_history_are_sealed_in_a_second() {
+    let (mut mesh, group) = settled(3, 3);
+    chat(&mut mesh, group, 0..3000);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    assert!(seals_orders(&mut mesh, group, 20, 1), "they go one at a time");
+}
+
+/// Node 0 is left with node 3, who joined after "once" and holds some later messages of node 0's.
+fn be_left_with_a_later_joiner() -> (Script, GroupId) {
+    let (mut mesh, group) = settled(4, 3);
+    chat(&mut mesh, group, 0..3000);
+    send_keyed(&mut mesh, group, "once");
+    chat(&mut mesh, group, 3000..3200);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(5));
+    chat(&mut mesh, group, 3200..3210);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    mesh.partition([[0, 3], [1, 2]].map(NodeSet::from_iter));
+    (mesh, group)
+}
+
+#[test]
+fn a_later_joiners_word_does_not_have_a_retry_sealed_for_it() {
+    let (mut mesh, group) = be_left_with_a_later_joiner();
+    send_keyed(&mut mesh, group, "once");
+    send_keyed(&mut mesh, group, "once more");
+    mesh.run_for(secs(120));
+    mesh.heal();
+    mesh.wait_for(secs(50), |mesh| has(mesh, 3, group, "once more"));
+    assert!(!has(&mesh, 3, group, "once"));
+}
+
+#[test]
+#[should_panic(expected = "it waits for a holder")]
+fn known_issue_a_new_keyed_message_is_sealed_with_only_a_later_joiner_in_reach() {
+    let (mut mesh, group) = be_left_with_a_later_joiner();
+    assert!(seals_orders(&mut mesh, group, 1, 20), "it waits for a holder");
 }
 
 /// If no holder can be asked for it, it is sealed again in the end.

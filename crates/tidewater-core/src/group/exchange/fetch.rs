@@ -29,7 +29,7 @@ use crate::{
     sync::{Sync, Want, latest::Latest, ledgers::Sighting, named::Names, pull::Pull},
     time::Instant,
     tuning,
-    wire::{Answer, Batch, Request, Wanted, Which},
+    wire::{Answer, Batch, Choice, Request, Wanted, Which},
 };
 
 /// What is to become of a lead that has answered.
@@ -534,6 +534,7 @@ pub fn is_needed(
         }
         Want::Head(tag) => heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&peer)),
         Want::Past => keys.book.may_get_past_of(peer),
+        &Want::Latest(Latest { choice: Choice::Retried(id), .. }) => sync.retries.awaits(id),
         Want::Epoch(_)
         | Want::Places(..)
         | Want::Latest(_)

@@ -110,6 +110,9 @@ impl Hearing {
         ledger: Sighting,
         hello: &Hello,
     ) {
+        if common.seats(ledger.peer) {
+            common.sync.retries.on_hello(ledger.peer, hello.tally.count);
+        }
         let Some(listening) = &mut self.listening else { return };
         if hello.echo == Some(self.challenge) {
             let voice = hello.listening.map_or(Voice::Sure, |_| Voice::Listening);

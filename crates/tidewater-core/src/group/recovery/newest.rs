@@ -42,17 +42,26 @@ pub fn ask_for_own(cx: &mut Context, common: &mut Common) {
     }
 }
 
-/// Whether the next draft waits, since it may be a [retry](crate::sync::retries) of one further back. Asks a holder if so.
+/// Whether the next draft waits, since it may be a [retry](crate::sync::retries) of one further back. Asks holders if so.
 pub fn holds_next_draft(cx: &mut Context, common: &mut Common) -> bool {
     let Common { mail, sync, .. } = common;
     let is_back = |end| mail.inbox.has_shown(&cx.records, cx.me, end);
     let next = || mail.outbox.next_keyed_id(&cx.records);
     let Some(id) = sync.retries.poll(cx.now, is_back, next) else { return false };
     let (choice, net) = (Choice::Retried(id), cx.view());
-    let holder = sync.retries.holders().iter().copied().find(|&it| net.reach(it) != Reach::Down);
-    if let Some(holder) = holder.filter(|_| !common.mesh.is_fetching(net, &[Topic::Latest(choice)]))
-    {
-        common.emit(cx, GroupOutput::Fetch(holder, Want::Latest(Latest::new(choice))));
+    let mut holders = sync.retries.holders(|it| mail.archive.total_for(it).count);
+    holders.retain(|it| net.reach(it.0) != Reach::Down);
+    let is_doubtful = |peer| net.reach(peer) == Reach::Suspect || !common.seats(peer);
+    holders.sort_by_key(|&(peer, ground)| (is_doubtful(peer), ground, net.reach(peer)));
+    // The first answer counts, so a weaker ground must not race a better one.
+    let ground = holders.first().map(|it| it.1);
+    holders.retain(|it| Some(it.1) <= ground);
+    holders.truncate(tuning::ASKED_FOR_A_RETRY);
+    for (holder, _) in holders {
+        let topic = Topic::Latest(choice);
+        if !common.mesh.wants().any(|(peer, want)| peer == holder && want.topic() == topic) {
+            common.emit(cx, GroupOutput::Fetch(holder, Want::Latest(Latest::new(choice))));
+        }
     }
     true
 }
@@ -81,7 +90,7 @@ pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest:
         && sync.returns.awaits(peer)
         && let Some(ends) = mail.follow_own(&mut cx.records, cx.now, keys, latest.named())
     {
-        sync.retries.on_gap(&ends, sync.returns.by_share());
+        sync.retries.on_gap(&ends, sync.returns.shares());
         sync.returns.on_followed(peer, ends);
         repeats::note_gap(&mut cx.records, *id);
     }
