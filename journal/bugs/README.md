@@ -7,6 +7,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
 | security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
@@ -152,6 +153,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| other | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
+| wrong answer | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
+| security | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
@@ -1205,3 +1209,7 @@ Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs
 | I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
 | I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
 | I461 | partly fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
+| I490 | fixed | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
+| I491 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
+| I492 | open | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
+| I493 | fixed | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |

@@ -235,7 +235,7 @@ impl Here<'_> {
             let likely = self.known.meant(name, clue);
             // An earlier release's private group looks just like a roster's, and so does another team's.
             let mut id =
-                likely.filter(|&it| self.known.is_a_rosters(it) && self.are_colleagues(joins));
+                likely.filter(|&it| self.known.is_a_rosters(it) && self.are_colleagues(joins, it));
             if id.is_none() && may_be_new {
                 let noted = self.founded()?.into_iter().filter(|it| it.founder_id.is_some());
                 id = noted.filter(|it| key(&it.name) == key(name)).find_map(|it| it.id);
@@ -312,12 +312,15 @@ impl Here<'_> {
         Ok(())
     }
 
-    /// Whether all on a list are in this node's organisation, or in one register with it. There, rosters have one group of each name.
-    fn are_colleagues(&self, joins: &[(PersonId, Join)]) -> bool {
+    /// Whether all on a list are in this node's organisation, or in one register with it and with a group's
+    /// founder. There, rosters have one group of each name.
+    fn are_colleagues(&self, joins: &[(PersonId, Join)], group: GroupId) -> bool {
         let theirs = |it: &Join| Card::from_text(&it.card).ok()?.profile.organisation();
-        let mut ids = joins.iter().map(|it| it.0).chain([self.known.me]);
+        let founding = self.known.origins.foundings.iter().find(|it| it.group == group);
+        let ids = joins.iter().map(|it| it.0).chain([self.known.me]).map(Some);
+        let mut ids = ids.chain([founding.map(|it| it.founder)]);
         self.known.organisation.is_some_and(|own| joins.iter().all(|it| theirs(&it.1) == Some(own)))
-            || ids.all(|it| self.registered.contains(&it))
+            || ids.all(|it| it.is_some_and(|it| self.registered.contains(&it)))
     }
 
     /// The group in which all of a new group's people have had a seat, so that it gains nobody.
