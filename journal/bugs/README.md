@@ -7,7 +7,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
+| security | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
+| security | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
 | security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
@@ -16,9 +17,13 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
+| loss | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
+| loss | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
 | loss | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
+| wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
@@ -37,8 +42,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [Some long runs ended unexplained](bug-some-long-runs-ended-unexplained.md) |
 | lateness | [A group over 150 sites is slow](bug-a-group-over-150-sites-is-slow.md) |
 | lateness | [A joiner's sticks lack its camp's earlier messages](bug-a-joiner-cannot-carry-earlier-messages.md) |
-| lateness | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
-| lateness | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
 | lateness | [A newcomer on lossy links waits 17 s to write](bug-a-newcomer-on-lossy-links-waits-17-s-to-write.md) |
 | lateness | [A split of one large subnet floods it with ARP](bug-a-split-of-one-large-subnet-floods-it-with-arp.md) |
 | lateness | [After a long split, a side lists people who are not in its epoch until a user removes them](bug-a-side-lists-people-who-are-not-in-its-epoch.md) |
@@ -96,10 +99,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
-| wrong answer | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
@@ -138,6 +141,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
+| lateness | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
+| lateness | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -698,7 +703,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 477 IDs, 336 are fixed, 72 partly fixed and 67 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -1140,6 +1145,7 @@ Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs
 | I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
 | I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
 | I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
+| I250 | open | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
 | I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
@@ -1183,20 +1189,6 @@ Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs
 | I403 | fixed | [A refused handover had been sent in part](bug-a-refused-handover-was-sent-in-part.md) |
 | I404 | open | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | I405 | fixed | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
-| I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
-| I308 | fixed | [After two restores, a member never got its own acknowledgement back](bug-two-restores-lost-a-members-own-acknowledgement.md) |
-| I310 | partly fixed | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
-| I460 | partly fixed | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
-| I462 | partly fixed | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
-| I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
-| I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
-| I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
-| I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
-| I151 | fixed | [A crowd that was answered at home kept a link abroad full](bug-a-crowd-kept-a-link-abroad-full.md) |
-| I152 | fixed | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
-| I200 | open | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
-| I153 | partly fixed | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
 | I420 | fixed | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
 | I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | I422 | partly fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
@@ -1208,7 +1200,14 @@ Of these 465 IDs, 341 are fixed, 61 partly fixed and 61 open, and 2 were no bugs
 | I443 | partly fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
 | I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
 | I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
+| I460 | partly fixed | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
 | I461 | partly fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
+| I462 | partly fixed | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
+| I480 | open | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
+| I481 | open | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
+| I482 | open | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
+| I483 | open | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
+| I484 | partly fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | I490 | fixed | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
 | I491 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
 | I492 | open | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |

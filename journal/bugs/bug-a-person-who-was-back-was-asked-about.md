@@ -12,7 +12,7 @@ The trustee's copy came before the ledger. Its question was of the kind that fol
 
 ## Fix
 
-Here only the user can have given a later seat, so the question is about that one seat. The entry also leaves the keepsake once its person is back.
+The question is now about that one seat. That supposed that only the user can have given a later one, [which is false](bug-a-lone-removal-is-lost-to-a-later-seat.md). The entry also leaves the keepsake once its person is back.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Bringing a victim back first kept the lost admin's replacement out of office
 
-**Partly fixed.** I422. Found by an outside test of fixes.
+**Partly fixed.** I422, I484. Found by an outside test of fixes.
 
 ## How it showed
 

@@ -43,8 +43,8 @@ impl Book {
         }
     }
 
-    /// Makes a question of a seat that this node has ended and forgotten. Only its user can have given a later
-    /// one, so that is none.
+    /// Makes a question of a seat that this node has ended and forgotten. It ends with that seat, since
+    /// the user may have given the next.
     pub fn ask_about_forgotten(&mut self, records: &mut Records, seat: (PersonId, u32)) {
         if !self.seats.has_ended(seat.0, seat.1) {
             self.raise_question(seat);
