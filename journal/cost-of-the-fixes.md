@@ -98,6 +98,15 @@ Those times of "saved" are when the drill recorded it, after three others had be
 In that run the drill's own relay was late by 81 ms (p99) and 7 s at most, against about 2 ms and at most 21 in the other five.
 A stall that had the holders' events [written down late](drill.md#a-holder-that-was-written-down-late) would explain it, but that is a guess. The history was not kept, the run was not repeated, and neither the stall's cause nor a fault of the nodes is ruled out.
 
+Then 30 fresh fields of 80 to 300 nodes were simulated, without labels, once each, from 77000000.
+
+| | held | broke `saved` | left readings unshown | median run's p99, s |
+|---|--:|--:|--:|--:|
+| before | 29 of 30 | 0 | 0 | 1.25 |
+| after | 30 of 30 | 0 | 0 | 1.21 |
+
+77000029 broke `convergence` before. One field is no measurable gain, and this was a kind draw: eaf4b825 held only 74 to 80 of each earlier 90.
+
 ## Earlier figures
 
 `main.toml` on 1,000 real processes, which share 32 cores and one virtual disk, run alternately with the first design, 35454d65. Each had its own drill, and nothing was tuned on these seeds.
