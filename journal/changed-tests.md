@@ -1404,3 +1404,7 @@ Someone who wrote none of them read each change to an existing test, case, harne
 | The fuzzer | It says three more frames, so some inputs now mean something else | no |
 
 Both findings in Rust were then mended as that reader proposed: the model's smallest size has none of the three allowances, and the test of false signatures lets no innocent member be named.
+
+## A desk's file
+
+The case `readers/desk_joins_seats_lost_phone` is again as it was before it had to write in a group's ID. `seating::a_list_with_no_id_seats_nobody_in_another_teams_group` also tries another team's desk.

@@ -58,6 +58,7 @@ The cases are `upgrades/admit_takes_an_old_private_group` and `tools/restored_fo
 
 O1 is fixed by taking neither. A list with no ID and no founder is taken only for a group that a kit or a mark shows to be a roster's, and only if all on it are in the node's organisation. Otherwise the command lists the groups that may be meant.
 That costs one ID, written by hand, for each group of 0.1.0, each that 0.2.0's `group admit` founded, and a desk's file outside an organisation. To go by whether the desk shares a group with the node was ruled out: teams that work together do.
+That refused the ordinary file of one's own desk, so the case of G1 could no longer judge. A desk's file now has the IDs of its kit's groups, and is taken for a group of the node's own kit if the two kits have one in common, which only one roster's kits do.
 
 O2: a node whose store was made, copied or marked as restored after the list was made founds nothing without `--found`. That covers a replacement whose loss was dated early too. It compares two devices' clocks: a slow one at the node lets the old bug through.
 

@@ -236,12 +236,16 @@ impl Gate {
             phones.retain(|it| it.is_done && node.may_seat(it.id).is_ok());
             Ok(phones)
         });
+        let known = self.known().await?;
+        let ids = known.origins.kit.iter().filter(|_| known.organisation.is_none());
+        let desks_kit = Vec::from_iter(ids.filter_map(|it| Some(it.id?.to_string()))).join(";");
         for Enrolled { name, card, groups, .. } in &phones.await? {
             joins.extend(groups.iter().filter(|it| it.is_left).map(|group| Join {
                 group: group.name.clone(),
                 group_id: group.id,
                 name: name.clone(),
                 card: card.clone(),
+                desks_kit: desks_kit.clone(),
                 ..Join::default()
             }));
         }

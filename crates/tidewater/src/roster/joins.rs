@@ -36,6 +36,9 @@ pub struct Join {
     /// The IDs of their revoked devices, parted by semicolons, if a roster had one of those in this group.
     #[serde(default)]
     pub lost: String,
+    /// From a desk outside an organisation: the IDs of its own kit's groups, parted by semicolons.
+    #[serde(default)]
+    pub desks_kit: String,
 }
 
 /// People, parted by semicolons. Each is the start of an ID, a space and a name, since either can change.

@@ -360,5 +360,9 @@ fn a_list_with_no_id_seats_nobody_in_another_teams_group() {
     let rows = format!("group,group_id,founds,name,card\nAll,,false,Pia,{}", stranger.me().card);
     fs::write(&file, rows).unwrap();
     refuses(&ana, &["group", "admit", file.to_str().unwrap()], "none of those groups");
+    // Nor does the file of a desk whose kit has other groups.
+    let row = format!("All,,false,Pia,{},{}", stranger.me().card, stranger.found(&[]));
+    fs::write(&file, format!("group,group_id,founds,name,card,desks_kit\n{row}")).unwrap();
+    refuses(&ana, &["group", "admit", file.to_str().unwrap()], "none of those groups");
     assert_eq!(sizes(&ana), [3]);
 }

@@ -2,7 +2,7 @@
 seats the lost one. Control: only the successor had been enrolled for that group."""
 
 from harness.case import CONTROL, need, ok, show, until, verdict
-from harness.office import admit_with_id, enrol, open_desk, organisation
+from harness.office import enrol, open_desk, organisation
 
 chief, doc, eve = organisation(
     [("Chief", 0, "Boats"), ("Doc", 0, "Medical;Boats"), ("Eve", 0, "Medical")],
@@ -16,7 +16,7 @@ ok(show(chief.cli("lost", lost.id)))
 need(lambda: not doc.lists("Boats", lost))
 new = enrol(chief, "Ana", "--roster", "kit.csv", "--again")
 ok(show(chief.cli("desk", "joins", "j.csv")))
-admit_with_id(doc, "j.csv", doc.view("Medical")["id"])
+show(doc.cli("group", "admit", "j.csv"))
 need(lambda: new.is_in("Medical"))
 g = doc.view("Medical")["id"]
 until(lambda: lost.ask("POST", f"/v1/groups/{g}/accept")[0] == 200, 5)

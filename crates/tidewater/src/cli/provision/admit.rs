@@ -103,6 +103,7 @@ pub(super) fn leave_file(plan: &Plan, register: &mut Register, kit: &Path) -> Re
             listed: std::mem::take(&mut listed),
             made: Timestamp::now().to_string(),
             lost: lost[&(group, place)].clone(),
+            desks_kit: String::new(),
         }));
     }
     if joins.iter().any(|it| it.founds) {
@@ -234,8 +235,8 @@ impl Here<'_> {
             let (me, may_be_new) = (self.known.me, listed.is_empty());
             let likely = self.known.meant(name, clue);
             // An earlier release's private group looks just like a roster's, and so does another team's.
-            let mut id =
-                likely.filter(|&it| self.known.is_a_rosters(it) && self.are_colleagues(joins, it));
+            let is_ours = |it| self.are_colleagues(joins, it) || self.is_of_desks_kit(joins, it);
+            let mut id = likely.filter(|&it| self.known.is_a_rosters(it) && is_ours(it));
             if id.is_none() && may_be_new {
                 let noted = self.founded()?.into_iter().filter(|it| it.founder_id.is_some());
                 id = noted.filter(|it| key(&it.name) == key(name)).find_map(|it| it.id);
@@ -321,6 +322,14 @@ impl Here<'_> {
         let mut ids = ids.chain([founding.map(|it| it.founder)]);
         self.known.organisation.is_some_and(|own| joins.iter().all(|it| theirs(&it.1) == Some(own)))
             || ids.all(|it| it.is_some_and(|it| self.registered.contains(&it)))
+    }
+
+    /// Whether this node's kit has this group, and one that is in the kit of the desk which has made the list. Only
+    /// one roster's kits have a group in common.
+    fn is_of_desks_kit(&self, joins: &[(PersonId, Join)], group: GroupId) -> bool {
+        let is_in_kit = |id| self.known.origins.kit.iter().any(|it| it.id == Some(id));
+        let is_shared = |it: &Join| it.desks_kit.split(';').flat_map(str::parse).any(is_in_kit);
+        is_in_kit(group) && joins.iter().all(|it| is_shared(&it.1))
     }
 
     /// The group in which all of a new group's people have had a seat, so that it gains nobody.
