@@ -7,6 +7,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| security | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
 | security | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
 | security | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
 | security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
@@ -22,6 +23,9 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
+| wrong answer | [A power cut leaves a whole file without its bytes](bug-a-power-cut-leaves-a-whole-file-without-bytes.md) |
+| wrong answer | [A message that was sent anew twice is unsent again after a restore](bug-a-message-sent-anew-twice-is-unsent-again.md) |
+| wrong answer | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
 | wrong answer | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
 | wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
@@ -158,8 +162,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| other | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
 | wrong answer | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
+| other | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
 | security | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
@@ -703,7 +707,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 477 IDs, 336 are fixed, 72 partly fixed and 67 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -1212,3 +1216,9 @@ Of these 477 IDs, 336 are fixed, 72 partly fixed and 67 open, and 2 were no bugs
 | I491 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
 | I492 | open | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
 | I493 | fixed | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
+| I500 | open | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
+| I501 | open | [A power cut leaves a whole file without its bytes](bug-a-power-cut-leaves-a-whole-file-without-bytes.md) |
+| I502 | open | [A message that was sent anew twice is unsent again after a restore](bug-a-message-sent-anew-twice-is-unsent-again.md) |
+| I520 | open | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
+| I521 | open | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
+| I522 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |

@@ -14,6 +14,8 @@ A list with no ID was trusted if the node and the newcomers were in one register
 
 The group's founder must be in that register too.
 
+What is left is [I521](bug-a-desk-that-serves-two-teams-mixes-their-groups.md).
+
 ## Cost
 
 A group whose founder is in no register needs its ID written in.

@@ -1,6 +1,6 @@
 # Half a position with an exponent was taken for a whole one
 
-**Fixed.** I491. Wrong answer. Found by an outside test of fixes. A fix of how printed degrees are read had caused it.
+**Fixed.** I491, I522. Wrong answer. Found by an outside test of fixes. A fix of how printed degrees are read had caused it.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ An exponent was taken as proof that the comma parts two angles.
 
 ## Fix
 
-With no point in the text, a comma between two digits parts nothing.
+With no point in the text, a comma between a first whole number and a digit parts nothing. The first form of that rule took any comma between digits, and so refused `1e-05,36` (I522).
 
 ## Cost
 
@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-Three rows of `web/tests/positions.json`, which both readers must pass.
+Four rows of `web/tests/positions.json`, which both readers must pass.

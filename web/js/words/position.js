@@ -45,7 +45,7 @@ const PRINTED = new RegExp(`^${NUMBER} *[,;] *${NUMBER}$`);
 
 /** A program may print degrees as `.5` or `1e-05`. With no sign after it, an E may be for east. */
 const readPrinted = (text) =>
-  text.includes(".") || (text.includes("E") && !/\d,\d/.test(text))
+  text.includes(".") || (text.includes("E") && !/^[-+]?\d+,\d/.test(text))
     ? PRINTED.exec(text)?.slice(1).map(Number)
     : null;
 

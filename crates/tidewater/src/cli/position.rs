@@ -117,7 +117,8 @@ fn printed(text: &str) -> Option<(f64, f64)> {
     let number = r"([-+]?(?:\d{1,3}(?:\.\d+)?|\.\d+)(?:E[-+]\d+)?)";
     let (_, [lat, lon]) = parts(&format!("^{number} *[,;] *{number}$"), text)?.extract();
     // "29,76" is half a position, and so is "5,15E+01".
-    (text.contains('.') || text.contains('E') && parts(r"\d,\d", text).is_none()).then_some(())?;
+    (text.contains('.') || text.contains('E') && parts(r"^[-+]?\d+,\d", text).is_none())
+        .then_some(())?;
     lat.parse().ok().zip(lon.parse().ok())
 }
 
