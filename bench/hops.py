@@ -245,6 +245,24 @@ def print_report(path: Path) -> None:
     )
 
 
+def play(programs: Path, node: Path, out: Path, options: list[str], quiet: bool) -> tuple[int, list[Usage], list[Log]]:
+    """Runs the drill. Returns its exit code, the machine's counters every half second, and the nodes' logs."""
+    out.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as logs, tempfile.TemporaryDirectory(dir=out) as beside:
+        # The drill starts the `tidewater` that is beside it. The fourth argument is the node's folder.
+        wrapper, program = Path(beside, "tidewater"), shlex.quote(str(node.resolve()))
+        wrapper.write_text(f'#!/bin/bash\nexec {program} "$@" 2>>"{logs}/${{4//\\//_}}"\n')
+        wrapper.chmod(0o755)
+        command = [shutil.copy(programs / "tidewater-drill", beside), "--out", str(out), *options]
+        environment = os.environ | ({} if quiet else {"TIDEWATER_LOG": "warn,tidewater::daemon=info,hops=trace"})
+        drill, usages = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL), []
+        while drill.poll() is None:
+            usages.append(read_usage(drill.pid))
+            time.sleep(0.5)
+        with Pool(len(os.sched_getaffinity(0))) as pool:
+            return drill.returncode, usages, list(pool.imap(read_log, Path(logs).iterdir()))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("programs", type=Path)
@@ -252,28 +270,14 @@ def main() -> int:
     parser.add_argument("--node", type=Path, help="another `tidewater` than the one beside the drill")
     parser.add_argument("--quiet", action="store_true", help="logs nothing, and gives only the report's figures")
     args, rest = parser.parse_known_args()
-    node = shlex.quote(str((args.node or args.programs / "tidewater").resolve()))
-    args.out.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as logs, tempfile.TemporaryDirectory(dir=args.out) as beside:
-        # The drill starts the `tidewater` that is beside it. The fourth argument is the node's folder.
-        wrapper = Path(beside, "tidewater")
-        wrapper.write_text(f'#!/bin/bash\nexec {node} "$@" 2>>"{logs}/${{4//\\//_}}"\n')
-        wrapper.chmod(0o755)
-        command = [shutil.copy(args.programs / "tidewater-drill", beside), "--out", args.out, *rest]
-        environment = os.environ | ({} if args.quiet else {"TIDEWATER_LOG": "warn,tidewater::daemon=info,hops=trace"})
-        drill, usages = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL), []
-        while drill.poll() is None:
-            usages.append(read_usage(drill.pid))
-            time.sleep(0.5)
-        if not (args.out / "report.json").exists():
-            raise SystemExit(f"the drill ended with {drill.returncode}, and gave no report")
-        print_report(args.out / "report.json")
-        if not args.quiet:
-            with Pool(len(os.sched_getaffinity(0))) as pool:
-                by_person = {log.person: log for log in pool.imap(read_log, Path(logs).iterdir())}
-            began, ended = print_stages(args.out / "history.jsonl", by_person)
-            print_usage([it for it in usages if began <= it.at <= ended])
-    return drill.returncode
+    code, usages, logs = play(args.programs, args.node or args.programs / "tidewater", args.out, rest, args.quiet)
+    if not (args.out / "report.json").exists():
+        raise SystemExit(f"the drill ended with {code}, and gave no report")
+    print_report(args.out / "report.json")
+    if not args.quiet:
+        began, ended = print_stages(args.out / "history.jsonl", {log.person: log for log in logs})
+        print_usage([it for it in usages if began <= it.at <= ended])
+    return code
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 Queues had bounds, and what a node keeps had none. In the tests of `hoarding.rs`, with the bounds switched off, a removed
 member put 67 MB on every disk in 40 s, a member 102 MB, and a hung sync let 99 MB pile up in memory in 3 s. All were still
-growing. [The threat model](../docs/threat-model.md#bounds) has the limits; this is why they have that shape.
+growing. [The threat model](../crates/tidewater-hostile/README.md#bounds) has the limits; this is why they have that shape.
 
 Two things may not bend. A saved message is never lost, so nothing is deleted. And honest members must come to hold the
 same, or a removal that comes after a flood in the ledger can't be taken by those who lack part of the flood.
@@ -157,3 +157,112 @@ each node had charged 9 to 36 leaves, of all members together, and taken some 23
 | Fetch leaves only from a member in the same epoch | It adds a round trip to every heal in which a refresh lost. Not tried. |
 | Refund a leaf whenever its commit comes | Then an attacker can always send its next leaf first, and keep the gates shut at no cost. |
 | **Each free leaf pays off one that was charged** | It keeps no state. Whoever commits over half of its refreshes in time is never named, and nobody saves up more than the 32. |
+
+## What each bound does when it is reached
+
+A stress test found four bounds that dropped things in silence. So we set a rule: **a bound refuses aloud, or what it drops comes again.**
+A script listed about 200 constants that bound something, in the state's crates and the API, with the lines that use each. The link, the mesh and `group/files` were left out.
+The first two tables were run. The rest is from reading those lines, and the code around the doubtful ones.
+
+**Fixed**, each with a test that failed before:
+
+| bound | what it did | now |
+|---|---|---|
+| 1,000 groups | Counted the user's own, and dropped invitations | Counts those never touched, warns, and the rest come when some are accepted |
+| 8 pins | Dropped the first to come | 16 by rank, and the rest wait |
+| 8 roll calls; 25 queries a second | Forgot whom it had asked; the first to be polled took all | One queue, and no call is forgotten within 20 s |
+| 16 MB of files in a bag; 256 asked for | No inventory asked for the next; always the same 256 | A file that has come causes one; a random 256 (that part has no test) |
+| 64 invitations by mail | The first were never read again | They are, at the next visit with room |
+| 64 correspondents | A roll call forgot the others | They only bound the planning. 500 more inventories of up to 64 KB are kept |
+| 64 handovers; 1,000 corrections | A withdrawal was not told to a handover's readers | No bound; read in pages |
+| 256 spare keys | A key on the disk was not heeded | No bound, as for the handovers themselves |
+| 16 KB of keepsake | Accepted groups pushed out blocks and deletions | Those go first, and come back as requests |
+
+A map read 2,000 markers (I574). It is now read in pages, with no end.
+
+**Neither, but what is dropped is only a detail, or the safe side.** None has a test.
+
+| bound | beyond it |
+|---|---|
+| `MOST_MARKED_EPOCHS`, `MOST_DEFERRED`, `MOST_RUNS_SEEN`, `MOST_APPEALED_TO` | The message is shown, with a mark that it may not deserve |
+| `ENDS_FOLLOWED` | An old order's fate is shown as unknown |
+| `MOST_BYGONE_RUNS` | A deleted message is shown again after a new invitation |
+| `MOST_KEEPSAKE_BYTES`, `MOST_LONE_REMOVALS`, `GROUPS_IN_PAPERS` | After a lost disk, the oldest of some 400 blocks and deletions, or of 32 lone removals, is forgotten |
+| `SHELVES_LISTED`, `MOST_INVENTORY_BYTES` | Messages over 8,192 epochs old cross only by a link |
+| `MOST_NAMES`, `FORMERS_REMEMBERED`, `MOST_REPORTS`, `MOST_UPTIME_SPANS` | The oldest name, former member, report or run is no longer told apart |
+| `MOST_TALLIES`, `MOST_OVERTAKEN`, `MOST_SHARED`, `MOST_WORDS`, `MOST_MOVED`, `MOST_ORDERS`, `LINE_CHARS` | A page of the app lacks a count or a hint that the roll call has; a search of handed messages gives the last 50, and one of over 16 words finds more |
+| `MOST_ADDRESSES`, `MOST_RELAYS`, `STEWARDS`, `MOST_OUSTED_NAMED`, `MOST_ENROLMENT_CHARS` | One of several ways to the same end is missing |
+| `HANDOVERS_FOLLOWED`, `MOST_MESSAGES_OF_A_FILE`, `MOST_LIVES` | These are the files', and were not traced. The last is I272 |
+
+**Refuses aloud**, by an error, a shortage or a question: `MAX_MEMBERS`, `MAX_NAME_CHARACTERS`, `MAX_TEXT_BYTES`, `MAX_MENTIONS`, `MAX_RETRY_KEY_BYTES`, `MAX_EXTENSION_BYTES`,
+`MAX_FILE_BYTES`, `MAX_FILE_NAME_BYTES`, `MAX_PREVIEW_BYTES`, `MAX_UPLOAD_BYTES`, `MAX_BODY_BYTES`, `MAX_BRIEF_BYTES`, `MAX_HANDOVER_READERS`, `MAX_QUOTES`, `MAX_HOURS`, `MAX_SHARING_HOURS`,
+`MAX_MARKERS`, `MAX_REPLACED`, `MOST_HEADING_CHARS`, the logbook's `MOST_BYTES`, `MOST_GATHERINGS`, `MOST_UNSAVED`, `MOST_CARRIERS`, `MOST_NOTICES_EACH`, `MOST_LEDGER_WEIGHT`, `MOST_REQUEST_BYTES`,
+`MOST_UNTOUCHED_WEIGHT`, `MOST_UNTOUCHED_HELD`, `KEPT_FROM_UNTOUCHED`, `KEPT_FROM_FILES`, and the accepted members of `REMEMBERED_LEDGERS`, about whom the user is asked again.
+
+**Comes again:**
+
+| by | bounds |
+|---|---|
+| The next hello or pull | `MOST_UNTOUCHED_GROUPS`, `MOST_UNTOUCHED_GATHERED`, `MOST_HELD_FRAMES`, `MOST_HELD_FACTS`, `MOST_UNSYNCED_BYTES`, `MOST_COMMIT_BYTES`, `CARRIED_BYTES`, `MOST_NAMESAKES`, `MOST_QUEUED_HEIGHTS`, `MOST_SHELVES_PULLED`, `MOST_SHELVES_WANTED`, `MOST_LEDGER_FETCHES`, `MOST_HEADS_SHOWN`, `MOST_UNNAMED_READERS`, `MOST_UNTOLD`, `UNTOLD_WEIGHT`, `LATEST_URGENT`, `LAST_SCREEN`, `LATEST_RUNS`, `RECENT_MESSAGES`, `HISTORY_HANDED_ON`, `PUSHED_NOTICES`, `NOTICE_PAGE`, `MOST_OLD_KEYS`, `MOST_FORERUNNERS` |
+| Being repeated until it is noted | `MOST_RECEIPTS`, `WORDS_PER_FRAME`, `MOST_STALLED`, `MOST_KEEPSAKES`, `MOST_OPEN_HEALTH_QUESTIONS`, `MOST_OFFERS` |
+| The next turn or page | `MARKS_AT_ONCE`, `RETURNERS_AT_ONCE`, `MOST_FOLLOWERS`, `MOST_REQUESTS`, `ERASED_AT_ONCE`, `ROWS_PER_VISIT`, `ROWS_PER_READ`, `PAGE`, `MAX_LIMIT`, `ENOUGH`, `MOST_READ`, `HALF_PAGE`, `MOST_PINNED`, `EVENTS_PER_CALL`, `EVENTS_PER_COMMIT`, `MOST_ASKED`, `MAIL_PIECE_BYTES`, `MESSAGES_ENCLOSED`, `FULL_BUNDLE_BYTES`, `MOST_FILES_PUT_OFF`, `FETCHES_REMEMBERED` |
+| The next inventory | The postage, `FILES_LISTED`, `APPEALS_MAILED`, `MOST_MAIL_KEYS`, `LEDGER_TAIL_BYTES`, `MOST_LYING` |
+| Asking others, or later | `FIRST_GUESTS`, `OUTSIDERS_GREETED`, `RIVALS_TOLD`, `HOLDERS_ASKED`, `ASKED_FOR_A_RETRY`, `PAST_LEADS`, `CONTACTS`, `MOST_CALLERS`, `MOST_WALKED`, `CLOCKS_COMPARED`, `DEPUTIES`, `MOST_DRAWERS_TRIED` |
+| The disk, or working it out anew | `RECENT_EPOCHS`, `OPEN_SHELVES`, `MOST_BLOCKS`, `MOST_TRACES`, `MOST_CHECKED_CERTIFICATES`, `MOST_TOLD`, `PIN_EPOCHS_REMEMBERED`, `REMEMBERED_LEDGERS` |
+
+**Only made-up input reaches**, or more lost disks in a row than anyone has: `MOST_HEADS`, `MOST_LANDMARKS`, `MOST_JOINS_TRIED`, `MOST_RECALLS`, `MOST_FOREBEARS`, `MOST_UNDONE`, `MOST_ENDED`, `MOST_FOLDED_REMOVALS`, `MOST_STRANGERS`,
+`MOST_FOREIGN_LOSSES`, `MOST_DEEDS_OF_A_REQUEST`, `MOST_UNTOUCHED_SUMMARY_BYTES`, `MOST_FORMERS_AWAITED`, `MOST_HIDDEN_NAMED`, `MOST_RUNS_LISTED`, `MOST_RANGES_LISTED`, `MOST_PREDECESSORS`, `MOST_CLOCK_LEAP`, `MOST_HEARD_CLOCK`,
+`MOST_ENCLOSURES`, `MAX_BUNDLE_BYTES`, `MAX_SLOTS`, `CARDS_REMEMBERED`, `RUNS_REMEMBERED`, `MOST_MARKS` and `MARKS_TRACED`.
+
+We first guessed that not counting touched groups would bring a wiped founder all of its own, by the keepsake. It stayed at 1,000, with none marked as accepted. So a group that the node's own key founded takes no place either.
+
+## A box for a large group
+
+Every member sleeps, wakes in turn beside the box, and says a word. Every tenth refreshes its keys. These are the most bytes that the box sent to one of them,
+divided by the members, in the first round and the second (`round` in `mail/crowds.rs`, simulated, one seed):
+
+| | 20 members | 40 | 80 |
+|---|-:|-:|-:|
+| 0.3.0's way | not kept | 26,600; 13,800 | 51,500; 29,700 |
+| Own slot only, one piece of news for all who lack the same, and the last inventory speaks for unknown readers until this node writes | 6,200; 3,900 | 10,400; 5,900 | not run |
+| That inventory also speaks for those whom this node has not written to yet | 4,500; 4,700 | 6,300; 6,300 | 8,400; 8,500 |
+
+The three changes of the second row were not measured apart. By their sizes, the slots are 162 bytes for each member of the group, and the ledger with its leaves 320.
+
+- **The ledger** was the report's guess, and is half of it. A writer's inventory comes last, so the next writer takes it that all its news lies there. That holds only for readers of whom it has no inventory:
+  otherwise one member who lies, or whose ledger a reader refuses, could keep a reader short for good by always coming first. A reader with no leaf still gets a copy from each writer, since it could never say what it lacks.
+- **The slots** were the other half. A carrier could strip them, but the reader can ask for two spans, which changes no frame.
+- **Copies that were left at once.** With all that, 70 real processes still fetched 3.1 MB. They had been told of their box in the same second, so each had left the ledger before any inventory lay there, and the
+  simulation had no such start. No writer can avoid that. So a bundle of news has four bytes in its salt that stand for its writer's ledger, leaves and notices, and a reader with the same passes it over.
+  By itself that took 24 simulated writers from 10,800 bytes each to 2,800, and the last of those 70 processes from 3,149 KB to 650 (one run each, in the dev profile).
+- **What is left** is 32 bytes for each member in the roster of each bundle of goods, about 18 in each inventory, and 4 in each cover. The roster could go where another letter has it, but a bundle would then no longer stand alone when a
+  courier drops the rest. The inventories are what a roll call is made of. To end the square, a writer would have to say only what has changed since the inventory before its own.
+
+### The roster
+
+A bundle of goods now leaves out its roster if that is just who stands in the writer's ledger, and no reader is taken to lack an update. A reader who does lack one can't open it, says so in its inventory, and is then written both.
+With 40 members that took each message from 6,300 bytes to 5,190 in the first round and 5,120 in the second. It is 3,640 with 16 members and 6,230 with 48, so **the square is still there** (I573).
+
+It can't go while each letter has a slot for each reader. Two covers are 8 bytes for each member, an inventory's leaves 3, and what it holds about 15 for each member who has written.
+A stick for 200 has three letters of 85 bytes for each reader, which is 51 KB before any news, and the ledger for all who have sent no inventory. That was not changed.
+To end both, a letter would be sealed under an epoch's key for those who are known to have it, and an inventory would say only what differs from the one before.
+That is another format, in which a carrier can't blank a revoked device's slot. It was not built.
+
+## Uploads
+
+An upload was in memory four times over: as JSON, as a string, decoded, and sealed. Any number were read at once.
+
+| option | |
+|---|---|
+| Seal each block as it comes | The key follows from all of the bytes, so that a retry has the same one, and the retry key may come last in the JSON |
+| Spool it to the disk under a passing key | Not built. It writes each file twice, and a node in a browser has no such place |
+| **One buffer for each, and two of the longest at a time** | Chosen. The rest wait unread in their sockets. One of up to 1 MiB waits for none, and one that stalls for 120 s is given up |
+
+36 uploads of 10 MiB at once, to a node that is alone in its group, in the dev profile on a busy machine, old and new in turn:
+
+| | peak, MB | held just after, MB | seconds |
+|---|---|---|---|
+| before | 922; 951; 1,116 | 542; 489; 636 | 5.8; 3.5; 5.4 |
+| after | 77; 67; 65 | 38; 67; 42 | 4.9; 6.0; 6.4 |
+
+The node has 36 to 41 MB before the first. So they may take a little longer, and two slow phones with large files hold up a third. A download is still whole in memory.

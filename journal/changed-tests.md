@@ -1069,7 +1069,7 @@ The two known issues of `files::links`, on ten senders with no loss and on one s
 
 ## A box that grows by a text's length
 
-`mail::two_who_are_never_awake_together_talk_through_a_box…` waits until the box has 12,000 bytes more. In shorthand its two long texts took fewer, and it failed. They are now in capitals, which shorthand leaves alone, so the bytes and the limit are as before. Like shorthand, that is [not merged](network-combined.md).
+`mail::two_who_are_never_awake_together_talk_through_a_box…` waits until the box has 12,000 bytes more. In shorthand its two long texts took fewer, and it failed. They are now in capitals, which shorthand leaves alone, so the bytes and the limit are as before.  Both were taken back, and are [merged now](network-flow.md).
 
 ## `harsh` on seed 13
 
@@ -1408,3 +1408,309 @@ Both findings in Rust were then mended as that reader proposed: the model's smal
 ## A desk's file
 
 The case `readers/desk_joins_seats_lost_phone` is again as it was before it had to write in a group's ID. `seating::a_list_with_no_id_seats_nobody_in_another_teams_group` also tries another team's desk.
+
+## The judges, after 0.3.0
+
+| judge or test | change |
+|---|---|
+| The drill's `lag` | It goes by the monotonic clock ([I250](bugs/bug-saved-too-early-in-a-stalled-run.md)). Stricter for nodes whose clocks are set, which were judged by arrival |
+| The verdict's `was_made_beside` | Unchanged. Each of its four terms now has a forgery, in `order::such_a_join_is_not_applied_…` |
+| A removal by the all-zero ID | The API documents it, so it stays readable. It is now `untrue_word` unless somebody had asked to remove that person |
+| `outside/cases/run.py` | Stricter. A `race` passed with either verdict, and must now show its bug in one of ten runs. An open case that can't judge was skipped, and now fails |
+| T27 | The story without papers is back, as an expected failure under K76 |
+| `missed_removals::a_removal_that_waits_does_not_undo_…`, two in `early_updates`, `turmoil`, the verdict and the outside judge | The three tests demanded `already_done` for an update that its own starter had reversed, [which was untrue](bugs/bug-a-superseded-update-was-called-already-done.md). They demand `superseded`, and the judges take that word only after the opposite was asked for |
+
+## Lost disks
+
+| test | change |
+|---|---|
+| `reports_of_losses::the_removal_of_the_only_other_member_outlasts_the_disk` | Stricter. It demanded a question and a second removal. The person must now be out with neither |
+| The case `restores/lone_removal_is_lost_to_a_later_seat` | Stricter. Its set-up waited for that question, and for the guest's seat. It now waits for the doubt to end, and demands that both are out |
+| `newest_first`: `order` and `seals_orders`, and the three known issues that are now plain | The same limits, with `first_try` in the requests that are new. One with no such word is no longer promised to be quick |
+| `newest_first::a_retry_from_the_middle_…`, `a_later_joiners_word_…` | As strict on who reads. **Looser** in time: a retry now waits for the backlog. The first no longer demands 5 s, and the second heals onto a faster link, with the same 50 s |
+| `newest_first::a_retry_of_a_message_from_the_middle_…` | A tap ends the wait, where 180 s did. The message behind the retry gets 30 s |
+| `present::a_removed_node_stops_putting_off_a_new_retry_key_once`, cut off | It demanded the refusal that is I302, from the same inputs. It now demands it of a first try |
+| The cases `short_runs_never_expire`, `restarts_put_off_audits`, `withdrawal_expires_before_a_correction`, `replaced_brief_holds_after_its_own_expiry` and `file_is_left_to_those_whose_handover_lacks_it` | They used suspends to pass *running* time quickly. The shim now makes the monotonic clock leap too (`run_on`). The spans and verdicts are the same |
+| `clocks::messages_expire_during_a_suspend_…` | It demanded the early erasing. It now demands that the message stays, and that the next is sealed under a new epoch |
+| The case `losses/upgrade_revives_lost_report` | **Looser** by one question, since I57 has the same disk. It demands that question, that `found` ends it, and that a restart does not bring it back |
+
+A second reading of those rows against their diffs:
+
+| test | verdict |
+|---|---|
+| The first two | Right. Both were bound to the question, and demand more now |
+| `order`, `seals_orders`, and the two that are looser in time | **Eased, and the product is worse for it.** `a_holder_who_has_just_died_…` and `a_holder_who_answered_late_…`, which was renamed, passed with plain keys. The mechanism has gone, but users had its speed. That demand is back as an expected failure, under I460 |
+| `a_retry_of_a_message_from_the_middle_…` | Right, but no client offered that tap. It now demands what they go by |
+| `present::…` | Right. The old refusal was untrue, and a new test demands `busy` |
+| The five cases | Only the way in which time passes has changed |
+| `clocks::…` | It matched the old promise, which was changed to keep the data. `short_runs_never_expire` still demands erasing of a real node. The threat model and the app now name the cost |
+| `upgrade_revives_lost_report` | Needed, to keep the secret. Its limit went from 40 s to 15 |
+| Not listed | The known issues of K10 and I347 became plain and stricter, and each has a new one for what is left. `go_on_behind_a_backlog` uses `first_try`. The fuzzer lost the request that was deleted |
+| New tests that had not run without their fixes | By reading, each could fail. `a_retry_is_not_sealed_…_while_no_holder_is_in_reach` would have passed with a draft that waits for ever, and now demands that it is saved |
+
+## The app's second round
+
+| test | change | checked by another |
+|---|---|---|
+| `requests::a_blocked_inviter_loses_its_open_requests_and_makes_no_more_until_unblocked` | It demanded that an invitation made during the block appears after it, which is P15. It now demands that this never appears and is left, across a restart, and that the next one appears | Yes. The old one was wrong: the app's dialog promises that it is declined. The new one keeps each earlier assertion, and is stricter |
+| `organisation.test.js`, the replacement | It waited for "No groups yet" on a replacement. It waits for the words that took their place, and also checks the revoked device's heading | Yes. The old words were untrue of a replacement that awaits its groups. The wait is as strict, and the rest is unchanged |
+| `harness/responder.js` | A page's error with no stack is now reported by its message. It failed the test before too | Yes. It was not listed, and is no looser |
+
+The second reader also went through the changes to tests that came with the fixes for briefs, roll calls, the thousand groups and boxes. They only add, and remove or ease no assertion.
+## Groups by ID
+
+These demanded [a mechanism that is gone](groups-by-id.md).
+
+| test | change |
+|---|---|
+| The cases' `provision`, `Office::kit`, and `seating`'s kits | They give `--no-admins`, so each story has the groups that it had. `admins::` has the new default |
+| Cases in which a desk took a roster that its kit was not made from | They give it the kit's `phones.csv`. Those of I82, I442, I443, I520 and I521 also demand that the raw roster is refused, and I520 and I521 that our own people get their seats |
+| `tools/list_from_a_fast_clock_founds_again`, `list_without_a_true_time_founds_again` | Deleted: a list has no time. `restored_founder_founds_again` has their story, and `seating::a_founder_that_has_lost_its_data_founds_nothing` the empty disk |
+| `tools/new_rows_name_a_desks_group`, `seating::a_later_kit_founds_a_group_with_phones_only_on_the_users_word` | Deleted with `--at-desk`. `new_rows_hide_a_desks_group` has the story with no option, and `a_group_of_phones_is_founded_only_by_a_desk_…` the new question |
+| `tools/admit_founds_on_each_node`, `seating::a_group_of_phones_that_gains_a_laptop_…` | No `--found`. There must still be one group |
+| `tools/replaced_founder_blocks_new_group`, `seating::a_replacement_founds_the_group_…` | **Looser:** a replacement no longer founds it. They follow the command's advice, and demand the group |
+| `seating::a_group_whose_id_no_register_has_…` (two), `rosters::a_register_without_a_list_of_groups_…`, `upgrades/upgraded_desk_forgets_its_group`, `restored_desk_seats_nobody` | They take the upgrade's step, and give the ID |
+| `upgrades/joins_file_opens` | **Looser:** an old file with no IDs need not succeed when it is run again. It must still found nothing |
+| `desk.test.js` | The desk is given its group, and a `phones.csv` |
+
+## A second reading of "Groups by ID" and "The judges, after 0.3.0"
+
+Someone who wrote none of them read each change to a test, case, harness or judge in 394e29c1, 0c567c70, 79f7fad5, d0fbe228 and b8243749. No seed, limit or workload has changed.
+
+| test | verdict | recorded |
+|---|---|---|
+| `--no-admins` in the harnesses | As strict: each story has the groups that it had. No case has the new default, which is left to `admins::` and `desk::` | yes |
+| The cases that give a desk `phones.csv` | Bound to the desk's founding. Those of I442, I520 and I521 are stricter | yes |
+| The three deleted cases, and the test of `--at-desk` | Bound to a list's time and to that option. Their stories remain | yes |
+| `admit_founds_on_each_node`, `admit_founds_a_second`, and the test of `--found` | As strict | not the second |
+| `replaced_founder_blocks_new_group`, and its twin in `seating` | **Looser,** and the old demand was not wrong. An ID that is fixed by the founder's card can't be founded by another device. The changelog lacked that loss, and has it now | yes |
+| The tests that give an ID, and `joins_file_opens` | **Looser** by the upgrade's step, and bound to finding a group by its founder. None saw that a kit which is given the ID added nobody who was listed already. That is fixed, and has a test | yes |
+| `desk.test.js` | **Looser without need:** a roster with no phones had to be told of the column Phone only, and the desk now hid every fault of a roster. The answer and the demand are back | no |
+| `desk_restored`, `restored_desk_founds_again` | **Looser:** a desk that has lost its data no longer takes its own kit's roster, since the IDs were in its folder. It takes `phones.csv` | no |
+| `desk::one_roster_makes_the_kit_…`, `a_desk_takes_no_namesake_…` | Stricter. A changed roster is refused, and a lost namesake needs no `--again` outside an organisation | no |
+| `kit_founds_what_the_desk_added`, the harness's `--desk` | The first has lost its control, which had become its story. The second answers a new question | no |
+| The drill's `lag` | More exact, and not only stricter: a node whose clock is set now has all of its events dated back, as others had | yes |
+| `was_made_beside`, the all-zero ID, T27 | Stricter. Any earlier request to remove that person excuses the all-zero ID, even one for an earlier seat | yes |
+| `outside/cases/run.py` | Stricter. A `race` that can't judge in one run still passes if its bug shows in a later one | yes |
+| `superseded` | The old word was untrue, and the three tests are as strict. Only the verdict checks the whole order. `turmoil` takes a removal from before the join too, and the outside judge a request from after the word. `turmoil` had taken any `already_done`, and still does | not the order |
+| T6, `witnesses::invite_again_and_judge` | **Rightly not restored.** The demand of 0.1.0 was that one invitation, which had not seen the leave, seats the leaver. [A leave counts as a removal](../docs/promises.md), and to meet that demand [let a removed person read](bugs/bug-an-outweighed-invitation-stayed-applied.md). The refusal to send is the stronger demand while the witness is away. The second invitation comes after the heal, so it shows only that the message is then sent | yes |
+
+## With the alarms
+
+| test | the change | why |
+|---|---|---|
+| `trouble.test.js`: a marked message rings only once it is cleared | Replaced by `a_marked_message_rings_only_once_it_is_cleared_and_no_more_in_its_turn_once_it_is_silenced`, in the index | It handed two events to the page's rule, which is now the node's |
+| `ahead.test.js`: rings once, reload or not | It is one alarm, and is pinned after a reload. That its turn does not ring it again is in the same test of the index | An alarm that has had no tap now rings after a reload, and every 10 s |
+| `trouble.test.js`: one request is lost | Stricter: the request for alarms is lost too. It waits for the ring, and not for 3 s | |
+| `harness/own.js`, for the tests of a phone's own node | A call waits up to 45 s for the page's first screen. No assertion changed. Nobody else has checked this | After a reload the page before may still hold the lock |
+| `a_sound_index_that_was_not_closed_keeps_its_drafts` | It puts the files back as a crash leaves them | It opened the index twice at once, which now finds it locked |
+
+## Only admins rename, and offices pass with seats
+
+| test | change |
+|---|---|
+| `admins::a_leave_and_a_name_hold_though_they_follow_…` | Its story is the same, and the leave must still hold. The plain member's rename, which reached nobody before the admins were chosen, must now fall, at every member |
+| `present_swarm::` | Its 60 seeds run as before, and once more with admins |
+| The resumed ledgers of `ledger::tests::summaries` | Every second rename is a `Brief` instead |
+| `admins.test.js` | The hint that it looks for is longer |
+| `leaving.test.js`, the case `losses/leave_overwrites_admins` | A plain member's renames were only a means. The first opens the group beforehand, and in the second an admin on the same side renames |
+| Seven in `owners_choices::`, `vacancies::a_thief_who_makes_itself_the_admin_…`, `lost_devices::an_admin_whom_a_thief_has_replaced_…`, the case `losses/thief_keeps_its_admins` | **Looser by one tap,** which [the design](offices.md#a-lost-devices-choices) requires. The end that they demand is the same. Most also demand the safe value before the tap, and all but the case that somebody is asked |
+| The two known issues of `owners_choices::` | They pass. That of Z1 has the same tap |
+| `rulings::a_victims_time_comes_back_…` | Between the false revocation and the ruling the longer time must hold, where the earlier one had to. Its end is the same |
+
+## Cuts
+
+| test | the change |
+|---|---|
+| `marks::many_long_messages_of_a_leaver_…`, `marks::a_leavers_messages_are_not_cleared_…`, `marks::a_deleted_message_does_not_come_back_…` | Each began by demanding that an honest leaver's saved messages be marked, which was I6. They now get their marks from a remover who had not seen the messages, with the witnesses off, and demand the same of them. The first two have new names |
+| `briefs::a_leavers_last_brief_is_shown_to_all_…` | The leaver's brief had to be unconfirmed, and now has to count |
+| `marks::one_members_word_reaches_all_of_sixty_…` | It no longer adds up the request `Word`, which is gone |
+| The known issues of I6, I77 and I571 | They pass. The last two demand more: the wiped member's map, and no second brief |
+| The cases `owners_acknowledgement_vanishes`, `confirmation_takes_back_an_acknowledgement`, `true_tap_is_dropped_after_a_removal` and `cut_off_sender_drops_…` | **Looser.** An owner's tap that arrives after the loss had to be `acknowledged`, and now has to be `doubted`. The old demand contradicts `latest_answers::a_tap_that_a_thief_has_backdated_is_undone`, which now passes unchanged. Their controls still demand `acknowledged` |
+| `present::a_returners_saved_work_counts_…`, with the leavers gone | **Its story gained a tap:** the wiped member passes over the two who are gone (K77). Without that the marker is on the returner's map, but unconfirmed, and the test failed |
+| The swarm, and `present_swarm::` | Stricter: members in one epoch must end with the same verdict on each message |
+
+## With shared questions
+
+| test | the change | why |
+|---|---|---|
+| `allegations::the_wait_outlasts_a_restart_…` | The admin is off | An admin now holds that person, and nothing waits |
+| `allegations::one_answer_about_the_other_side_…` | Stricter: the message arrives before the answer. **Looser:** after a no, the person reads only what follows it | Whoever is held misses what is said meanwhile |
+| `allegations::a_thiefs_removals_…` | A second thief's removal is asked about, where one user's answer had muted it on that node. The mute is now in `ledger::a_removed_member_who_tells_of_one_removal_after_another_…` | An answer serves all, so it mutes only that remover and its guests |
+| `ledger::someone_removed_without_cause_reads_nothing_through_a_joiner_who_hears_it_first` | **Looser:** node 0 says no if node 1 is held. Stricter: all are back after that | The same hold |
+| `camps::a_member_who_loses_its_disk_…` and `camps::two_sides_that_list_…` | **Looser:** newcomers with a seat on each side tap once before they write | They can't tell that schism from K35 |
+| `allegations::known_issue_each_of_ninety_…` | It is a plain test | K31 is fixed |
+| The outside check's `false_question` | **Looser:** a question may be about the guest of someone who was removed, if some view has asked about that inviter by then, or it is the asker | Such a guest may be their second device |
+| `camps::the_other_side_writes_nothing_unasked_…` | It kills the node 10 ms after its two commands, and not in the same instant | The answer now has an event, which begins a sync of its own. The removal was then killed before any client could have been told that it was made |
+
+## A second reading of the changes since 51332362
+
+Someone who wrote none of them read every test, case, judge and expected failure that lost or changed lines, up to the commit that adds this section. Nothing was run. No time limit or seed was changed, and no kept scenario.
+
+### Eased
+
+| test | what is wrong | what would mend it |
+|---|---|---|
+| The outside check's `false_question` | The design asks about guests of someone *in question*. `_line` excuses a question about anyone with an inviter, however far up, whose removal was ever asked for, even if all took it long ago. One inviter's plain removal so turns the check off for all who came through them | Excuse a guest only if some view has that inviter in question too, or the inviter is a thief |
+
+### Looser, for a reason that the design requires
+
+| test | verdict |
+|---|---|
+| `present::a_returners_saved_work_counts_…`, the known issue of I77 | **It passes by an added tap,** which was at first not recorded. Where the leavers are destroyed, the wiped member now passes them over. The reason holds: until that member may write, the returner's old marker is unconfirmed, which is K77. It should also demand that before the tap |
+| The four cases of acknowledgements | Stated. Three had passed with `acknowledged`, and Z3's open one passes only since it now demands `doubted`. The opposite demand can't hold beside that of the thief's backdated tap, and the controls are unchanged. But a true tap that 0.3.0 counted no longer counts, so Z3 is now among the limits |
+| `allegations::one_answer_about_the_other_side_…` | Stated. But it had demanded that a member who is let stay gets the message, and now demands that they don't. That is a loss against 0.3.0, and [no limit](limits.md#refuted-in-part), so it is now a known issue under K37 |
+| `allegations::the_wait_outlasts_a_restart_…` | Stated. The admin is off, and the test above has it on |
+| `allegations::a_thiefs_removals_…` | Stated. Node 1 is asked once more, and node 0 once less. The mute has its own new test |
+| `ledger::someone_removed_without_cause_reads_nothing_…` | Stated. Its helper takes the answer from whoever still has a seat, and would pass if node 1 were held in its other callers too. That nothing is read is demanded as before |
+| The two of `camps::` with `choose_their_side` | Stated. The tap is the price of narrowing K35, and the helper demands exactly who is doubted |
+| Those of `owners_choices::`, `vacancies::` and `lost_devices::` with `answer`, and `rulings::a_victims_time_…` | Stated. The helper demands that someone is asked, and that one answer ends it for all. Z1's expected failure passes only by that tap, which is its fix |
+| The case `losses/thief_keeps_its_admins` | Stated. Its tap is conditional, but the end is demanded either way |
+| `admins::a_leave_holds_and_a_name_falls_…`, `ledger::tests::admins` | The opposite is now demanded of a plain member's rename, at every member. That is the new rule |
+| `ahead.test.js` | Stated. An alarm now rings until a tap. That the late turn does not ring again is tested in the index, and no longer in a page |
+
+### As strict, or stricter
+
+| test | verdict |
+|---|---|
+| `camps::the_other_side_writes_nothing_unasked_…` | Its timing changed, and rightly: `Script::command` returns before the sync, so the old kill could take a removal that nobody had been told of. It still comes before a datagram can arrive |
+| The three of `marks::` with `meet_no_witness` | Their old start demanded the bug I6. The counts, limits and ends are the same, and one also demands that a cut was signed |
+| `marks::one_members_word_reaches_all_of_sixty_…` | The same bound, on the one request that is left. What took the place of `Word` is bounded by `cuts::few_of_hundreds_…` |
+| The known issues of I6, I304, I461, I571, K31, W1 and I49, and the nine other cases that left `open.txt` | They pass with their stories and demands unchanged, or with more demanded. W1's tap comes after its old assertion |
+| `briefs::a_leavers_last_brief_is_shown_…`, `after_losses::`, `present_swarm::`, the swarm's judge, `node::tests`, `trouble.test.js`, `alarms.test.js`, the index's crash, the vectors, the fuzzer | As strict or stricter. The 60 seeds of `present_swarm::` draw what they did |
+| `leaving.test.js`, `admins.test.js`, `losses/leave_overwrites_admins`, `tools/older_lost_kit_is_made_again`, `heartbeats::`, both `inquiries::`, `cost::`, `upgrades::`, the model | Only a means, a path or a name changed |
+
+### Not recorded before
+
+- **Both files `turns.rs` are deleted,** with the switch that they tested, which was off. Nothing now bounds how often a site's backlog crosses its link. Of the hostile one, `inquiries::a_head_who_drops_an_inquiry_only_delays_a_start` is the nearest that is left.
+- **One in eight of the swarm's small seeds draws another scenario,** with one more story and slower users. That changes the workload of the test of 300 small seeds, whose limits are the same. No seed that a test names is among them.
+
+### IDs that left the known issues
+
+- **I77 is back.** Only a member signs a cut, so witnesses who leave or are wiped before their turn leave saved messages marked for good. The test gives them a minute first.
+- **Z1 is back,** for the two gaps that [its design](offices.md) admits and no list had.
+- **Z3, I304 and I461** leave a true acknowledgement doubted, which no list had. That is the limit Z3.
+- Nothing was found left of I6, I8, I49, I341, I342, I422, I424, I483, I484, I500, I571, K31, S11, W1 or Z4.
+## Slack without its switch
+
+Two tests of heartbeats went with them. The third, that one finds a peer who has lost its disk in 4 s, is now `slack::a_watcher_with_slack_still_finds…`.
+**Looser:** it allows 12 s, since it runs under the longest slack, which stretches a lap to 9.4 s. The old one had no slack.
+ `slack::behind_a_queue_one_ack_stands_for_many_messages_and_all_arrive` compared the switch on and off, and asked for under two thirds of the acks.
+It now asks for fewer acks than half of the messages. The link's audit, that no frame is stranded, also accepts one that waits for gathering, which has a timer.
+
+### The brief and the first admins
+
+- **`admins_brief::a_members_pin_beside_the_choice_of_admins_counts_nowhere`** asserted the loss that is I690. It is now `a_members_pin_beside_an_admins_counts_nowhere`, in which the admin pins after its choice. `the_first_admins_keep_a_brief_that_was_pinned_beside_their_choice` has the old story with the opposite end. So the rule is [weaker](who-changes-a-group.md#the-brief) until an admin has pinned.
+- **`admins_brief::a_member_is_refused_…`** counts one `Briefed` event at the joiner, not two: its first ledger names no brief.
+
+## Patience on a starved machine
+
+See [quick checks](quick-checks.md#a-host-that-takes-the-cores). No assertion changed.
+
+| test | change | why it is as strict |
+|---|---|---|
+| The browser's harness; that of `nodes`; `theft` | A wait gives up after 180 s, not 45 (the long one after 420, not 240); after 300 s, not 90 | None of these waits is a promise's limit, and none is expected to run out. The ten seconds are judged in virtual time and by the drill |
+| The cases' `need` | It waits five times as long | It only waits for a set-up. `until`, on which verdicts rest, is unchanged |
+
+## The poster
+
+| test | change | why it is as strict |
+|---|---|---|
+| `desk.test.js`, an officer's screen enrols a phone | "A member has to: Medical" is now expected on the officer's screen, and "You need do nothing: Medical" on the volunteer's | The volunteer's words were changed on purpose. Both screens must still name the group |
+| The browser's camp | Its Wi-Fi calls a box from many loopback addresses | A gate takes eight phones from one. That bound has its own tests |
+| `nodes::desk` | It waits until the desk listens, and repeats a step that was answered 408 | Neither is asserted on. Every step was sent twice already |
+## Found by the first whole run of the changes that were held back
+
+| test | change | why it is as strict |
+|---|---|---|
+| `shorthand::every_pair_of_bytes…` | A text with one more byte of ones must not read as the same text. It had to be refused | Six ones of padding and that byte are the one spelling of a longer text. The test had never run |
+| `slowness::saved_ms` | No message at all counts as over the limit, and does not panic | On seed 8 the newcomer has not heard of the group when it is to write |
+| `camps::hears_everyone_after_a_long_split` | It stops at the first late seed | The verdict is the same |
+| `technician::people_nearby_are_found…` | It compares the card less its router, as a beacon carries it | It failed once, while other nodes ran on the machine. That one of them passed for a router is a guess from reading |
+
+## After the first whole run of the ledger's changes
+
+Nobody else has checked these yet.
+
+| test | change | why |
+|---|---|---|
+| `simulated::known_issue_a_guest_who_taps…` | It is a script in `waiting::`, and no seed of the swarm | Seed 225 took another course, and only hid the bug |
+| `churn`'s judge | Before agreement is judged, a user lets in those whom their node doubts, if one of those is in another epoch. Ten seconds follow, and the rule is as before. **Looser** by that answer | In seed 1 of `--disks --period 2`, two members doubted three of five, and so waited for a tap, as K73 says. They refused a hold by one of those. To take a doubted member's hold would let a puppet's hold reach everyone through a device from a drawer. The drill's users answer this too |
+| `office_swarm` | Stricter: all honest people end as members | Seed 11 showed a victim who never came back |
+| `desk.test.js`, `android.test.js` | Two sentences are expected with "box" for "desk" | Those words were changed on purpose, and the same screens must show them |
+### SOS
+
+- **`sos::it_goes_with_no_position_…`** asserted that a second call has the first one's ID, which is I680. That half of the assertion is gone, and `a_second_call_takes_the_firsts_place_…` has the opposite. The retry is in `each_call_rings_anew_…`.
+- **`sos_swarm`** skipped calls that only some members had erased. It now runs on until all agree on those too, and has three more checks: no closed call is shown, no call has an earlier one's ID, and none leaves its caller's list unclosed. The steps and seeds are the same.
+- **`organisation.test.js`** had the holder of a lost device open a group, and read that nobody is in reach. The app now shows that device no group, and the test asserts that it has no text of one, before and after a reload.
+- **The known issue "a phone is the same person after the browser has erased its storage"** is now the first test of `backup.test.js`. It has the user restore a backup, since nothing in a browser outlasts that.
+- **`in-the-way.test.js`, "many strips…"** waited for the last of three strips. It now asserts that only the first shows, and then all three after a tap.
+| `out::an_update_ends_refused_if_its_starter_is_out…` | It is `an_update_ends_if_…`, and demands *applied* in the same ten seconds | Its starter has the inputs of K64's test, which demands the opposite word. The two could not both pass, and members are far more often off than all destroyed |
+| `removed::a_leave_vouches_for_nothing_beyond…` | Its leave has a passage, and it asserts the marks of all three messages | A leave's numbers alone now count for nothing |
+| `shared_questions::talk_goes_on_…`, `allegations::one_answer_…`, and the random stories | They demand that what was missed is handed over, and nothing else | |
+| `other_text`, in the verdict and in `outside/promises` | A handover needs no call, if its sender has seen someone back in an overturned seat | Nodes send those by themselves. `saved::a_handover_is_caught_where_nobody_has_been_let_back` |
+| The case `seats/guest_of_a_large_group_is_cut_off` | It must pass now, so it waits three minutes, not ten seconds, and does not mind a cut that comes too late | It reads a real clock. With the bug the guest waits for a message, and none is sent |
+### A restored node and its officers
+
+- **`forgotten_notices::a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over`** demanded that any one colleague's passing over ends the doubt, which is [I343](bugs/bug-a-restored-node-served-a-revoked-device.md). It is now `…_once_the_officer_is_heard_or_passed_over`. It demands that nothing is served after that tap, and all within the same 60 s once the officer is heard or passed over.
+
+## The spokes of a hub
+
+Nobody else has checked this yet.
+
+| test | change | why |
+|---|---|---|
+| `slowness::known_issue_a_kept_scenario_holds_on_other_seeds_than_its_own` | It plays three late seeds of `hub-full-of-relayed-handshakes`. Its old body, with the same seeds and limit, must now pass, as `a_large_scenario_of_the_first_swarm_holds_on_other_seeds_than_its_own` | All eight seeds of `large-5` now hold, and K103 is still open |
+## What is passed on
+
+See [passing on](passing-on.md). Nobody else has checked these yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `present::a_returner_is_not_sure_…` | It is `a_returner_learns_…`, and demands `withdrawn`, no marker and a refused acknowledgement | It asserted what was left of I300. `a_returner_does_not_believe_word_of_the_very_ends_that_it_has_marked` keeps the safe side |
+| `present_swarm::`'s judge of answers | An "unable" whose author's node calls it `unsent` must only not be listed as an acknowledgement | That was I631. In seed 1063 its author left while it still waited, and was told so. An unsent message must reach nobody |
+| The cases of I325, I480, I300 and I73 | They wait up to 300 s for the right result, where they waited 15 to 25 | They were expected to fail, and so had to give up. Each bug lasted for good, so no wait hides it |
+| `present_swarm::every_shift_…`, which is new | It ends a run in which an unconfirmed brief goes with a theft | It is not as strict as its first form. That is I762, which is open and has a test of its own |
+
+## Checked by someone who wrote none of them
+
+From d8a2ef55 to f33e02ee, and e68d2814, 689a01f2, 9ade791c, d2101c5d to 430968f3, `sos_swarm` and `own.js`. All were read, and nothing was run.
+
+| eased | what is wrong | what would mend it |
+|---|---|---|
+| The browser's patience of 180 s | It is now over two timers of 60 s. `alarms.test.js`, "a hidden page…", passes if the alarm, or the rest once shown, comes only with the next poll. `mail.test.js` can pass though *Exchange now* does nothing | Put those timers out of reach in the two tests, or assert the request that is ended or made |
+| `camps::hears_everyone_after_a_long_split` | The verdict is not the same. Each of 120 seeds had to be heard within 70 s, or the known issue went red. Those after the first late one are no longer played | Play all seeds again |
+| `slowness::saved_ms` | A newcomer who never writes made K105's test red, and now counts as its expected failure. K105 does not say so, and it was not traced | Trace seed 8. Have the newcomer write once it can, and time that from second 5 |
+| The case `guest_of_a_large_group_is_cut_off` | Its guard is gone, so on a busy machine the cut comes late and it passes untried. It allows 180 s, not 10, and K74 has no other test | A script in virtual time, with the guard and the 10 s |
+| `_has_let_anyone_back`, in `outside/promises` | A seat that stood *before* it was overturned counts, so one overturned seat excuses nearly anyone's handover. The check for outsiders is skipped too, and no forgery tries it | Demand the order and generation, as the verdict does. Keep the other checks, and add a forgery |
+| `churn`'s judge | K73 needs a tap, but nothing checks that the doubt is due, and all doubted are let in. A false doubt that keeps two apart now passes | Fail unless each came through someone who was removed, and let in only those apart |
+| `present_swarm::every_shift_…` | Its excuse is wider than I762: any thief, and any wrong brief but the trap | Excuse only an empty brief, whose passer is that thief |
+| `nodes::desk` | It waits for the desk to listen, which hides that `desk open` returns before that | Have the command return once it listens |
+| `slack::behind_a_queue_one_ack…` | Its control is gone. Nothing shows that half is exceeded without slack, when messages share datagrams | Show once that it fails without slack, or count acks for each datagram |
+
+| looser, for a reason that the design requires | verdict |
+|---|---|
+| The watcher's 12 s | It is another story, under the longest slack. `links::watching_costs_a_knock…` still demands 4 s without slack. The heartbeats' tests went with their mechanism, and the audit's excuse has a timer |
+| `admins_brief::` | The old end was the loss I690. But until an admin has pinned, a tampered member's pin counts. One `Briefed` event follows from that |
+| `out::an_update_ends_if_…` | It contradicts K64's test, so one had to go. It now demands *applied* of a join that no epoch ever lists, which belongs among the limits |
+| K9's erased storage | It passes only by a backup that the user made. Without one the identity is lost as before, and the known issues no longer say so |
+| `present_swarm::`'s "unable"; the verdict's `other_text` | An unsent answer is owed to nobody, though the judge takes the node's word for that. Nodes do hand over unasked. The verdict has a story only on the failing side |
+| `shorthand::every_pair…`, `technician::people_nearby…`, "many strips…", the leaver's attacks | The first two demanded what the format does not give: a beacon has no router. Room is measured with the strips folded. A leave now needs passages, and more is demanded of it |
+| The patience of `nodes`, `theft`, `need` and four cases; the repeat after a 408; `own.js` | They wait for a state, and no timer was found that they now hide. `own.js` no longer tries a call during a start, but the test of the slow lock does |
+| e68d2814 | No test is dropped. But those that read a clock now run on a machine that is mostly idle, so no run shows that they pass on a busy one |
+
+| as strict, or stricter | verdict |
+|---|---|
+| `sos_swarm` | Its judge of aaf21acd **was eased**: it left out half-erased calls for good, after three seeds had failed. cc89b211 mends that, and adds three checks |
+| The known issues of I343, I574, I460, K64, I630 and I271; the cases of I28, I581, I73, I300, I325 and I480 | They are plain tests, with the same demand or more. The last four wait longer for a fault that lasted |
+| The known issues of I200 and K103 | Each shows its bug by another story. K103's old body must now pass. Seed 225 could have stayed as a plain test too |
+| `office_swarm`, `forgotten_notices::`, `allegations::`, `shared_questions::`, `present::`, `sos::`, `organisation.test.js`, `desk.test.js`, `android.test.js`, the camp's Wi-Fi, `mail::two_who…` | As strict or stricter. 9ade791c changes no test |
+
+**With no row before.** In `nodes/main.rs`, `mod poster` has taken the mark that keeps `pressure` to Linux, as happened once before: put it back.
+`killer.c` skips syncs only for one new test. The stalls of the link's mesh and the oversight of `present_swarm::` are off in the older tests.
+`page-ends.test.js`, `health.test.js`, `press`, `ledger::tests::cuts` and the fuzzer follow new words, a menu and new fields.
+
+**Since mended:** the two browser tests have their 45 s back, `camps` plays every seed, the outside judge demands the order and keeps its check for outsiders, K74 has a script with the guard and the ten seconds, and `pressure` has its mark.
+**Still eased:** `saved_ms` (K105 now names it), `churn`'s judge, `every_shift_…`, `nodes::desk` and `slack::behind_a_queue…`. The outside judge has no forgery of a handover.
+
+**Not yet checked by another:** `poster.test.js`, "someone whose phone is lost…", held "You need do nothing", which [the trial](trying-day-one.md) found untrue. The new phone must now say that a member has to confirm it, and must not say that.

@@ -91,7 +91,7 @@ So only that earns the long wait, and the first page from someone without a seat
 |---|---|
 | Go over to a member's summary, and check it by the past afterwards. | A liar's summary can hide removals, change admins and shorten the time to keep, and the way back needs two histories on the disk. Not built. |
 | Enter the epoch on a member's word, and seal once the updates have come. | It agrees, and still does not talk. Not built. |
-| **Enter and seal on two members' word, and leave the ledger alone.** | Chosen: [an advance](../docs/protocol.md#9-rebase). |
+| **Enter and seal on two members' word, and leave the ledger alone.** | Chosen: [an advance](../docs/spec/epochs.md#9-rebase). |
 
 After 2,500 updates at 256 kbit/s the returner is in the epoch 2.5 s after its start, most of which is the first page. Two words are needed since one member who is no admin could otherwise add a reader. That is no quorum: without them the node waits for its ledger, as before.
 

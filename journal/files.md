@@ -3,7 +3,7 @@
 ## The problem
 
 A message was only text, so a shift could not be run in Tidewater. Photos, voice notes and files had to get the five promises, on links where one photo costs as much as a thousand texts.
-[The protocol](../docs/protocol.md#14-files) has the rules. This says why, and what was tried. Figures are simulated unless they say otherwise.
+[The protocol](../docs/spec/files.md#14-files) has the rules. This says why, and what was tried. Figures are simulated unless they say otherwise.
 
 ## Choices made by reasoning
 

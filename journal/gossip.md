@@ -10,7 +10,7 @@ seed, and each answered silence by sending more. On `channel.toml` that filled t
 
 ## What we built
 
-Three parts, of which none retries by itself. [The protocol](../docs/protocol.md#8-anti-entropy) has their rules.
+Three parts, of which none retries by itself. [The protocol](../docs/spec/sync.md#8-anti-entropy) has their rules.
 
 | part | decides | in place of |
 |---|---|---|

@@ -113,7 +113,7 @@ The index has since grown by about a third.
 
 A run of a million gave no figure, since one of its requests timed out on a busy machine. In a group of twenty at the stated rate of updates the store took 284, which a test holds under 300.
 
-**Nor do they grow with joins and removals**, since a ledger is [summarised](summaries.md#figures). The disk does, by about 1 KB for each, and [start-up does a little](../docs/performance.md#lasting) with the number of people who have left.
+**Nor do they grow with joins and removals**, since a ledger is [summarised](summaries.md#figures). The disk does, by about 1 KB for each, and [start-up does a little](figures.md#lasting) with the number of people who have left.
 Here three members of ten take turns to remove and invite the other seven over and over. One member
 may make about 2,400 updates at once, and is then told to wait. At `2afd357`, on a busy machine:
 

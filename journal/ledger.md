@@ -122,7 +122,7 @@ ledger under half a second before the end (416216, 416251). With a longer drain 
 ## Sixteen seeds of 115,000
 
 Seeds 8000000..8115000 left sixteen runs with a wrong roster, a wrong or missing word, or no agreement for no plain reason. A run that ends at
-the tenth second makes a slow heal look like any of these, so the swarm now [runs each failure on for a minute](../docs/drill.md#the-parts). Seven
+the tenth second makes a slow heal look like any of these, so the swarm now [runs each failure on for a minute](../crates/tidewater-drill/README.md#the-parts). Seven
 were still wrong then, and nine were late.
 
 | seeds | after a minute | cause | what was done |
@@ -167,7 +167,7 @@ The other failures of the last row are lost or unsent messages. No harsh seed wa
 | seeds | cause | what was done |
 |---|---|---|
 | 12006044, 12026139; 12021426 | As 8018067; as 8014593. | |
-| 12019091 | A node moved, and knew only a member whom it could not reach. | [No protocol can](../docs/promises.md#what-no-protocol-can-do). |
+| 12019091 | A node moved, and knew only a member whom it could not reach. | [No protocol can](../crates/tidewater-drill/tests/promises/README.md#what-no-protocol-can-do). |
 | 12004405, harsh 13002447 | The checker. A waiting removal was "already done" by its starter's ledger, while a newer seat had been given out of its reach, or in its own earlier life. | That word is judged by the starter's ledger when it is said, as it already was at the call. |
 | harsh 13001480 | A node went out, and dropped its own removal with the ledger. Then came the answer to a question from before, which named that removal as a head and left it out. The group's ledger counted as fetched, and the removal stayed "refused" for good. | A short answer has to reach its own heads: `Gathering::add`. Its test is of that function; we have none of the whole race. |
 | four more harsh ones | Our first change to the checker, for 8014593. It gave a removal that was long pending the seat that its starter's next one ended. | Only reports before that next call count. |

@@ -1,7 +1,7 @@
 # Listening without a limit of time
 
 A restored node sealed for someone whom it had removed (swarm seeds 15961, 54262 and 4002198, and 3 of 30,000 new small ones). Each time a jam
-outlasted the limit on [its listening](../docs/protocol.md#listening), which was 4 s in a large group and 20 s in a small one.
+outlasted the limit on [its listening](../docs/spec/sync.md#listening), which was 4 s in a large group and 20 s in a small one.
 
 ## The conflict
 

@@ -97,7 +97,7 @@ since. With 27 to 40 nodes, none of 600 failed. The swarm spells out only the fi
 at first took for all of them.
 
 Other work on links, ledgers and former members went in between those rows. The cases that no node can get right are in
-[promises.md](../docs/promises.md#what-no-protocol-can-do), and the checker still counts them as broken.
+[promises.md](../crates/tidewater-drill/tests/promises/README.md#what-no-protocol-can-do), and the checker still counts them as broken.
 
 ## One more leak
 

@@ -1,7 +1,7 @@
 # Mail
 
 Two camps with no link, or two phones that are never on together, had no way to exchange anything unless a member walked between them.
-Now one sealed bundle serves a box, a courier and a stick. [The protocol](../docs/protocol.md#15-mail) has the rules.
+Now one sealed bundle serves a box, a courier and a stick. [The protocol](../docs/spec/mail.md#15-mail) has the rules.
 
 ## The one rule
 

@@ -1,6 +1,6 @@
 # Finding people and ways
 
-How [the next layer](network-layer.md) finds a split, the one link across it, and a member who has lost its disk. [The protocol](../docs/protocol.md#the-missing) has the rules.
+How [the next layer](network-layer.md) finds a split, the one link across it, and a member who has lost its disk. [The protocol](../crates/tidewater-mesh/README.md#the-missing) has the rules.
 All figures are simulated. The link and the push were replaced meanwhile, so only figures in one row can be compared. A time is that until all agree, as the median and the longest of 12 or 16 seeds.
 
 ## The problem

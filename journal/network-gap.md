@@ -8,7 +8,7 @@ All figures are simulated, one run each, on seeds that were then tuned on. A fie
 
 ## The tool
 
-`--tables` ([drill](../docs/drill.md)) counts each channel's datagrams by kind. The first port, on the first 20 s of two bridged fields and their drain, on the busiest uplink:
+`--tables` ([drill](../crates/tidewater-drill/README.md)) counts each channel's datagrams by kind. The first port, on the first 20 s of two bridged fields and their drain, on the busiest uplink:
 
 | share of the bytes | 5500020 | 5500044 | the model, all of 5500020 |
 |---|--:|--:|--:|

@@ -1,6 +1,6 @@
 # The network layer
 
-For a while two layers stood side by side behind [the seam](../docs/seam.md). The one that this file calls the next [is today's](#the-change-of-default).
+For a while two layers stood side by side behind [the seam](../crates/tidewater-wire/README.md). The one that this file calls the next [is today's](#the-change-of-default).
 The one that it calls the present or default layer [has been deleted](#the-old-layer-is-deleted).
 
 ## The problem

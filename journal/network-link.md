@@ -103,7 +103,7 @@ with other changes to the mesh between.
 ## The second pass
 
 A lone stream got a quarter of a thin link. A longer route or a lossy link passed for a jam for up to a minute, and the absent spent the probes that the unlucky needed.
-[The protocol](../docs/protocol.md#sending) has the result. *Sixteen* are the fields of 40 to 110 nodes from 1000 that were quick to run, most of them slow or made worse on the way. All were tuned on, and their mean moves by 10% by chance.
+[The protocol](../crates/tidewater-link/README.md#sending) has the result. *Sixteen* are the fields of 40 to 110 nodes from 1000 that were quick to run, most of them slow or made worse on the way. All were tuned on, and their mean moves by 10% by chance.
 The mesh changed meanwhile, so only figures in one cell can be compared. A *rush* is the test of that name, at a queue of 20 ms, on a channel of 250 kB/s: the mean of five or ten seeds.
 
 | change | by itself |

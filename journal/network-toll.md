@@ -1,6 +1,6 @@
 # The toll, and silent ways
 
-The third pass over [the link's](network-link.md) congestion control. [The protocol](../docs/protocol.md#sending) has the rules.
+The third pass over [the link's](network-link.md) congestion control. [The protocol](../crates/tidewater-link/README.md#sending) has the rules.
 All figures are simulated, one run for each seed. Any change gives a run another course, and has moved a p99 twofold, so only large differences mean much. All seeds were tuned on, but for 881.
 
 ## The problem

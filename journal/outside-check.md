@@ -146,7 +146,7 @@ Debian's `rustc-web` 1.96, built, and served the demo. That version is among the
 
 ## The protocol, as another implementation would read it
 
-A throwaway peer in Python followed [protocol.md](../docs/protocol.md) with other libraries. It shook hands with a real node, fetched the
+A throwaway peer in Python followed [protocol.md](../docs/spec/README.md) with other libraries. It shook hands with a real node, fetched the
 ledger, a proof and a message, checked every hash and signature in them and the tally, gave a receipt, and sent a brief. All of that
 worked at the first try, though its author had read the code. It did no MLS, which OpenMLS covers, and no rebase. Reading the page
 beside the code found one wrong rule, that `most` counts pieces where it counts bytes, and a dozen that were missing. The worst was whose
@@ -190,7 +190,7 @@ and one side's members were nodes 15, 25, 35 and 51.
 
 The removal of 51 fell as documented: its starter and its holder were removed by people who lacked it. The removal of 35 did not. Its holder 51
 was put out by someone who *held* it, and by a removal that fell too. So 51 got its seat back, having dropped a settled removal.
-That follows the rules for [a node that is put out](../docs/protocol.md#taking-updates), and breaks no promise: the removals were on the losing branch,
+That follows the rules for [a node that is put out](../docs/spec/ledger.md#taking-updates), and breaks no promise: the removals were on the losing branch,
 and their starters were told. But the promises, the API and the threat model of that commit gave a narrower exception than the node has. By this record, a settled removal
 falls if its starter is removed by people who lack it, and every other holder is out by then, *by whichever removal*. The check is unchanged, and the seed was not run again.
 The three documents have been corrected since. The node has not, so the check can fail this way again.
@@ -289,7 +289,7 @@ Checks 16, 30 and 52 had no case in some runs. The real cuts were not repeated o
 **Check 16 was wrong about seed 1311,** and has since been replaced. It said that a wiped node wrote to node 66 although node 0, in its reach, knew of 66's removal. Node 0 had
 asked for that removal at 59.1 s, dropped it at 59.5 s, and withdrawn it; nobody else ever held it. What ended the seat was 66's own leaving, at 73.2 s, beyond a partition that lasted until 76.0 s.
 Nobody on the sender's side knew of that, and the two messages were sealed at 73.3 and 75.0 s. The check counted whoever once reported a removal as knowing of it for good, where
-[the verdict](../docs/verdict.md#readings) does not. Now a witness counts if it held, when the wait began, a removal by an author whose removal some member still holds at the end.
+[the verdict](../crates/tidewater-verdict/README.md#readings) does not. Now a witness counts if it held, when the wait began, a removal by an author whose removal some member still holds at the end.
 
 **Check 32 came close to its limit in large groups** on a2f6256. The four runs on 694a60a were quicker, but nothing shows that its cause is gone.
 
@@ -454,3 +454,58 @@ In the small story the starter is asked about that person, but the one other mem
 No small mend is plainly safe: a summary does not say whose removal ended a seat, so calling these refused would be wrong for removals that the group did take.
 But the past does say so, and the node fetches that anyway. It now strikes out each update of its own that is as deep as the past which it has, and is not in it (`Book::check_own`). The word then turns to refused, and the group is told of the fall.
 Until that stretch has come, the old word stands.
+
+## Files as promises, and load on 0.4.0
+
+The unchanged program of about 96edc5c1 ran as separate processes on loopback, on six cores of a busy machine. No later commit is covered. The checker wrote none of the code, but read that of files to choose its stories.
+**It found one new bug: [the 65th handover of a file is never saved](bugs/bug-the-65th-handover-of-a-file-is-never-saved.md).** No saved message or file was shown to be lost. Five fetches are unexplained.
+
+### Under load
+
+A recorder that is not in this repository logged every request, answer and event of 10 to 12 nodes with uneven traffic, for at least 150 s of faults each. There were 11 runs, on seeds 9101 to 9110 (9106 twice), and three were upgraded from 0.3.0 midway.
+They had 292 stops and kills, 106 pauses, 40 lost and 15 old disks, 57 splits, 26 sticks, a box, 2 lost devices and 5,565 requests with `first_try`. The judge caught 11 of 11 forgeries. Of 2,558,575 checks, 71 failed. Those that the table leaves out are on content, views, the log and the like.
+
+| promise | checks | failed |
+|---|--:|--:|
+| Saved is true, a 200 is kept, and it is read | 174,330 | 0 |
+| Removal, and only the roster reads | 121,929 | 0 |
+| One key and roster, ten seconds, updates end | 23,311 | 0 |
+| Once, in order, and nothing dropped | 487,079 | 34 |
+| Retries, 72 of them after a lost disk | 20,646 | 2 |
+| Files come, and all ends saved | 27,612 | 5 |
+| Roll calls and answers | 33,994 | 8 |
+| Mail | 3,094 | 0 |
+| Revocation and replacement | 1,018 | 0 |
+| Nothing expires early | 972 | 16 |
+| Sealed for all seats | 18,475 | 1 |
+| The app's view | 267,586 | 5 |
+
+| what failed | times | it is |
+|---|--:|---|
+| A restored sender had lost one message with its disk, and its later ones stayed *ahead* at one reader. The app's order differed at one of those | 34; 1 | K58. The run ended before its ten minutes |
+| An "unable" did not count at the order's sender | 12 | The check's. All four were `unsent`, and said so: their writers had been put out |
+| Messages expired that were accepted with no time to keep | 16 | The check's. A restored sender heard of the 60 s before it sealed them, and they lasted over 120 s |
+| A retry got `unknown_group` | 2 | The check's, it seems: each user had just deleted a group |
+| A message was not sealed for a seat that fell 0.2 s later | 1 | Old: that node still ran 0.3.0 |
+| **Saved files had not come 15 to 20 s after a tap,** at three nodes that had lost their disks, one of them out. Others had each whole | 5 | **Not explained.** The record ends there. Two more runs of that kind, one on that seed, waited a minute longer and had none. Nor had one of 0.3.0, or four small trials |
+
+In two of the upgrades 648,194 values were compared before and after. No event, text or file's bytes changed. Times, reach, waits, and the holders and roll calls of a few messages did, which was not traced.
+Two members stopped showing an unconfirmed brief, which someone had pinned after being removed. The other three had never shown it, and the new rule takes only a leaver's.
+
+### Trying to lose a file
+
+44 random walks had up to 13 nodes each, and 15 began on 0.3.0 and were upgraded. They sent 317 files and 354 handovers under four times to keep, of which 180 expired. They had 343 draws of a leave or removal, mostly with the group's deletion, 43 lost disks, 71 kills and 145 leaps of 700 s.
+A draw of a leave among three or fewer added people instead. At the end **all 2,207 owed files and handovers came,** the files with the right bytes. Of 221 that had to be saved, one was not: its sharer had lost its disk, after which [it stays `sent` until a retry](../docs/api.md).
+Why that one had not been saved in the 8 s before, just after a leap of the clocks, was not traced. It was slow in 2 of the 8 whole runs of that seed, and in none of 20 that stopped there.
+
+| story | result |
+|---|---|
+| Eleven handovers of three files, 300 s apart. The originals expire, and the relief loses its disk | all came |
+| Two whole shifts leave and delete the group, and the last relief loses its disk. Also from folders of 0.3.0 | all came |
+| The originals expire, and five disks are lost in turn, 13 s apart and with a leap of 70 s each. Also from folders of 0.3.0 | all came |
+| The same without expiry, with the files' only other reader off | All came in 9 of 11 runs, one from folders of 0.3.0. In the other two a file was still sought after 100 s. In the one whose folders were kept, the reader who was off had it. **On 0.3.0 none came, in 6 of 6** |
+| 150 photos in one handover, with that reader off | Saved after 84 to 100 s, in four runs. 0.3.0 took about 50 s twice, and over 100 s once |
+
+A member who is off keeps its place among a file's three keepers for an hour, as the protocol says. So in that story a file can have only two copies in reach.
+
+**Not tried:** full disks and eviction, power cuts, thin links, phones, the desk, and folders from before 0.3.0. No run drew the refusal `superseded`. Two ran from a kit, but no check is about admins. The walks had no splits.

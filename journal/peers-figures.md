@@ -7,7 +7,7 @@ tables. It is outside the default build, and takes about 30 processor-minutes.
 
 (p2panda-encryption asks for Rust 1.96, and builds with 1.95.) `--side` runs Tidewater or the peers alone.
 All figures are from one run of that command, with seed 1, at commit `ed39982`. Tidewater's keys then came from MLS, and its
-messages took an earlier tree, so all its rows are from before [flat commits](flat-commits.md) and the present [push](../docs/protocol.md#10-the-push-and-places).
+messages took an earlier tree, so all its rows are from before [flat commits](flat-commits.md) and the present [push](../docs/spec/sync.md#10-the-push-and-places).
 **They have not been measured again,** so what is said below of who wins is said of that commit.
 The link is that of [main.toml](../scenarios/main.toml): 20 to 30 ms, 5% loss
 unless a row says otherwise, 1% duplicates, 2,000 kbit/s for each node. Time on the link is virtual.

@@ -29,7 +29,7 @@ and to make one while its clock says a year before 2026.
 
 **The weak step is the first.** The phone has nothing with which to check the certificate that it downloads, a camera app opens no
 certificate out of a QR code, and any script that did the check would come over the same air. So a person compares a fingerprint, and
-[the threat model](../docs/threat-model.md#a-paired-phone) says what happens if they don't. That is why there are two codes: the first holds no
+[the threat model](../crates/tidewater-hostile/README.md#a-paired-phone) says what happens if they don't. That is why there are two codes: the first holds no
 secret, and the second is not made until the person has pressed Enter. The plain page is served by the command, so the node itself never speaks in the clear.
 
 Each phone has a token of its own, which can't pair or unpair. Checking tokens alone would leave an unpaired phone's event stream open, so unpairing

@@ -51,3 +51,12 @@ To stop each test after two seconds and call it passed would need no list, but w
 ## What is left
 
 The slowest test is now the floor: the build, and then its 400 s. The test of an upgrade builds the last release in a folder of its own, unoptimised and beside the main build, so OpenSSL is built a second time, though nothing waits for it.
+
+## A host that takes the cores
+
+A whole run of 0dc169d8 passed in 1,377 s. The next, of the same code in a fresh clone, took 2,665 s and failed 15 tests: one on real nodes, six in browsers and eight cases.
+All read a clock, and by their places in their lanes they ran in the same ten minutes. No simulated test failed. Seven of the cases had not got through their set-up.
+The machine was a virtual one, and `/proc/stat` counted 16% of its busy time as stolen since its start, with 36% in some ten seconds. There is no record of the minutes in question.
+
+**The wrong guess was that cores of their own keep such tests from starving.** That holds against other processes, but not against the host. It also held twelve cases to three cores, when each core was slow.
+Now those tests run first, on all cores and with most of them idle, beside only the longest simulations. The rest of the pool and the builds follow. The harnesses also wait longer.

@@ -2,12 +2,12 @@
 
 ## The problem
 
-Safety leans on the network in [twenty ways](../docs/seam.md#where-safety-leans-on-the-network). When 13 of them were switched off, no test noticed 7. A new layer could have broken those in silence.
+Safety leans on the network in [twenty ways](../crates/tidewater-wire/README.md#where-safety-leans-on-the-network). When 13 of them were switched off, no test noticed 7. A new layer could have broken those in silence.
 
 ## The method
 
 A copy of the core got 38 switches, read at run time. Most were run against the 673 tests of `promises` and `attacks` that take under 0.4 s, and some against slower ones that looked likely.
-Where nothing failed, or the earlier trial had shown nothing to, a situation was looked for in which the switch changes what a user gets. [The seam's page](../docs/seam.md#what-guards-each-rule) has the result: twelve tests are new.
+Where nothing failed, or the earlier trial had shown nothing to, a situation was looked for in which the switch changes what a user gets. [The seam's page](../crates/tidewater-wire/README.md#what-guards-each-rule) has the result: twelve tests are new.
 
 | rule | with it | without it |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The slowest percent of steady chat
 
-**These changes to the network are [not merged](network-combined.md).**
+**These changes to the network are [not merged](network-combined.md).** Only [shorthand is, since](network-flow.md).
 
 **The problem.** `main.toml` had a p99 of 179 ms simulated, and 217 to 232 on 1,000 real processes. The target is 180 on those, so we aimed at 140 simulated. **Both are missed.**
 

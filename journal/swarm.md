@@ -14,7 +14,7 @@ are the first swarm's: its draw is at 94afb9c, and the seeds that the tests ran 
 queue of another length, a slow device, a burst, or a group of 25 to 59 or over 140. Its rate said more about its draw than about the node.
 
 A wider draw has the opposite danger: it asks for the impossible, and then any failure can be waved away. So fairness is arithmetic on the scenario and its plan,
-with no figure of the node's in it, and it was fixed before the first seed was run. [The drill's page](../docs/drill.md#the-swarm) has the three rules.
+with no figure of the node's in it, and it was fixed before the first seed was run. [The drill's page](../crates/tidewater-drill/README.md#the-swarm) has the three rules.
 
 | choice | taken | not taken |
 |---|---|---|
@@ -239,7 +239,7 @@ Each follows the text of `FORMAT.md`, and each made one seed pass, so each wants
 
 At 8edffc1, 48 of the seeds 20000000..20100000 failed. None leaked to a removed member, or showed anything twice or out of order. The swarm called
 34 late and 14 stuck after a minute. We traced those 14, one of the late ones, and four seeds that earlier runs had left (marked *). *Impossible* means
-one of the cases under [What no protocol can do](../docs/promises.md#what-no-protocol-can-do). Times are seconds of the load.
+one of the cases under [What no protocol can do](../crates/tidewater-drill/tests/promises/README.md#what-no-protocol-can-do). Times are seconds of the load.
 
 | seeds | what broke | what the history shows | so it is |
 |---|---|---|---|

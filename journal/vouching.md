@@ -11,7 +11,7 @@ An outside check of 94afb9c found four open doors in the ledger, and two wrong a
 | A ring of removals left a live node out (seed 20009914). | It went by a removal that its author had given up, and that no member would take. |
 | A settled removal fell, and only its starter and holders knew. | Nothing carried word of an update that no member holds. |
 
-[The protocol](../docs/protocol.md#4-the-ledger) has the rules. Each attack in `attacks/ledger.rs` was seen to fail on the commit before, or with its rule taken out.
+[The protocol](../docs/spec/ledger.md#4-the-ledger) has the rules. Each attack in `attacks/ledger.rs` was seen to fail on the commit before, or with its rule taken out.
 
 ## An update counts by its own past
 

@@ -55,7 +55,7 @@ package() {
     "$native" manual --out "$root/usr/share/man/man1"
     gzip -9n "$root"/usr/share/man/man1/*
     put usr/share/doc/tidewater/config.toml <packaging/config.toml
-    put usr/share/doc/tidewater/field-guide.md <docs/field-guide.md
+    for file in docs/*.md docs/images/*; do put "usr/share/doc/tidewater/${file#docs/}" <"$file"; done
     tail -n +1 LICENSE web/vendor/*/LICENSE | put usr/share/doc/tidewater/copyright
     for script in postinst prerm; do put "DEBIAN/$script" 755 <"packaging/debian/$script"; done
     sed "s/@VERSION@/$version/; s/@ARCH@/$arch/; s/@SIZE@/$(du -sk "$root" | cut -f1)/" \

@@ -6,7 +6,6 @@ import globals from "globals";
 /** Written before there was a linter. The list only shrinks. */
 const OLDER = [
   "demo/demo.js",
-  "js/alerts.js",
   "js/conversation/banners.js",
   "js/conversation/composer.js",
   "js/conversation/conversation.js",

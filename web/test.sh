@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the app's tests in real browsers against real nodes, after installing what they need.
 # Arguments name test files; the default is all. SCREENSHOTS=DIR keeps a picture of every screen.
-# With NODES=browser, each node that a test casts runs inside a browser.
+# FILES_AT_ONCE bounds how many run together. With NODES=browser, each node that a test casts runs inside a browser.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -22,4 +22,4 @@ if [ $# = 0 ] && [ "${NODES:-}" = browser ]; then
   set -- "${files[@]}"
 fi
 [ $# -gt 0 ] || set -- tests/*.test.js
-exec node --test --test-reporter=spec "$@"
+exec node --test --test-reporter=spec ${FILES_AT_ONCE:+--test-concurrency="$FILES_AT_ONCE"} "$@"

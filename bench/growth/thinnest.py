@@ -1,4 +1,4 @@
-"""The thinnest link on which a split group heals in time. See docs/performance.md."""
+"""The thinnest link on which a split group heals in time. See journal/growth.md."""
 
 import math
 from concurrent.futures import ThreadPoolExecutor

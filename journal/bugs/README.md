@@ -7,9 +7,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
-| security | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
-| security | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
-| security | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
 | security | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | security | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
 | security | [A removed member gets the position of a member who hears nobody else](bug-a-removed-member-gets-the-position-of-a-member-who-hears-nobody-else.md) |
@@ -18,19 +15,14 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
-| loss | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
-| loss | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
-| loss | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| loss | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
+| loss | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
-| wrong answer | [A power cut leaves a whole file without its bytes](bug-a-power-cut-leaves-a-whole-file-without-bytes.md) |
-| wrong answer | [A message that was sent anew twice is unsent again after a restore](bug-a-message-sent-anew-twice-is-unsent-again.md) |
+| wrong answer | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
 | wrong answer | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
 | wrong answer | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
-| wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
-| wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
-| wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | hang | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
@@ -60,6 +52,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [With sleepers, messages can wait three minutes](bug-with-sleepers-messages-can-wait-three-minutes.md) |
 | other | [A replacement that is added before an officer is told gets its history late](bug-a-replacement-that-came-before-its-notice.md) |
 | other | [A member who was wiped after a theft is not offered its victims, nor some replacements](bug-a-wiped-member-is-offered-nobody.md) |
+| lateness | [Files crawl across a thin link](bug-files-crawl-across-a-thin-link.md) |
 
 ## Partly fixed
 
@@ -68,16 +61,16 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
 | security | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
 | security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
-| security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
+| security | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
+| security | [A retry after a lost disk was sealed again, for someone who had joined since](bug-a-retry-was-sealed-again-for-a-later-joiner.md) |
 | security | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | security | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | security | [A backup that was put back let an unpaired phone in again](bug-a-backup-paired-a-stolen-phone-again.md) |
 | security | [An officer who has signed 256 notices can revoke nobody](bug-officer-runs-out-of-notices.md) |
 | security | [In a schism, a settled removal fell after its starter's restore, and not every member was asked](bug-a-settled-removal-fell-in-a-schism.md) |
-| security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | security | [One member's clock was put right after a theft, and the thief's guest stayed in for everyone](bug-a-clock-that-was-set-left-a-puppet-in.md) |
 | security | [One slow clock left a thief's guest in, if the notice was late or the others had been started again](bug-a-slow-clock-and-a-late-notice-left-a-puppet-in.md) |
 | security | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
@@ -87,9 +80,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [One memory that is run twice uses a key twice](bug-one-memory-that-is-run-twice-uses-a-key-twice.md) |
 | security | [Setting up a phone trusts the Wi-Fi and the desk](bug-setting-up-a-phone-trusts-the-wi-fi-and-the-desk.md) |
 | security | [Anyone with a group's ID could fetch its ledger](bug-a-stranger-could-fetch-the-ledger.md) |
-| loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
-| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
 | loss | [A replacement can't open its lost device's handover](bug-a-replacement-cannot-open-a-handover.md) |
 | loss | [Former members give no history to a replacement that a later member confirms](bug-former-members-give-an-heir-no-history.md) |
 | loss | [Some records are on one disk only](bug-some-records-are-on-one-disk-only.md) |
@@ -103,21 +93,15 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A member who was back between a loss and its report undid what the lost device had rightly done](bug-a-member-who-was-cut-off-outweighed-witnesses.md) |
 | loss | [A ruling left undone what a false revocation had undone, and an old expiry erased saved messages](bug-a-ruling-left-what-a-false-revocation-had-undone.md) |
 | loss | [A member is stranded if every disk with the updates that it missed is lost](bug-a-past-that-no-disk-has.md) |
+| wrong answer | [A leaver's last brief held for some members only](bug-a-leavers-last-brief-split-the-group.md) |
 | wrong answer | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
-| wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
-| wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | wrong answer | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
-| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
-| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
-| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
-| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
-| wrong answer | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
-| wrong answer | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | wrong answer | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
@@ -132,6 +116,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [After a lost disk, a sender was shown out of order if the holders of its last message had left](bug-a-senders-only-holders-had-left.md) |
 | wrong answer | [In a schism, a removal was called applied, and the other side listed both its starter and its person](bug-a-removal-held-only-on-one-side.md) |
 | wrong answer | [In a schism, a side whose admins are gone listed members of the other as its own](bug-a-side-without-its-admins-lists-the-other.md) |
+| hang | [What a sleeper reads at a box grows with the square of the group](bug-a-box-costs-the-square-of-the-group.md) |
 | hang | [Replayed handshakes keep new sessions from forming](bug-replayed-handshakes-keep-new-sessions-from-forming.md) |
 | hang | [A crowd kept a short queue full for a minute, because some took it for distance and let go of the brake](bug-a-short-queue-passes-for-distance.md) |
 | hang | [A member who had been off for a week did not get back, and said that the others were flooding](bug-a-long-absence-passed-for-a-flood.md) |
@@ -145,8 +130,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | hang | [A stranger can keep out another stranger's invitation](bug-strangers-fill-the-requests.md) |
 | hang | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | hang | [A route that grew as losses began passed for a full queue](bug-a-longer-lossy-route-passed-for-a-full-queue.md) |
-| lateness | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
-| lateness | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
 | lateness | [A member who had just lost all links but one agreed late, even at 10% loss](bug-a-member-with-one-link-agrees-late.md) |
 | lateness | [A member who has missed thousands of updates agrees late](bug-a-long-absence-breaks-the-ten-seconds.md) |
 | lateness | [A restored member of 450 took 18 s to reach the epoch](bug-a-restored-member-of-hundreds-caught-up-late.md) |
@@ -162,16 +145,49 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| hang | [A replacement could not bring back its thief's victim](bug-a-replacement-could-not-bring-back-a-victim.md) |
+| wrong answer | [A stranded starter called an overturned join applied](bug-a-stranded-starter-called-an-overturned-join-applied.md) |
+| wrong answer | [A removal that fell in two steps was not recalled](bug-a-removal-that-fell-in-two-steps-was-not-recalled.md) |
+| loss | [A second call for help was swallowed, and six more faults of SOS and alarms](bug-a-second-call-for-help-was-swallowed.md) |
+| loss | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
+| wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
+| loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
+| wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
+| wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
+| wrong answer | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| security | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
+| wrong answer | [Setting a place brought back the old links](bug-setting-a-place-brought-back-the-old-links.md) |
+| wrong answer | [A retry's date replaced a handover's cursor](bug-a-retrys-date-replaced-a-handovers-cursor.md) |
+| wrong answer | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
+| security | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| wrong answer | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| wrong answer | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| wrong answer | [Six bounds dropped things in silence](bug-six-bounds-dropped-in-silence.md) |
+| wrong answer | [An answer from before an upgrade never arrived](bug-an-answer-from-before-an-upgrade-never-arrived.md) |
+| wrong answer | [A roll call was starved by other orders](bug-a-roll-call-was-starved.md) |
+| wrong answer | [A withdrawn position was handed back](bug-a-withdrawn-position-was-handed-back.md) |
+| loss | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| wrong answer | [A power cut leaves a whole file without its bytes](bug-a-power-cut-leaves-a-whole-file-without-bytes.md) |
+| loss | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
+| loss | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| wrong answer | [Photos that three disks held stayed unsaved](bug-photos-that-three-disks-held-stayed-unsaved.md) |
+| wrong answer | [An update that its own starter had reversed was called already done](bug-a-superseded-update-was-called-already-done.md) |
+| wrong answer | [Over eight rival pins left members with different briefs](bug-many-rival-pins-left-different-briefs.md) |
 | wrong answer | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
 | other | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
 | security | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
 | wrong answer | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
 | wrong answer | [A thief's victim is no admin if the replacement is confirmed first](bug-a-victim-is-no-admin-after-a-confirmation.md) |
 | security | [A box's stick has mail that a revoked device can read](bug-a-boxs-stick-serves-a-revoked-device.md) |
+| hang | [A retry that waited for a dead member offered no tap](bug-a-held-retry-offered-no-tap.md) |
+| hang | [Photos stopped crossing a box after two rounds](bug-photos-stopped-crossing-a-box.md) |
 | hang | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
 | wrong answer | [A thief's brief was passed on while its removal was being dated](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) |
 | wrong answer | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
 | wrong answer | [A deleted message that was ahead came back](bug-a-deleted-message-that-was-ahead-came-back.md) |
+| loss | [At 1,000 groups a node silently took no more](bug-a-thousand-groups-kept-out-the-next.md) |
+| loss | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
+| loss | [A suspend could erase messages early](bug-a-suspend-could-erase-messages-early.md) |
 | loss | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
 | loss | [A stream skipped a message after a full disk](bug-a-stream-skipped-a-message-after-a-full-disk.md) |
 | loss | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
@@ -195,6 +211,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
 | security | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
 | security | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
+| lateness | [An idle node of 0.1.0 was not named as out of date](bug-an-idle-node-of-the-first-release-was-not-named.md) |
+| lateness | [A wiped node was dropped after a run of losses](bug-a-wiped-node-was-dropped-after-a-run-of-losses.md) |
+| lateness | [Files crawled once a node had waited for a core](bug-files-crawled-after-a-stall.md) |
+| lateness | [The spokes of a hub agreed late](bug-the-spokes-of-a-hub-agreed-late.md) |
 | lateness | [After a split, juniors made rivals of a commit that was on its way](bug-juniors-made-rivals-of-a-slow-commit.md) |
 | loss | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
 | loss | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
@@ -227,6 +247,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [A lost device that was added in a split read its reporter's messages](bug-a-lost-device-that-was-added-in-a-split-read-on.md) |
 | security | [A message that waited while expiry was turned off was kept for good](bug-a-waiting-message-outlived-its-time.md) |
 | security | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
+| security | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
 | security | [A name could forge a colleague's line at the command line](bug-name-forged-a-line.md) |
 | security | [A name revoked an old device once more, if the new one had been enrolled as no replacement](bug-a-name-revoked-a-lost-device-once-more.md) |
 | security | [A node that deleted a group and was invited again sealed for someone whom it had removed](bug-deleted-group-forgot-a-removal.md) |
@@ -418,6 +439,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The feed for ATAK showed a request, and took off another feed's member](bug-atak-showed-a-request-and-dropped-a-member.md) |
 | wrong answer | [A backup that was put back overwrote a newer name or certificate in every group](bug-a-backup-overwrote-a-newer-certificate.md) |
 | wrong answer | [A backup turned "unable" into "acknowledged"](bug-a-backup-turned-unable-into-acknowledged.md) |
+| wrong answer | [A message that was sent anew twice is unsent again after a restore](bug-a-message-sent-anew-twice-is-unsent-again.md) |
+| wrong answer | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | wrong answer | [A cursor from before a restore could be taken for one of the new log](bug-cursor-from-before-a-restore-was-taken.md) |
 | wrong answer | [A deleted group froze the ATAK feed](bug-the-atak-feed-can-freeze.md) |
 | wrong answer | [A deleted group's markers and files came back](bug-a-deleted-groups-markers-and-files-came-back.md) |
@@ -534,6 +557,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [The count of messages to come fell to nothing while all were still to come](bug-a-backlog-was-counted-as-nothing.md) |
 | wrong answer | [The log and the export lack a marker's kind](bug-the-log-and-the-export-lack-a-markers-kind.md) |
 | wrong answer | [The log forgot who did not answer](bug-the-log-forgot-who-did-not-answer.md) |
+| wrong answer | [The app's wrong answers at 0.3.0: P1 to P15, and others](the-apps-second-round.md) |
 | wrong answer | [The log gave acknowledgers out of order](bug-acknowledgers-were-out-of-order.md) |
 | wrong answer | [The log gives private messages as to everyone](bug-the-log-gives-private-messages-as-to-everyone.md) |
 | wrong answer | [The node's own wrong answers: a suspend, a full disk, a wrong clock, two devices, names](bug-the-nodes-own-wrong-answers.md) |
@@ -619,6 +643,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | lateness | [A restarted node held back a removal for old messages](bug-removal-waits-for-old-messages.md) |
 | lateness | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
 | lateness | [A stranger held up the backlog of a node's real groups](bug-stranger-put-its-keys-first.md) |
+| lateness | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
 | lateness | [A wiped member of a large group was found only after 12 s, when one other member was running](bug-a-wiped-member-of-a-silent-group-is-found-late.md) |
 | lateness | [A wiped member waited for a knock that came once in many seconds](bug-wiped-member-waits-for-a-knock.md) |
 | lateness | [After a storm of updates, a removal by someone who took part reached nobody for over a minute](bug-a-removal-waited-behind-a-storm.md) |
@@ -675,14 +700,19 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer, of the checker | [The verdict took a new removal for one that had fallen](bug-verdict-took-a-new-removal-for-the-old.md) |
 | lateness | [One marked message could fill a thin link for a minute](bug-one-marked-message-jams-a-thin-link.md) |
 | hang | [Nobody could confirm a replacement whose lost device's removal had no date](bug-nobody-could-date-a-lost-devices-removal.md) |
+| hang | [The 65th handover of a file is never saved](bug-the-65th-handover-of-a-file-is-never-saved.md) |
 | security | [One puppet opened the group of an only admin](bug-a-puppet-opened-a-sole-admins-group.md) |
 | wrong answer | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | security | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
 | wrong answer | [An admin whose maker had left was lost at a heal](bug-a-leavers-appointment-was-lost.md) |
 | lateness | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
+| lateness | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
 | wrong answer | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
 | wrong answer | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
 | wrong answer | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
+| wrong answer | [A map shows 2,000 markers at most, and does not say so](bug-a-map-shows-two-thousand-markers.md) |
+| wrong answer | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| wrong answer | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | security | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | security | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 
@@ -707,7 +737,7 @@ For most of these, the argument covers only rules that ask nobody and delay noth
 
 ## By ID
 
-Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs. A few bugs were found twice, and have two.
+Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs. A few bugs were found twice, and have two.
 
 | letter | found by |
 |---|---|
@@ -763,11 +793,11 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | K28 | open | [A restored node does not wait for a witness of whom nobody in reach has heard](bug-witness-that-nobody-has-heard-of.md) |
 | K29 | open | [A user who passes over the only witness writes to the removed member](bug-witness-was-passed-over.md) |
 | K30 | fixed | [A guest who declined a group erased the second copy of a settled removal](bug-a-declined-group-took-a-settled-removal.md) |
-| K31 | partly fixed | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
+| K31 | fixed | [A settled removal falls if all who hold it are removed first](bug-a-settled-removal-can-fall.md) |
 | K32 | partly fixed | [Nothing waits for the question about the other side](bug-nothing-waits-for-the-question-about-the-other-side.md) |
 | K33 | open | [A liar who lists no real member can pose as the group to a node with no ledger](bug-liar-poses-as-the-group.md) |
 | K34 | open | [A newcomer trusts a removed member's puppet that withholds the past](bug-a-newcomer-trusts-a-removed-members-puppet-that-withholds-the-past.md) |
-| K35 | open | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
+| K35 | partly fixed | [A removed member who reaches a newcomer first keeps them](bug-a-removed-member-who-reaches-a-newcomer-first-keeps-them.md) |
 | K36 | open | [A removed member can remove others through one who has not heard](bug-removed-member-acts-through-the-unaware.md) |
 | K37 | partly fixed | [Someone who was removed without cause can put members out](bug-someone-who-was-removed-without-cause-can-put-members-out.md) |
 | K38 | open | [Two members together can get round the admins](bug-two-members-get-round-the-admins.md) |
@@ -804,7 +834,7 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | K71 | partly fixed | [A wiped node behind a cut tried no relay for minutes](bug-a-wiped-node-behind-a-cut-tried-no-relay.md) |
 | K72 | partly fixed | [Two sides that have removed each other stay two groups](bug-a-long-split-ends-in-a-schism.md); [The cure for a schism put out the side that followed it](bug-the-cure-for-a-schism-put-out-a-side.md) |
 | K73 | open | [After a long split a group stays two until its users answer](bug-after-a-long-split-a-group-stays-two-until-its-users-answer.md) |
-| K74 | partly fixed | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
+| K74 | fixed | [A guest who was cut off just after its invitation never joined](bug-a-guest-who-was-cut-off-never-joined.md) |
 | K75 | open | [A split does not heal if one side has made more updates than a ledger holds](bug-a-split-of-months-does-not-heal.md) |
 | K76 | open | [Members who have both moved never find each other](bug-members-who-have-both-moved-never-find-each-other.md) |
 | K77 | open | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -861,7 +891,7 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | S8 | fixed | [A joiner's guest gets no brief](bug-a-joiners-guest-gets-no-brief.md) |
 | S9 | fixed | [Trustees refused a keepsake that had been abridged](bug-a-full-keepsake-was-refused.md) |
 | S10 | fixed | [Files and groups that were turned away were not asked for again](bug-what-was-turned-away-was-not-asked-for-again.md) |
-| S11 | partly fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
+| S11 | fixed | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | C1 | fixed | [A withdrawal missed a correction that still waited](bug-a-withdrawal-missed-a-waiting-correction.md) |
 | C2 | fixed | [With expiry, members had no mail key that could open anything](bug-expiry-left-members-with-no-mail-key.md) |
 | C3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
@@ -886,7 +916,7 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | C22 | fixed | [Correcting a caption kept its file from handovers and forwards](bug-a-corrected-caption-lost-its-file.md) |
 | C23 | fixed | [`6:00:00` was read as six hours ago](bug-six-oclock-was-six-hours-ago.md) |
 | O1 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
-| O2 | partly fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
+| O2 | fixed | [`group admit` went by a group's name](bug-admit-went-by-a-groups-name.md) |
 | O3 | fixed | [Tools gave seats to lost devices](bug-tools-seated-lost-devices.md) |
 | O4 | fixed | [A mistyped ID was "Revoked"](bug-a-mistyped-id-was-revoked.md) |
 | O5 | fixed | [Keys that were shut out came back, and the token went astray](bug-keys-that-were-shut-out-came-back.md) |
@@ -1042,7 +1072,7 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | Q11 | fixed | [A withdrawal expired before the correction that it ended](bug-a-withdrawal-expired-before-a-correction.md) |
 | Q12 | fixed | [A returner who had deleted the group could not open a handed-over file](bug-a-returner-could-not-open-a-handed-over-file.md) |
 | Q13 | fixed | [An unsent forward went out with words that had been withdrawn](bug-an-unsent-forward-had-withdrawn-words.md) |
-| W1 | partly fixed | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
+| W1 | fixed | [A revocation undid what the owner had chosen before the loss](bug-a-revocation-undid-the-owners-choices.md) |
 | W2 | fixed | [A restored node forgot that a device was reported lost](bug-a-restore-forgot-a-report-of-a-loss.md) |
 | W3 | fixed | [After a change of shift nobody could confirm a replacement](bug-a-relief-could-not-confirm-a-replacement.md) |
 | W4 | fixed | [A member who was wiped was not offered the thief's victims](bug-a-wiped-member-was-offered-no-victims.md) |
@@ -1060,8 +1090,8 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | Y7 | fixed | [A fresh position is called hours old](bug-a-fresh-position-is-called-hours-old.md) |
 | Z1 | partly fixed | [A restart let a thief's admins and end of expiry stand](bug-a-restart-let-a-thiefs-admins-stand.md) |
 | Z2 | fixed | [The replacement of someone who had been expelled was offered](bug-an-expelled-members-replacement-was-offered.md) |
-| Z3 | partly fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
-| Z4 | partly fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
+| Z3 | fixed | [A revocation took back the owner's acknowledgement](bug-an-owners-acknowledgement-vanished.md) |
+| Z4 | fixed | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
 | Z5 | fixed | [After an upgrade a device that was reported lost was written to](bug-an-upgrade-wrote-to-a-reported-device.md) |
 | Z6 | fixed | [An outsider writes to a revoked device in a group that it joins later](bug-an-outsider-forgets-a-revocation.md) |
 | Z7 | fixed | [An admin whom a new admin made is lost at a heal](bug-a-new-admins-choice-is-lost.md) |
@@ -1070,21 +1100,21 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I3 | fixed | [A handover to a returner lacked what they had deleted with the group](bug-a-returner-was-not-handed-their-earlier-hours.md) |
 | I4 | fixed | [A quoted file was erased while its handover was kept](bug-a-quoted-file-expired-before-its-handover.md) |
 | I5 | fixed | [A deletion left a handed-over file on one disk](bug-a-deletion-left-a-handed-file-on-one-disk.md) |
-| I6 | partly fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
+| I6 | fixed | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | I7 | fixed | [A replaced brief came back after a restored node's pin had expired](bug-a-restored-nodes-pin-revives-the-old-brief.md) |
-| I8 | partly fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
+| I8 | fixed | [An old loss closed a group when its last admin left](bug-an-old-loss-closed-a-group.md) |
 | I9 | fixed | [Small files that were sent just after a returner's invitation did not come unasked](bug-a-returners-first-files-stayed-absent.md) |
 | I10 | fixed | [A returner's stream showed new messages twice](bug-a-returners-stream-shows-new-messages-twice.md) |
 | I11 | fixed | [A lost device's earlier markers reached no joiner's map](bug-a-lost-devices-markers-miss-joiners.md) |
 | I12 | fixed | [After a leaver had deleted the group, joiners got no brief](bug-a-leavers-deletion-stops-the-brief.md) |
 | I20 | fixed | [A relief's forward dropped a corrected file](bug-a-reliefs-forward-dropped-a-corrected-file.md) |
 | I21 | fixed | [A corrected caption took a file from a relief](bug-a-corrected-caption-took-a-file-from-a-relief.md) |
-| I22 | partly fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
+| I22 | fixed | [A file that was replaced came back](bug-a-file-that-was-replaced-came-back.md) |
 | I23 | fixed | [`read` showed a returner a cancelled order as standing](bug-read-showed-a-returner-a-cancelled-order-as-standing.md) |
 | I24 | fixed | [`shared` left out whom an order was for](bug-shared-left-out-whom-an-order-was-for.md) |
 | I25 | fixed | [Search missed a handed-over message behind 50 others](bug-search-missed-a-handed-over-message-behind-50-others.md) |
 | I27 | fixed | [A marker that was taken off under a slow clock stayed on a relief's map](bug-a-slow-clocks-unmark-misses-a-relief.md) |
-| I28 | partly fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
+| I28 | fixed | [Sharing a remainder skipped what came during the tap](bug-sharing-a-remainder-skipped-what-came-during-the-tap.md) |
 | I29 | fixed | [A retry across the upgrade was told to use a new key](bug-a-retry-across-the-upgrade-was-told-to-use-a-new-key.md) |
 | I30 | fixed | [The app left a handover's markers off the map](bug-the-app-left-a-handovers-markers-off-the-map.md) |
 | I31 | fixed | [A withdrawn marker stayed on a relief's map](bug-a-withdrawn-marker-stayed-on-a-reliefs-map.md) |
@@ -1097,7 +1127,7 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I46 | fixed | [A new device that had been expelled was offered as a replacement](bug-an-expelled-new-device-was-offered.md) |
 | I47 | fixed | [Confirming a replacement took back its owner's acknowledgement](bug-a-confirmation-took-back-an-acknowledgement.md) |
 | I48 | fixed | [Two accused members acquitted each other](bug-the-accused-acquitted-each-other.md) |
-| I49 | partly fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
+| I49 | fixed | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | I50 | open | [An upgraded box served a revoked device](bug-an-upgraded-box-served-a-revoked-device.md) |
 | I51 | fixed | [Bringing back the only admin after a ruling opened the group](bug-a-ruling-opened-a-victims-group.md) |
 | I52 | fixed | [A replacement could not open a handover of 0.2.0](bug-a-replacement-could-not-open-an-old-handover.md) |
@@ -1116,18 +1146,18 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I70 | fixed | [A handover quoted what its sharer had marked](bug-a-handover-quoted-what-was-marked.md) |
 | I71 | fixed | [A handover's retry was refused after a lost disk](bug-a-handovers-retry-was-refused.md) |
 | I72 | fixed | [After a lost disk a node waited for one leaver who was off](bug-a-wiped-node-waited-for-one-leaver.md) |
-| I73 | open | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
+| I73 | fixed | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | I74 | fixed | [A handed marker that a thief took off did not come back](bug-an-undoing-missed-a-handed-marker.md) |
 | I75 | fixed | [A sharer's removal emptied a relief's map](bug-a-removal-emptied-a-reliefs-map.md) |
 | I76 | partly fixed | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
 | I77 | partly fixed | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
 | I81 | fixed | [A replacement misses a group that its lost device never joined](bug-a-replacement-misses-a-group-that-its-lost-device-never-joined.md) |
-| I82 | partly fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
+| I82 | fixed | [A kit founds a group that only the desk knew of](bug-a-kit-founds-a-group-that-only-the-desk-knew-of.md) |
 | I83 | fixed | [`group admit` founded a group on each node](bug-group-admit-founded-a-group-on-each-node.md) |
 | I84 | fixed | [An upgraded box withheld a removal](bug-an-upgraded-box-withheld-a-removal.md) |
 | I85 | fixed | [An upgraded desk forgot its group](bug-an-upgraded-desk-forgot-its-group.md) |
 | I86 | fixed | [An upgraded gate carried no mail](bug-an-upgraded-gate-carried-no-mail.md) |
-| I100 | partly fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
+| I100 | fixed | [A saved handover does not save the files that it quotes](bug-a-saved-handover-does-not-save-its-files.md) |
 | I110 | fixed | [A held guest was not told that nobody was left](bug-a-held-guest-was-not-told-that-nobody-was-left.md) |
 | I130 | fixed | [By mail, camps can differ on what someone wrote before their removal](bug-by-mail-camps-can-differ-on-last-words.md) |
 | I132 | fixed | [A position with the sign of another unit was misread](bug-a-sign-of-another-unit-is-ignored.md) |
@@ -1149,15 +1179,15 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I233 | fixed | [A backup could not be restored for the service](bug-a-restore-for-the-service-could-not-be-read.md) |
 | I234 | fixed | [Someone who was alone in a group was not on their own map](bug-someone-alone-was-not-on-their-own-map.md) |
 | I235 | fixed | [A kit that was lost could not be made again](bug-a-lost-kit-could-not-be-made-again.md) |
-| I250 | open | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
+| I250 | fixed | [A stalled run was judged to say saved too early](bug-saved-too-early-in-a-stalled-run.md) |
 | I270 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
-| I271 | partly fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
-| I272 | open | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
-| I300 | partly fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
+| I271 | fixed | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
+| I272 | fixed | [With five times to keep, a handover keeps some quotes too briefly](bug-a-fifth-time-to-keep-shortens-a-quote.md) |
+| I300 | fixed | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | I301 | fixed | [What came while a deleted group was hidden was never shown](bug-what-came-while-a-group-was-hidden-was-never-shown.md) |
-| I302 | partly fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
+| I302 | fixed | [A saved message's retry was refused after a restore and a removal](bug-a-removed-nodes-retry-was-refused-after-a-restore.md) |
 | I303 | fixed | [A newcomer's word to a returner kept older members from giving theirs](bug-a-newcomers-word-kept-older-members-silent.md) |
-| I304 | partly fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
+| I304 | fixed | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
 | I305 | fixed | [A retry's event changed under its cursor](bug-a-retrys-event-changed-under-its-cursor.md) |
 | I306 | fixed | [What was marked for all others counted for a sender who was out and back in one split](bug-a-returner-asked-too-soon-about-its-own-messages.md) |
 | I307 | fixed | [Small files stayed absent after their messages were cleared](bug-a-cleared-messages-file-stayed-absent.md) |
@@ -1169,19 +1199,19 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I322 | fixed | [A deletion erased an answer whose order's sender was out](bug-a-deletion-erased-an-answer-for-someone-who-was-out.md) |
 | I323 | fixed | [One short-lived message took a whole handover with it](bug-one-short-lived-message-took-a-handover-with-it.md) |
 | I324 | fixed | [An expiring handover took a marker that a lasting one had too](bug-an-expiring-handover-took-anothers-marker.md) |
-| I325 | partly fixed | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
+| I325 | fixed | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
 | I326 | partly fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | I327 | fixed | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | I328 | fixed | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
-| I330 | open | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
-| I331 | partly fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| I332 | partly fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
+| I330 | partly fixed | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
+| I331 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
+| I332 | fixed | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | I333 | fixed | [A former member's map was sure of its markers](bug-a-former-members-app-was-sure-of-its-markers.md) |
 | I334 | fixed | [A lasting file was left to holders whose handover expired](bug-a-lasting-file-was-evicted-to-an-expiring-handover.md) |
-| I340 | partly fixed | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
-| I341 | partly fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
-| I342 | partly fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I340 | fixed | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
+| I341 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
+| I342 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
 | I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
 | I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
 | I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
@@ -1195,30 +1225,42 @@ Of these 483 IDs, 337 are fixed, 72 partly fixed and 72 open, and 2 were no bugs
 | I405 | fixed | [A replaced brief in a handover held again once the reader's own copy had expired](bug-a-replaced-brief-held-again-after-its-own-expiry.md) |
 | I420 | fixed | [A restored box stopped all mail](bug-a-restored-box-stopped-all-mail.md) |
 | I421 | fixed | [After a restore, someone who had been added again was asked about](bug-a-person-who-was-back-was-asked-about.md) |
-| I422 | partly fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
+| I422 | fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | I423 | fixed | [A thief's brief was passed on while its removal was being dated](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) |
-| I424 | open | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
+| I424 | fixed | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
 | I440 | fixed | [The question about old revocations named only twelve](bug-a-question-named-only-twelve.md) |
 | I441 | fixed | [One kit made by root stopped the charter's owner from making more](bug-a-kit-by-root-locked-the-charter.md) |
 | I442 | fixed | [The advice for `--at-desk` seated the desk in a group](bug-advice-seated-the-desk.md) |
-| I443 | partly fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
+| I443 | fixed | [A roster of only the new rows founded a desk's group again](bug-new-rows-hid-a-desks-group.md) |
 | I444 | fixed | [Outside an organisation, a kit's file was refused for a desk's group](bug-a-kits-file-was-refused-for-a-desks-group.md) |
 | I445 | fixed | [The steps for a lost kit dropped a later kit's people](bug-the-steps-for-a-lost-kit-dropped-a-later-one.md) |
-| I460 | partly fixed | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
-| I461 | partly fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
-| I462 | partly fixed | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
-| I480 | open | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
-| I481 | open | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
-| I482 | open | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
-| I483 | open | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
-| I484 | partly fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
+| I460 | fixed | [A keyed message waited 180 s although a holder was in reach](bug-a-keyed-message-waited-with-a-holder-in-reach.md) |
+| I461 | fixed | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
+| I462 | fixed | [One dead holder stopped all keyed messages after a lost disk](bug-one-dead-holder-stopped-keyed-messages.md) |
+| I480 | fixed | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
+| I481 | partly fixed | [A restored box hides a removal](bug-a-restored-box-hides-a-removal.md) |
+| I482 | fixed | [A lone removal is lost to a later seat](bug-a-lone-removal-is-lost-to-a-later-seat.md) |
+| I483 | fixed | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
+| I484 | fixed | [Bringing a victim back first kept the lost admin's replacement out of office](bug-a-victims-return-kept-a-replacement-out-of-office.md) |
 | I490 | fixed | [`group admit` took another team's group](bug-admit-took-another-teams-group.md) |
 | I491 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
-| I492 | open | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
+| I492 | fixed | [`doctor` waits for a lost kit's group](bug-doctor-waits-for-a-lost-kits-group.md) |
 | I493 | fixed | [The guide had no steps for a kit without a register](bug-no-steps-for-a-kit-without-a-register.md) |
-| I500 | open | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
-| I501 | open | [A power cut leaves a whole file without its bytes](bug-a-power-cut-leaves-a-whole-file-without-bytes.md) |
-| I502 | open | [A message that was sent anew twice is unsent again after a restore](bug-a-message-sent-anew-twice-is-unsent-again.md) |
-| I520 | open | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
-| I521 | open | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
+| I500 | fixed | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
+| I520 | fixed | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
+| I521 | fixed | [A desk that serves two teams mixes up their groups](bug-a-desk-that-serves-two-teams-mixes-their-groups.md) |
 | I522 | fixed | [Half a position with an exponent was taken for a whole one](bug-half-a-position-with-an-exponent.md) |
+| I571 | fixed | [A leaver's last brief held for some members only](bug-a-leavers-last-brief-split-the-group.md) |
+| I630 | partly fixed | [A tampered leaver can be heard unmarked once more](bug-a-tampered-leaver-is-heard-once-more.md) |
+| I572 | fixed | [An answer from before an upgrade never arrived](bug-an-answer-from-before-an-upgrade-never-arrived.md) |
+| I573 | partly fixed | [What a sleeper reads at a box grows with the square of the group](bug-a-box-costs-the-square-of-the-group.md) |
+| I574 | fixed | [A map shows 2,000 markers at most, and does not say so](bug-a-map-shows-two-thousand-markers.md) |
+| I580 | open | [Files crawl across a thin link](bug-files-crawl-across-a-thin-link.md) |
+| I581 | fixed | [The 65th handover of a file is never saved](bug-the-65th-handover-of-a-file-is-never-saved.md) |
+| I700 | fixed | [An idle node of 0.1.0 was not named as out of date](bug-an-idle-node-of-the-first-release-was-not-named.md) |
+| I701 | fixed | [The spokes of a hub agreed late](bug-the-spokes-of-a-hub-agreed-late.md) |
+| I702 | fixed | [Files crawled once a node had waited for a core](bug-files-crawled-after-a-stall.md) |
+| I703 | fixed | [A wiped node was dropped after a run of losses](bug-a-wiped-node-was-dropped-after-a-run-of-losses.md) |
+| I760 | open | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
+| I761 | open | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
+| I762 | open | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |

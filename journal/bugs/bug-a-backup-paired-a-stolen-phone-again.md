@@ -35,3 +35,9 @@ It got in where the very same file came back: the original folder after a time o
 ## The user can say so
 
 [`tidewater restored`](bug-image-that-nothing-gives-away.md#the-user-can-say-so) unpairs the phones and has the token replaced, whatever the files show.
+
+## An attempt that was taken back
+
+`daemon.rs` dropped the phones and the token whenever the store was a copy, also where files have a time of birth. That kept the phone out of a hard-linked backup.
+But `disks::a_restored_folder_with_no_spare_file_starts_on_a_full_disk_and_keeps_its_new_token` then failed: the node did not start. The likely cause, not traced, is that a second token has to be written.
+The next attempt should leave alone a token that this very start has made.

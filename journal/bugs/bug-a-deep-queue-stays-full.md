@@ -20,7 +20,7 @@ We listed every datagram that the link was offered, with its kind and the queue 
 
 ## Fix
 
-None of this waits for a sign. The rules are in [the protocol](../../docs/protocol.md#sending).
+None of this waits for a sign. The rules are in [the protocol](../../crates/tidewater-link/README.md#sending).
 
 - `net/subnets.rs`: in a crowd, an answer from another subnet is waited for as long as a thin link takes over a datagram of everyone's, and so is a survey's echo. Tries are counted for the subnet as a whole,
   ever further apart, and only an answer from there gives more. Behind a queue they are paced by its length.

@@ -18,6 +18,11 @@ None. Three ways were weighed, and none was built.
 - To tell the sender at once gives someone who is out a word from after their removal.
 - To leave the answer with a member takes a message, which someone who is out can't write. To keep it without its group takes a new stored record, and a way to deliver it without the ledger.
 
+Two more were followed through the code, and not built.
+
+- To erase only the texts, as expiry does. A shelf that is retired is never taken again, so someone who is invited back would lose what came while the group was hidden.
+- To keep the answer alone, and fetch the ledger again when its sender is back. The sender greets nobody who has erased the group, and the node has no address or clock for a group that it lacks.
+
 ## Cost
 
 The texts stay on that disk until the order expires, or its sender is back or deletes the group.

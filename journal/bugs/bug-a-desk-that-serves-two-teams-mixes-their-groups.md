@@ -1,6 +1,6 @@
 # A desk that serves two teams mixes up their groups
 
-**Open.** I520, I521. Security. Found by an outside test of fixes. Both are what is left of [O1](bug-admit-went-by-a-groups-name.md).
+**Fixed.** I520, I521. Security. Found by an outside test of fixes. Both are what is left of [O1](bug-admit-went-by-a-groups-name.md).
 
 ## How it shows
 
@@ -17,3 +17,7 @@ To ask for an ID for every desk's file hid I520, but refused the ordinary file o
 ## Tests
 
 The cases `readers/desks_file_seats_another_teams_phone` and `readers/admit_takes_a_group_that_our_desk_founded_for_others`.
+
+## The fix
+
+Only `provision` gives a roster's group its ID, and nothing goes by a name: [the design](../groups-by-id.md). Both cases now pass.

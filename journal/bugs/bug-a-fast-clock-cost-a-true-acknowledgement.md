@@ -1,6 +1,6 @@
 # A fast clock cost a true acknowledgement
 
-**Partly fixed.** I461. Wrong answer. Found by an outside test of fixes. [The fix of I304](bug-a-thiefs-answer-stayed-in-a-roll-call.md) had caused it.
+**Fixed.** I461. Wrong answer. Found by an outside test of fixes. [The fix of I304](bug-a-thiefs-answer-stayed-in-a-roll-call.md) had caused it.
 
 ## How it showed
 
@@ -26,3 +26,7 @@ A thief who sets its clock back keeps its tap, as it did in 0.2.0.
 ## Tests
 
 `latest_answers::a_true_tap_outlasts_a_removal_for_cause_although_one_clock_is_fast`, and the case `orders/true_tap_is_dropped_after_a_removal`. What is left: `latest_answers::known_issue_a_true_tap_outlasts_a_removal_for_cause_by_a_slow_clock`.
+
+## Since then
+
+An acknowledgement that arrives after the loss or the removal is now [shown as doubted](../cuts.md#acknowledgements), whatever its date, and the remover is asked when it signed.

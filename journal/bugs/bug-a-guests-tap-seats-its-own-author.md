@@ -17,8 +17,16 @@ Once its first join has fallen, its own ledger still seats it by that tap. The m
 
 ## What might mend it
 
-No fix was tried. A tap's invite of its own author could count only while that author has some other seat. But a tap must count where nobody stands, and all releases must work out the same seats from one ledger.
+**Tried: giving way.** A node that stands only by a tap gave way to a cleared member whose ledger has its first join set aside, though that put it out. It did so if only taps would be dropped, and then if no removal or hold would.
+In both forms the two guests of the test still said `refused` after 30 s. Why the rule did not fire was not traced, and it was taken out. It would also have to keep each guest from taking the tap back from the other.
+
+Not tried: a tap's invite of its own author could count only while that author has some other seat. But a tap must count where nobody stands, and all releases must work out the same seats from one ledger.
 
 ## Test
 
-`simulated::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`, which is expected to fail.
+`waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`, which is expected to fail.
+
+## A longer form, seen once
+
+In one run of real processes that began this way, two people who were out kept tapping each other in, and members who took the other side were asked about the same two by turns for 130 s.
+It has not been reproduced. In 160 simulated runs two inviters were removed across changing splits, with cause and without, and all six users took every other side and tapped at once. The last tap came within 10 s of the removals, and before the heal.

@@ -1,6 +1,6 @@
 # A quote held again once what had ended it had expired
 
-**Partly fixed.** I270, I271. Wrong answer. Found by a reading of the fix for [a handed brief](bug-a-replaced-brief-held-again-in-a-handover.md), which an outside test of the clients had led to.
+**Fixed.** I270, I271. Wrong answer. Found by a reading of the fix for [a handed brief](bug-a-replaced-brief-held-again-in-a-handover.md), which an outside test of the clients had led to.
 
 ## How it showed
 
@@ -19,13 +19,14 @@ Keeping every end while any handover of those hours is here was weighed and not 
 
 ## Cost
 
-A row for each quoted pin, marker and expiring message, and a second pass over the quotes at each opening. Nothing is sent.
+A row for each quoted pin, marker and expiring message, and a second pass over the quotes at each opening.
 
-## What is left
+## What that left
 
-That word is on one disk. If the relief loses it, or first opens the handover only after the end has expired there, and nobody in reach has the end any more, the quote holds until the handover expires.
+That word was on one disk, and went with it. Now the relief also [sends a salted mark](../passing-on.md), which is kept as long as the handover.
+If the end has expired on every disk before the handover is first opened, nobody is left who knows of it.
 
 ## Tests
 
 `handed_ends::a_handed_marker_stays_off_the_map_once_its_end_has_expired`, `handed_ends::a_handed_brief_stays_replaced_once_a_copy_that_ends_it_for_a_returner_has_expired`, and the case `heirs/returner_brings_back_a_handed_brief`.
-What is left: `handed_ends::known_issue_a_handed_marker_stays_off_the_map_after_a_wipe_too`.
+After a lost disk: `handed_ends::a_handed_marker_stays_off_the_map_after_a_wipe_too`.

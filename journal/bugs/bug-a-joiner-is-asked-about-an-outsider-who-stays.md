@@ -1,6 +1,6 @@
 # A later joiner is asked about an outsider whom all have let stay
 
-**Open.** I424. Found by an outside test of fixes.
+**Fixed.** I424. Found by an outside test of fixes.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ No fix was built. Three were weighed.
 ## Tests
 
 The case `losses/joiner_is_asked_about_an_outsider_who_stays`, which is expected to fail.
+
+## Since questions are shared
+
+The third was built: the answer is a `LetStay`. [The design](../shared-questions.md) has the rest. The case is right.

@@ -1,6 +1,6 @@
 # A joiner's removal leaves a returner with its own map
 
-**Open.** I500. Wrong answer. Found by an outside check of a record of requests under faults.
+**Fixed.** I500. Wrong answer. Found by an outside check of a record of requests under faults.
 
 ## How it shows
 
@@ -17,3 +17,7 @@ None. It could be undone, or called unconfirmed, when a reader who has kept its 
 ## Test
 
 The case `seats/joiners_removal_leaves_a_returner_its_own_map`.
+
+## Since then
+
+What was left is fixed by [cuts](../cuts.md). A sender who is back judges its own messages by the same cut as its readers, whoever removed it. `cuts::a_sender_who_is_back_is_told_that_what_it_wrote_too_late_is_marked`.

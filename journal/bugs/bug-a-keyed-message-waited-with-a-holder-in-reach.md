@@ -1,6 +1,6 @@
 # A keyed message waited 180 s although a holder was in reach
 
-**Partly fixed.** I460. Lateness. Found by an outside test of fixes. It came with [the fix of I310](bug-a-retry-was-sealed-again-for-a-later-joiner.md).
+**Fixed.** I460. Lateness. Found by an outside test of fixes. It came with [the fix of I310](bug-a-retry-was-sealed-again-for-a-later-joiner.md).
 
 ## How it showed
 
@@ -24,13 +24,15 @@ To ask any member in reach was not built: that a later joiner has none proves no
 
 A later joiner who holds some of the node's messages used to be asked when the others were down. That could leak, and now the draft waits.
 
-## What is left
+## The second fix
 
-With only later joiners in reach, the first keyed draft and all behind it wait for 180 s. Nobody is listed as unheard, so no tap ends that.
-Counts can also pass over a member who has all that is missing: one who joined after the best holder, and who answered late or was a little behind.
-By reading, they can take a joiner for a holder, if nothing from before its join has come back and as many messages have been written since. The alternative then is the 180 s, after which the draft is sealed too.
+With only later joiners in reach, a keyed draft still waited for 180 s. Nobody is asked now: [a first try goes at once](../lost-disks.md#retries).
+
+## The third fix
+
+That made a new key which is not called a first try wait for the whole history, where 0.3.0 took a round trip. Holders are [asked again](../lost-disks.md#asking-again), now about 64 drafts at once, and one who answers for all proves it.
 
 ## Tests
 
-`newest_first::a_holder_who_answered_late_is_asked_about_a_keyed_message_once_the_first_has_died` and `a_later_joiners_word_does_not_have_a_retry_sealed_for_it`.
-For what is left, `newest_first::known_issue_a_new_keyed_message_is_sealed_with_only_a_later_joiner_in_reach`.
+`newest_first::a_first_try_is_sealed_with_only_a_later_joiner_in_reach`, which was the known issue, and `a_later_joiners_word_does_not_have_a_retry_sealed_for_it`.
+In `newest_first`: `a_new_key_that_is_not_called_a_first_try_holds_up_no_order`, which was the known issue, `twenty_keys_and_a_retry_among_them_take_one_question` and `a_joiner_who_has_a_whole_run_does_not_speak_for_an_earlier_one`.

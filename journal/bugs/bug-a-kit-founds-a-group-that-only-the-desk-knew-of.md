@@ -1,6 +1,6 @@
 # A kit founds a group that only the desk knew of
 
-**Partly fixed.** I82. Wrong answer. Found by an outside test of fixes.
+**Fixed.** I82. Wrong answer. Found by an outside test of fixes.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ One flag for such a kit.
 The case `tools/kit_founds_what_the_desk_added`, and `seating::a_later_kit_founds_a_group_with_phones_only_on_the_users_word`.
 
 What is left: the case `tools/kit_of_new_rows_founds_what_the_desk_added`.
+
+## The fix
+
+Only `provision` gives a roster's group its ID, and nothing goes by a name: [the design](../groups-by-id.md). A desk knows no group that the register lacks.

@@ -1,6 +1,6 @@
 # A lasting file was left to holders whose handover expired
 
-**Partly fixed.** I331, I334. Loss. Found by an outside test of changes of shift.
+**Fixed.** I331, I334. Loss. Found by an outside test of changes of shift.
 
 ## How it showed
 
@@ -13,18 +13,14 @@ Only a deletion asked for how long a relief's handover is kept, and only of thos
 
 ## Fix
 
-`ranks::lasting` has the rule for evictions, audits and deletions. Where any of the group's handovers is kept less long than a handed file is needed, only the readers of its own message count as keepers, and those to whom it was handed for as long.
-
-## What is left
-
-Who was handed a file is still known only by the hours, so a lasting handover that leaves it out counts too. If its recipients also have the file by one that expires, reliefs who delete the group leave it to them, and it is lost. A fourth relief sought three such files in vain for 150 s. Without that lasting handover it had them after 45 s.
+The first fix counted only those to whom the hours were handed for as long. But a lasting handover that left the file out counted too, and the file was lost again.
+Now [keeping is a promise for a stated time](../keeping.md), and nobody counts who has not made one.
 
 ## Cost
 
-In such a group a relief can't count on the first readers, whom it does not know, and so keeps its copy for longer.
+Members who can't read a file may hold its ciphertext.
 
 ## Tests
 
-`shifts::reliefs_leave_no_lasting_file_to_those_whose_handover_expires`, by an eviction and by a deletion.
-
-What is left: the case `heirs/file_is_left_to_those_whose_handover_lacks_it`.
+In `shifts`, `reliefs_leave_no_lasting_file_to_those_whose_handover_expires` and `a_lasting_file_outlasts_the_short_handover_of_those_to_whom_it_was_left`, each by an eviction and by a deletion.
+The layered days of `shift_swarm`, and the case `heirs/file_is_left_to_those_whose_handover_lacks_it`.

@@ -32,3 +32,8 @@ What is left: `early_updates::known_issue_declining_in_a_split_of_over_an_hour_p
 ## Attempts to break it
 
 On real processes a tester found that after a wipe, when every group is a request, a plain leave still took one answer. That is mended. A tester then declined such a group while only a member who knew of no guest was in reach, once with a restart. The leave waited, and the guest stayed, in 2 runs of 2. In a third, a new invitation during the wait was heard. Nobody has waited out the hour.
+
+## Without the timer
+
+It was taken out, as [the review of the limits](../limits.md) proposes. The known issue's test then passes, and `a_declined_group_is_left_though_a_member_is_gone…` fails: the seat stays for good, unseen. So it was put back.
+The rest of that proposal, a tap for a group that is hidden, needs a place in the app, and was not built.

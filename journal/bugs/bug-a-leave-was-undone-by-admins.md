@@ -20,7 +20,7 @@ Someone who leaves one side of a schism now leaves the other too, if it seats th
 
 ## Tests
 
-`admins::a_leave_and_a_name_hold_though_they_follow_an_update_that_only_an_admin_may_make` failed before.
+`admins::a_leave_holds_and_a_name_falls_though_both_follow_an_update_that_only_an_admin_may_make` failed before.
 
 ## Attempts to break it
 

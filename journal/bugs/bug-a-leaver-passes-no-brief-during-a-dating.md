@@ -1,6 +1,6 @@
 # A leaver passes on no brief while a removal is being dated
 
-**Open.** I480. Loss. Found by an outside test of fixes. [The fix of I423](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) has caused it.
+**Fixed.** I480. Loss. Found by an outside test of fixes. [The fix of I423](bug-a-thiefs-brief-was-passed-on-during-a-dating.md) has caused it.
 
 ## How it shows
 
@@ -10,10 +10,10 @@ Ben hears of a removal for cause whose author is off. He adds a relief, and leav
 
 Nothing is passed on while a dating is open, and a leave does not wait for that to end.
 
-## Attempts
+## Fix
 
-None. A leave could wait for open datings, which last 4 s at most. The fix of I423 stays, since a thief's brief at everyone is worse than a late one.
+A copy [names its source](../passing-on.md), and one that the ledger covers goes during a dating too. The leaver says any other to the relief once the dating has ended.
 
-## Test
+## Tests
 
-The case `seats/leaver_during_a_dating_passes_no_brief`.
+`passed_briefs::someone_who_adds_a_relief_and_leaves_…`, and the case `seats/leaver_during_a_dating_passes_no_brief`.

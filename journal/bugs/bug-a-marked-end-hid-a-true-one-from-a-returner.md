@@ -1,6 +1,6 @@
 # A marked end hid a true one from a returner
 
-**Partly fixed.** I300. Wrong answer. Found by an outside check of a record under load.
+**Fixed.** I300. Wrong answer. Found by an outside check of a record under load.
 
 ## How it showed
 
@@ -14,12 +14,10 @@ Word of an end names only what has ended. It was dropped for whatever a marked m
 
 Where this node was out since, such an order is `unknown`, and such a marker unconfirmed. To believe the word would let a thief end them through one member who has not heard. A second mark that names the end would tell the two apart, but no holder of an earlier one has its row.
 
-## What is left
+## What that left
 
-The order is `unknown` and not `withdrawn`, and the returner can still acknowledge it. It stays so, as does the marker, until a member ends it once more.
+The order was `unknown` and not `withdrawn`, and the returner could still acknowledge it. Now [a second mark names the end's seat](../passing-on.md). An end from before the upgrade has none.
 
 ## Tests
 
-`present::a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ended`.
-
-What is left: the case `orders/returner_can_acknowledge_a_cancelled_order`.
+`present::a_returner_learns_what_a_marked_message_and_then_a_true_one_have_ended`, and the case `orders/returner_can_acknowledge_a_cancelled_order`.

@@ -23,7 +23,7 @@ The simulator shows it too, once the group has a past: talk, earlier rounds, and
 ## Fix
 
 - A suspect whose repeat can't be afforded is pinged, from the fixed allowance for pings, unless a queue has been seen.
-- A member at the *edge* deals with its last four *neighbours*, whatever the map says ([the rules](../../docs/protocol.md#the-missing)). It sounds back whoever sounds it, and a neighbour's prompt echo pays for six datagrams of keys.
+- A member at the *edge* deals with its last four *neighbours*, whatever the map says ([the rules](../../crates/tidewater-mesh/README.md#the-missing)). It sounds back whoever sounds it, and a neighbour's prompt echo pays for six datagrams of keys.
 - When a link falls silent, the others of its place are swept again. Up to eight who are missing are swept quickly wherever they were, and a pause ends with its reason.
 - The brake takes only a direct answer for a sign of a queue, less the time for which it was held, and only beyond the jitter.
 

@@ -1,6 +1,6 @@
 # A message that was sent anew twice is unsent again after a restore
 
-**Open.** I502. Wrong answer. Found by an outside check of a record of requests under faults.
+**Fixed.** I502. Wrong answer. Found by an outside check of a record of requests under faults.
 
 ## How it shows
 
@@ -10,10 +10,14 @@ A message becomes unsent, and a backup is made. It is sent anew, becomes unsent 
 
 Each new ID follows from the last, and the restored node knows the message only by the one that never went out.
 
-## Attempts
+## Fix
 
-None. Each could follow from the first.
+The tags of all sendings of one draft begin with the same eight bytes, and any that comes back ends the offer. A first sending's tag is as it was, so stored ones hold.
 
-## Test
+## Cost
 
-The case `restores/message_sent_anew_twice_is_unsent_again`.
+One row for each message that is sent anew.
+
+## Tests
+
+`unsent::a_draft_that_went_out_at_a_later_sending_is_not_offered_after_a_restore`, and the case `restores/message_sent_anew_twice_is_unsent_again`.

@@ -16,7 +16,7 @@ A message names the generation of its seat. One of an earlier seat is judged by 
 
 ## Cost
 
-The envelope is one byte longer. Someone who has been invited again sends no [briefs](../../docs/protocol.md#10-the-push-and-places), so its messages are some 35 bytes longer on their last hop.
+The envelope is one byte longer. Someone who has been invited again sends no [briefs](../../docs/spec/sync.md#10-the-push-and-places), so its messages are some 35 bytes longer on their last hop.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A newcomer wrote to a member whose removal for cause was alleged
 
-**Partly fixed.** Z4. Leak. Found by an outside test of the fixes for lost devices and admins.
+**Fixed.** Z4. Leak. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ The ordinary removal is the case `seats/plain_allegation_misses_joiners`.
 
 **Tried: every allegation is an `Accuse`.** That case was then right, and `seats/old_allegation_holds_newcomers` and 99 tests of allegations, cures and leavers still passed. The long splits and the swarm were not run with it.
 It was left out for what the code shows. Ordinary allegations are common after long splits. One "they stay" mutes a member's later questions, so nobody would acquit those people, and nobody who has been named can acquit anyone. Every later joiner's messages, a bot's too, would then wait for a tap that no member is asked for. It needs an `Acquit` for what is muted first.
+
+## Since questions are shared
+
+Every such question is in the ledger, no summary is signed while it is open, and one answer closes it. [The design](../shared-questions.md) has the rest. Both cases are right, and `shared_questions::` draws the story at random.

@@ -1,6 +1,6 @@
 # A new shift that removed the old one at once never got the brief
 
-**Partly fixed.** I325. Loss. Found by an outside test of changes of shift.
+**Fixed.** I325. Loss. Found by an outside test of changes of shift.
 
 ## How it showed
 
@@ -14,9 +14,9 @@ Holders wait 3 s or more for their turns, and someone who is out passes nothing 
 
 An inviter does not wait for a turn if the group has had a brief, as it did not for a returner.
 
-## What is left
+## What that left
 
-If the inviter is cut off between its commit and that copy, the others still wait for their turns, and a removal within those seconds leaves no brief.
+If the inviter was cut off between its commit and that copy, the others still waited for their turns, and a removal within those seconds left no brief. Now [someone who is out says what it owed](../passing-on.md).
 The gap is narrow. Two plain cuts, made as soon as another member listed the joiners, came too late, and the brief arrived. So the case has a long brief, and lets the inviter's datagrams through a few at a time.
 
 ## Cost
@@ -27,4 +27,4 @@ People who are added one by one get a copy each.
 
 `present::a_new_shift_that_removes_the_old_one_at_once_has_the_brief`.
 
-What is left: the case `seats/quick_shift_lacks_brief_of_cut_off_inviter`.
+`passed_briefs::a_new_shift_gets_the_brief_from_someone_whom_it_has_removed_and_passes_it_on`, and the case `seats/quick_shift_lacks_brief_of_cut_off_inviter`.

@@ -1,6 +1,6 @@
 # A removed member who reaches a newcomer first keeps them
 
-**Open.** K35. Security. Found by a reading of the documents, the tests and the journal.
+**Partly fixed.** K35. Security. Found by a reading of the documents, the tests and the journal.
 
 ## How it shows
 
@@ -20,3 +20,8 @@ Only its user can know. The node could seal nothing until they have chosen, once
 ## Test
 
 `ledger::known_issue_a_removed_member_who_reaches_a_newcomer_first_does_not_keep_them`.
+
+## The newcomer is asked
+
+That is now built: `bootstrap_peer::on_rival`. It asks once, within a day of its first ledger, about everyone who is not in both. Newcomers on the two sides of an honest schism pay a tap for it too.
+The test is `ledger::a_newcomer_with_a_seat_in_two_rival_ledgers_writes_to_neither_until_its_user_has_chosen`. A thief that shows a made-up rival first uses the question up.

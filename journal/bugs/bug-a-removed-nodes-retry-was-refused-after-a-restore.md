@@ -1,6 +1,6 @@
 # A saved message's retry was refused after a restore and a removal
 
-**Partly fixed.** I302. Wrong answer. Found by an outside check of a record under load.
+**Fixed.** I302. Wrong answer. Found by an outside check of a record under load.
 
 ## How it showed
 
@@ -12,14 +12,13 @@ The ledger comes back before the messages by which a retry is known.
 
 ## Fix
 
-While a node that has lost a disk is fetching anything in that group, a send with a retry key is `busy` instead.
+A node that is out and has lost a disk says `busy` to a key that is no first try, until it is level with a member who has been there as long as itself.
+The first fix said so only while it was fetching, and refused again once its links were down.
 
-## What is left
+## Cost
 
-A node that has heard of its removal, and then has no member in reach, can't tell. Once its links are down it refuses again. So does one that is wiped and has yet to hear of the group, which no test shows.
+With no such member in reach, it says `busy` for good. A wiped node that has yet to hear of the group says that it knows none.
 
 ## Tests
 
-`present::a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry`.
-
-What is left: the case `restores/removed_node_alone_refuses_a_retry`.
+In `present`: `a_removed_node_that_is_getting_its_messages_back_does_not_refuse_a_retry` and `a_removed_node_that_is_cut_off_from_its_lost_messages_refuses_only_first_tries`. The case `restores/removed_node_alone_refuses_a_retry`.

@@ -1,6 +1,6 @@
 # A replaced brief in a handover held again once its replacement had expired
 
-**Partly fixed.** I332. Wrong answer. Found by an outside test of the clients.
+**Fixed.** I332. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -16,8 +16,8 @@ That word stays for as long as the wordless copy that ends the older pin, which 
 
 ## Cost
 
-One row. A copy that came before this fix, as under 0.2.0, has none. [Other ends had the same fault](bug-a-handover-outlived-what-had-ended-its-quote.md).
+One row, which a copy from under 0.2.0 lacked. Now [the copy itself is looked at](../passing-on.md), and an upgrade lists those from the log. [Other ends had the same fault](bug-a-handover-outlived-what-had-ended-its-quote.md).
 
 ## Tests
 
-The case `heirs/replaced_brief_holds_again_in_a_handover`.
+The cases `heirs/replaced_brief_holds_again_in_a_handover` and `upgrades/handed_brief_stays_replaced`.

@@ -1,6 +1,6 @@
 # A restart let a thief's admins and end of expiry stand
 
-**Partly fixed.** Z1. Put out. Found by an outside test of the fixes for lost devices and admins.
+**Partly fixed:** see [what is open](open.md). Z1. Put out. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ If the device has answered a member's start with that member's very ledger, then
 `owners_choices::a_thiefs_end_of_expiry_is_undone_though_every_member_was_off` was expected to fail, and passes.
 
 What is left is a choice that the thief made before anyone heard the device again. The owner could have signed the same bytes after the last member had stopped, so no member can tell. In a group of over 37 a start asks only a few, and the device may not be among them.
+
+## The cause removed
+
+No node looks for proof or waits for company any more. It takes [the safe value, and asks one user](../offices.md#a-lost-devices-choices). That replaces all of the above.

@@ -1,6 +1,6 @@
 # A restored box hides a removal
 
-**Open.** I481. Security. Found by an outside test of fixes. [The fix of I420](bug-a-restored-box-stopped-all-mail.md) has caused it.
+**Partly fixed.** I481. Security. Found by an outside test of fixes. [The fix of I420](bug-a-restored-box-stopped-all-mail.md) has caused it.
 
 ## How it shows
 
@@ -13,8 +13,20 @@ Such a box leaves its old disk's bundles out of its listings, lest a revoked dev
 ## Attempts
 
 To give no answer at all was the first form of that fix, and stopped all mail (I420). A listing could say that mail is withheld, and the visitor then hold its drafts, which was not built.
-The fix stays: Ana has not applied the removal, so she would write to Lou with no box in reach too, and a revoked device's reading what was sent after the theft is worse.
 
-## Test
+## Fix
 
-The case `mail/restored_box_hides_a_removal`.
+Updates already travel in bundles of their own, with no read key. Their writer now marks each bundle that has no key, message or file in its salt, as it does for files, and a box lists and gives those to anyone. A link tells a revoked device as much.
+So nobody waits, the box needs no new reply, and a bundle has the same length.
+
+## What is left
+
+A bundle that 0.3.0 wrote has no mark, and a box can't open it. It stays withheld, and goes within a fortnight.
+Its visitor could tell, since only news is sealed to an identity key. Neither use of that was built:
+
+- The visitor holds its drafts while such a bundle is withheld. Each writer of 0.3.0 left one, so that is I420 again.
+- The visitor proves it to the box. That takes the group's ID, with which the box can tell who is in the group.
+
+## Tests
+
+`revocations::a_restored_box_hands_on_the_removals_of_its_old_disk`, at a visit and by stick, and the case `mail/restored_box_hides_a_removal`.

@@ -14,24 +14,13 @@ The mark of a repeat spares only those readers who have the first sealing.
 
 ## Fix
 
-Until those last messages have had their turn, a draft with a retry key waits while a holder is asked for its ID: `Choice::Retried`, in `sync/retries.rs`.
-If the holder has it, it is fetched by name and takes the draft's place, like any message that comes back.
-
-To hold such drafts until the whole backlog has come was considered, and not built. The app gives every message a key, so an order
-would have waited for all of the history.
-
-## Cost
-
-A new `Choice` on the wire. While that backlog is coming, each message with a key takes one more round trip, one after another, and two holders look through their logs' outlines.
-On a thin link that trip waits behind the backlog, and took 2 to 12 s ([I462](bug-one-dead-holder-stopped-keyed-messages.md)).
-With no holder in reach, or only later joiners, the first such draft and all behind it wait for 180 s ([I460](bug-a-keyed-message-waited-with-a-holder-in-reach.md)).
+A draft with a retry key [waits until the node's own messages are back](../lost-disks.md#retries), unless its client says that it is a first try, or its holders say that it is new.
+The first fix asked two holders for each such ID, and sealed after 180 s. That leaked, and was slow ([I460](bug-a-keyed-message-waited-with-a-holder-in-reach.md), [I462](bug-one-dead-holder-stopped-keyed-messages.md)).
 
 ## What is left
 
-After those 180 s it is sealed as before, as it is when the user has passed over all holders. A new message can't be told from a retry then, and to wait on would silence a node that is cut off.
-The first answer of two holders counts. If that one has yet to get the message, or its user has deleted it, it is sealed again too.
+It is sealed again if the user passes over all holders, or all have left and are silent. [No node can tell](../lost-disks.md#what-no-design-tells-apart) that from a new key.
 
 ## Tests
 
-`newest_first::a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner`, and `a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once` for the wait's end.
-For what is left, `newest_first::known_issue_a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_can_be_asked`.
+In `newest_first`: `a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner`, and `a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_is_in_reach`, which was the known issue. `forgetting_swarm`.

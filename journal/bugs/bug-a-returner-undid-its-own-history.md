@@ -1,6 +1,6 @@
 # Someone who was added again undid their own saved work
 
-**Partly fixed.** I77. Wrong answer. Found by an outside test of fixes.
+**Partly fixed:** see [what is open](open.md). I77. Wrong answer. Found by an outside test of fixes.
 
 ## How it showed
 
@@ -28,3 +28,10 @@ The sender can't tell either: members give receipts for marked messages too, so 
 ## Tests
 
 The case `seats/returner_undoes_its_own_history`. What is left: `seats/wiped_member_marks_a_returners_history`, and `present::known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped`.
+
+## Since then
+
+What was left is fixed by [cuts](../cuts.md). The witnesses' word is in the ledger before they go. `present::a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped`.
+
+Among over 37 a leaver did not sign first, since hundreds who leave together would all sign for each other. A leave now [speaks for its own messages](../cuts.md#a-leave-is-bound-to-its-messages), so a leaver signs whenever it owes anything else. `cuts::the_witnesses_of_a_large_group_extend_a_cut_before_they_leave`.
+Witnesses who are all removed or wiped before their turns are [a limit](../../docs/limits.md).

@@ -1,6 +1,6 @@
 # A revocation undid what the owner had chosen before the loss
 
-**Partly fixed.** W1. Loss. Found by an outside test of the operator's tools and the disk.
+**Fixed.** W1. Loss. Found by an outside test of the operator's tools and the disk.
 
 ## How it showed
 
@@ -35,3 +35,7 @@ A member who has not itself heard the device since the loss has the choice from 
 
 The cost is in Z1's row: a thief's longer time can stand while a colleague is away, until someone sets it again. That keeps messages, and erases none.
 The same wait for admins was rejected on paper, as was one for members who have heard the device: one dead member would then leave every such choice of a thief's standing.
+
+## The cause removed
+
+No node looks for proof or waits for company any more. It takes [the safe value, and asks one user](../offices.md#a-lost-devices-choices). That replaces all of the above.

@@ -1,6 +1,6 @@
 # A saved handover does not save the files that it quotes
 
-**Partly fixed.** I100. Loss. Found by a developer, beside [I5](bug-a-deletion-left-a-handed-file-on-one-disk.md).
+**Fixed.** I100. Loss. Found by a developer, beside [I5](bug-a-deletion-left-a-handed-file-on-one-disk.md).
 
 ## How it shows
 
@@ -21,8 +21,8 @@ Two other ways were weighed. Merely to withhold the word would leave a handover 
 
 Four frames for each quoted file, before the word. A member who holds one learns its sender and its size. Nobody can check a sharer's word, so a node takes 16 unfetched files from each, and none that would fill another's share.
 A quoted file that the sharer neither has nor is getting is as safe as its own message, since one that is lost would keep the texts unsaved for good. So are those of a handover of 0.2.0, which its sharer can't open.
-A holder who can't read the file is not replaced if its disk is lost later.
+At first a holder who can't read the file was not replaced if its disk was lost. [Audits now ask any member](../keeping.md).
 
 ## Tests
 
-`shifts::a_saved_handover_has_the_files_of_messages_that_were_never_saved` was the known issue, and now loses two disks. The two after it have a full member, a restart and deletions. The small days of `shift_swarm` and the outside profile `founder` draw it.
+`shifts::a_saved_handover_has_the_files_of_messages_that_were_never_saved` was the known issue, and now loses two disks. The two after it have a full member, a restart and deletions. The small days of `shift_swarm` and the outside profile `founder` draw it. `shifts::a_handed_file_gets_new_keepers_who_cannot_read_it` loses three holders in turn.

@@ -1,6 +1,6 @@
 # A settled removal falls if all who hold it are removed first
 
-**Partly fixed.** K31. Security. Found by the review of cd740aa.
+**Fixed.** K31. Security. Found by the review of cd740aa.
 
 ## How it showed
 
@@ -39,3 +39,7 @@ The test is `out::a_settled_removal_holds_although_its_starter_is_removed_for_ca
 
 With a starter's last recall, the rest of its fallen removals that the member holds go into one `Allege`. So 17 are asked about: `allegations::each_of_seventeen_fallen_removals_by_one_starter_is_asked_about`. A thief can now cost each member 64 answers, where it was 16.
 A node keeps and sends 64 such removals, so 90 are not: `allegations::known_issue_each_of_ninety_fallen_removals_by_one_starter_is_asked_about`. To raise that to 500 would let one thief cost each of 500 members 500 answers, and was not built.
+
+## Since questions are shared
+
+The removal still falls, as it must. But all of them are told, in pages, and one `Question` names up to 500. A thief costs the group one answer, where it cost each member one for each. [The design](../shared-questions.md) has the rest. The test is `allegations::each_of_ninety_fallen_removals_by_one_starter_is_asked_about`.

@@ -11,7 +11,7 @@ Messages crossed both ways. Once it had left, been removed and been invited agai
 
 ## Cause
 
-Its own update lies beside all of the other side's, so no summary of theirs covers it, and it can fold none of them away. It stops taking them at the [bound of a ledger](../../docs/threat-model.md#bounds), 48 MB.
+Its own update lies beside all of the other side's, so no summary of theirs covers it, and it can fold none of them away. It stops taking them at the [bound of a ledger](../../crates/tidewater-hostile/README.md#bounds), 48 MB.
 A member who was merely off folds as it goes, and got back after 100,000.
 
 ## Fix

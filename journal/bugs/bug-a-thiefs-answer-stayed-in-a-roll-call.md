@@ -1,6 +1,6 @@
 # A thief's answer stayed in a roll call
 
-**Partly fixed.** I304. Wrong answer. Found by an outside check of a record of requests under faults.
+**Fixed.** I304. Wrong answer. Found by an outside check of a record of requests under faults.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ One walk over a group's answers for each such removal, and one over its log if a
 `latest_answers::an_answer_from_after_its_givers_removal_for_cause_is_undone`, and the three after it.
 
 What is left: `latest_answers::known_issue_a_tap_that_a_thief_has_backdated_is_undone`.
+
+## Since then
+
+An acknowledgement that arrives after the loss or the removal is now [shown as doubted](../cuts.md#acknowledgements), whatever its date, and the remover is asked when it signed.

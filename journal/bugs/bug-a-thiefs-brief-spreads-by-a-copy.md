@@ -1,6 +1,6 @@
 # A thief's brief spreads by a member's copy
 
-**Open.** I73. Wrong answer. Found by an outside test of fixes.
+**Fixed.** I73. Wrong answer. Found by an outside test of fixes.
 
 ## How it shows
 
@@ -16,6 +16,10 @@ The copy for the joiner is in the member's name, and nothing ties it to its orig
 
 No order of arrival would help the joiner: it lacks the original, and has the true brief as replaced for good. It needs a new word that takes a copy back.
 
+## Fix
+
+A copy and a handed marker [name their source](../passing-on.md), which each reader judges at each look. No word has to take them back.
+
 ## Tests
 
-The case `losses/thiefs_brief_spreads_by_a_copy`, which is expected to fail.
+`passed_briefs::a_thiefs_brief_falls_everywhere_…`, `handed_ends::a_thiefs_marker_that_was_handed_over_…`, and the case `losses/thiefs_brief_spreads_by_a_copy`.

@@ -1,6 +1,6 @@
 # A thief's guest who was added together with a colleague was trusted
 
-**Partly fixed.** I341, I342. Leak. Found by an outside test of the operator's tools.
+**Fixed.** I341, I342. Leak. Found by an outside test of the operator's tools.
 
 ## How it showed
 
@@ -27,3 +27,9 @@ Such a member writes to the guest unasked. And if the thief founds a group and a
 
 `lost_devices::an_outsider_whom_a_thief_adds_in_one_join_with_colleagues_reads_nothing_and_goes_at_a_tap` and the one after it, and the cases `losses/thief_founds_a_group_with_its_guest` and `losses/thief_adds_its_guest_beside_a_colleague`.
 What is left: the cases `losses/outsider_writes_to_a_thiefs_guest` and `losses/thief_adds_its_guest_before_the_colleagues`.
+
+## Since questions are shared
+
+An outsider now tells colleagues by the certificates in the ledger, and so is asked too. That was left out while each had to answer. [The design](../shared-questions.md) has the rest.
+The colleagues had not removed each other. The guest's own node had taken them for puppets, since they came after it. An outsider who came after the loss now only asks about colleagues. Both cases are right.
+An outsider knows of no revoked officer whom the group has not recorded, so a guest whom one has enrolled passes with it. Colleagues still ask.

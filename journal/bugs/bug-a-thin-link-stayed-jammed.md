@@ -20,7 +20,7 @@ three times too much. No node saw congestion, since most of its peers answered a
 
 ## Fix
 
-**The brake** (`net/brake.rs`; the rules are in [the protocol](../../docs/protocol.md#sending)). All that goes to doubtful peers, and every probe, shares one pace, which only the prompt answers of
+**The brake** (`net/brake.rs`; the rules are in [the protocol](../../crates/tidewater-link/README.md#sending)). All that goes to doubtful peers, and every probe, shares one pace, which only the prompt answers of
 those same datagrams pay for. It falls when peers answer late or now and then, and not when they are wholly silent, so a partition is found and healed as before.
 In a jam the overlay stands back: few survey, nobody is newly missing or down, no links are made, and hellos that say nothing of keys are rare.
 A large group surveys only after a silence that lasts, and sweeps quickly only where it has met no jam.

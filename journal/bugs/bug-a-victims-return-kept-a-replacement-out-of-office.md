@@ -1,6 +1,6 @@
 # Bringing a victim back first kept the lost admin's replacement out of office
 
-**Partly fixed.** I422, I484. Found by an outside test of fixes.
+**Fixed.** I422, I484. Found by an outside test of fixes.
 
 ## How it showed
 
@@ -24,4 +24,8 @@ If the victim goes off between its return and the confirmation, the replacement 
 ## Tests
 
 In `vacancies`: `a_replacement_is_an_admin_although_the_thiefs_victim_is_brought_back_first`, and for the wait `an_admin_who_is_brought_back_while_off_is_one_again_once_it_is_on`. The case `losses/victim_is_brought_back_before_the_confirmation`.
-What is left: the case `losses/victim_goes_off_before_the_confirmation`.
+What was left: the case `losses/victim_goes_off_before_the_confirmation`.
+
+## The cause removed
+
+No node lists anyone by itself any more: [an office passes with the seat](../offices.md). That replaces all of the above, and its tests pass.

@@ -1,6 +1,6 @@
 # A wiped returner is shown again what it had deleted
 
-**Open.** I330. Wrong answer. Found by an outside test of changes of shift.
+**Partly fixed.** I330. Wrong answer. Found by an outside test of changes of shift.
 
 ## How it shows
 
@@ -10,10 +10,16 @@ Someone deletes a group, is added again, and loses their disk. The messages of t
 
 How far each sender had been shown at the deletion is only on that disk. The keepsake has the seat that was given up, and counts only while that is the last.
 
-## What might mend it
+## Fix
 
-No fix was built. To hide all of that seat would also hide [what came after the deletion](bug-what-came-while-a-group-was-hidden-was-never-shown.md), which its user has never seen, and the keepsake can come after the messages have been shown. To show too much loses nothing.
+The counts that `messages::bygones` keeps go into the keepsake, in the room that is left, and are put back. They are the very rows of a disk that was not lost, so [what came after the deletion](bug-what-came-while-a-group-was-hidden-was-never-shown.md) is still shown.
 
-## Test
+If they come after the messages, as they do for a backup that has those, the deletion is [done again](../lost-disks.md#a-deleted-group).
 
-The case `restores/wiped_returner_is_shown_what_it_deleted`, which is expected to fail.
+## What is left
+
+The messages are shown until a backup holder has answered. A wiped node does not know that it has any, and a backup's log is there before any peer is. Those that came back after a newer message stay. To show too much loses nothing.
+
+## Tests
+
+`settings_backups::what_a_returner_had_deleted_goes_from_a_backup_that_still_has_it`, `settings_backups::a_wiped_returner_is_not_shown_what_it_had_deleted_and_is_shown_the_rest`, and the case `restores/wiped_returner_is_shown_what_it_deleted`.

@@ -1,6 +1,6 @@
 # A wiped victim makes no replacement an admin
 
-**Open.** I483. Wrong answer. Found by an outside test of fixes. The fix of I49 has caused it, and [that of I422](bug-a-victims-return-kept-a-replacement-out-of-office.md) does not reach it.
+**Fixed.** I483. Wrong answer. Found by an outside test of fixes. The fix of I49 has caused it, and [that of I422](bug-a-victims-return-kept-a-replacement-out-of-office.md) does not reach it.
 
 ## How it shows
 
@@ -17,3 +17,7 @@ None. Without the fix of I49 the replacement would be an admin and Dan not, and 
 ## Test
 
 The case `losses/wiped_victim_makes_no_replacement_admin`.
+
+## The cause removed
+
+No node lists anyone by itself any more: [an office passes with the seat](../offices.md). That replaces all of the above, and its tests pass.

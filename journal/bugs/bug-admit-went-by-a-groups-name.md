@@ -1,6 +1,6 @@
 # `group admit` went by a group's name
 
-**Partly fixed.** O1, O2, O18. Leak. Found by an outside test of the operator's tools.
+**Fixed.** O1, O2, O18. Leak. Found by an outside test of the operator's tools.
 
 A roster's new group of people who all had folders had no ID in `joins.csv`. The command took any group of that name, so people landed in someone's private one. After a rename it founded a second, with a member who had been removed for cause. If the founder's device had been replaced, no node founded it. The desk matched a roster's names in the same way.
 
@@ -68,3 +68,7 @@ Once its time has passed, such a list is the same as one made after the restore 
 What is also left is a desk's old copy. It has no dated list, and every desk from a kit begins as a copy, so the same rule would have each desk ask before each group.
 
 The tests are those two cases, and `seating::a_list_with_no_id_seats_nobody_in_another_teams_group`. The case `tools/desks_old_copy_founds_again` is expected to fail.
+
+## The fix
+
+Only `provision` gives a roster's group its ID, and nothing goes by a name: [the design](../groups-by-id.md). A desk founds nothing, and a founder that has lost data refuses by its card tag, with no clock.

@@ -18,3 +18,7 @@ In the simulator either answer makes one group within ten seconds, and the remov
 ## Test
 
 `camps::known_issue_a_long_split_heals_unasked_when_everyone_who_knew_both_sides_is_out`, `crossed::known_issue_crossed_removals_end_in_one_group_unasked`, and the model's `known_issue_crossed_removals_without_cause_heal_unasked`.
+
+## Since questions are shared
+
+We count no signatures, so a user must still answer. One answer serves a side, and messages mostly do not wait for it. [The design](../shared-questions.md) has the figures.

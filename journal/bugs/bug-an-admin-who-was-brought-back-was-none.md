@@ -1,6 +1,6 @@
 # An admin whom a thief had removed was none once brought back
 
-**Partly fixed.** I49. Wrong answer. Found by an outside test of lost devices and admins.
+**Fixed.** I49. Wrong answer. Found by an outside test of lost devices and admins.
 
 ## How it showed
 
@@ -27,9 +27,13 @@ The office comes back only where it is certain that a user has chosen `bring-bac
 
 One update. With a generous `--since`, whoever brings back someone whom the owner had expelled gives them their office too.
 
-**Still open.** A victim who takes back its own seat on a warrant, while another admin stands, comes back as a plain member. That admin's node sees a `Reinstate`, and could list it, but would then sign a list unasked, which is what caused I62.
+**What was left.** A victim who takes back its own seat on a warrant, while another admin stands, comes back as a plain member. That admin's node sees a `Reinstate`, and could list it, but would then sign a list unasked, which is what caused I62.
 
 ## Tests
 
 `vacancies::admins_whom_a_thief_removed_are_admins_again_as_each_is_brought_back`, `vacancies::an_admin_is_one_again_whichever_member_brings_it_back` and those after it, and the case `losses/admin_who_is_brought_back_is_none`.
-What is left: `vacancies::known_issue_an_admin_who_takes_back_its_own_seat_beside_another_is_one_again`.
+What was left: `vacancies::an_admin_who_takes_back_its_own_seat_beside_another_is_one_again`.
+
+## The cause removed
+
+No node lists anyone by itself any more: [an office passes with the seat](../offices.md). That replaces all of the above, and its tests pass.

@@ -1,6 +1,6 @@
 # An old loss closed a group when its last admin left
 
-**Partly fixed.** I8. Wrong answer. Found by an outside test of lost devices and admins.
+**Fixed.** I8. Wrong answer. Found by an outside test of lost devices and admins.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ A row for each such loss. A member who gets that past only after it was folded a
 ## Tests
 
 `vacancies::the_group_is_open_once_an_admin_who_has_outlasted_a_lost_one_leaves`, `vacancies::the_group_stays_closed_if_the_other_admin_left_without_knowing_of_the_loss` and the one after it, and the case `losses/last_admin_leaves_after_a_loss`.
+
+## The cause removed
+
+No node lists anyone by itself any more: [an office passes with the seat](../offices.md). That replaces all of the above, and its tests pass.

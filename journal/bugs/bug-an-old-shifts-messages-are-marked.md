@@ -1,6 +1,6 @@
 # After a change of shift the old one's messages were marked
 
-**Partly fixed.** I6. Wrong answer. Found by an outside test of orders, briefs and the map.
+**Fixed.** I6. Wrong answer. Found by an outside test of orders, briefs and the map.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ They are marked for some seconds first. A tampered leaver can write unmarked to 
 
 `marks::after_a_change_of_shift_those_who_were_off_mark_nothing_of_the_old_one`, and the case `seats/old_shifts_history_is_marked`.
 What is left: `marks::known_issue_after_a_change_of_shift_twenty_who_were_off_mark_nothing_of_the_old_one`.
+
+## Since then
+
+What was left is fixed by [cuts](../cuts.md). A reader who has been shown the last message that a leave names extends the cut for all. `marks::after_a_change_of_shift_twenty_who_were_off_mark_nothing_of_the_old_one`.

@@ -1,6 +1,6 @@
 # A revocation took back the owner's acknowledgement
 
-**Partly fixed.** Z3. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
+**Fixed.** Z3. Wrong answer. Found by an outside test of the fixes for lost devices and admins.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ The cases `losses/owners_acknowledgement_vanishes` and `losses/thief_answers_an_
 ## What is left
 
 Those costs are open, with the case `losses/cut_off_sender_drops_a_true_acknowledgement`. By reasoning, no rule at the sender gets both right: an answer goes to the sender alone, and a thief has its key, so an owner's that was delayed and a thief's that is backdated are the same bytes at the same time.
+
+## Since then
+
+An acknowledgement that arrives after the loss or the removal is now [shown as doubted](../cuts.md#acknowledgements), whatever its date, and the remover is asked when it signed.

@@ -12,7 +12,7 @@ A fix had made a question of every seat of a reported device, and nothing marked
 
 ## Fix
 
-The step to format 15 marks them as known, but in a group that is in doubt. `found` ends the question, unless a removal is in question too.
+The step to format 15 marked them as known. That trusted a thief too (I57), so the user is now asked once. `found` ends the question, unless a removal is in question too.
 
 ## Cost
 

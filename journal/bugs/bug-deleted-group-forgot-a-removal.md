@@ -12,7 +12,7 @@ Deleting erases the ledger and its questions, so it is a wipe of one group.
 
 ## Fix
 
-A group that was once deleted is fetched [in doubt](../../docs/protocol.md#doubt).
+A group that was once deleted is fetched [in doubt](../../docs/spec/sync.md#doubt).
 
 ## Cost
 

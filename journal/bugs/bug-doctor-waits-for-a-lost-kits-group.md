@@ -1,6 +1,6 @@
 # `doctor` waits for a lost kit's group
 
-**Open.** I492. Wrong answer. Found by an outside test of the operator's tools.
+**Fixed.** I492. Wrong answer. Found by an outside test of the operator's tools.
 
 ## How it shows
 
@@ -17,3 +17,7 @@ None. To go by the name would bring back [O1](bug-admit-went-by-a-groups-name.md
 ## Test
 
 The case `tools/doctor_waits_for_a_lost_kits_group`.
+
+## The fix
+
+Only `provision` gives a roster's group its ID, and nothing goes by a name: [the design](../groups-by-id.md). `doctor` names the ID that it waits for, and any group of that name which the node is in. The case now passes.

@@ -16,7 +16,7 @@ One listening served every start. So it had to let the failure detector, a surve
 
 ## Fix
 
-A node finds out that it has lost its memory, from its files, from the ledger that it fetches, or [from a member](bug-image-was-not-found-out.md). It is then [in doubt](../../docs/protocol.md#doubt), and seals nothing until each member
+A node finds out that it has lost its memory, from its files, from the ledger that it fetches, or [from a member](bug-image-was-not-found-out.md). It is then [in doubt](../../docs/spec/sync.md#doubt), and seals nothing until each member
 and recent former member has answered for itself, or its user has passed them over. The app, the command line and the API name them and the risk, and one action goes on, in one group or in all.
 
 Two things did not work. Letting a removal of the witness end the wait leaked, since the thief can make one. A record beside the identity file is restored with the folder, and a new device lacks it.

@@ -21,7 +21,7 @@ A bad page in the database itself still sets the store aside, as on any device.
 
 Each block of rows and each long value has a checksum, which every read checks (K9). To check the whole store at each start would have needed no new table, but a phone starts many times a day.
 A changed bit in SQLite's own index of blocks can still hide rows until that block is read. The secret is in a second file too, with a checksum, and either copy mends the other.
-Nothing inside the browser's storage can outlast its eviction, and a backup would be a new feature.
+Nothing inside the browser's storage can outlast its eviction, so the user makes [a backup](../phone-backups.md).
 
 ## Cost
 

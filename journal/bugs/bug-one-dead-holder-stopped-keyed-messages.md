@@ -1,6 +1,6 @@
 # One dead holder stopped all keyed messages after a lost disk
 
-**Partly fixed.** I462. Lateness. Found by an outside test of fixes. It came with [the fix of I310](bug-a-retry-was-sealed-again-for-a-later-joiner.md).
+**Fixed.** I462. Lateness. Found by an outside test of fixes. It came with [the fix of I310](bug-a-retry-was-sealed-again-for-a-later-joiner.md).
 
 ## How it showed
 
@@ -20,12 +20,10 @@ In three reruns of the death, the first was sealed after 0.1 to 5.1 s and the la
 
 A second small request and answer for each keyed message, while the backlog is coming.
 
-## What is left
+## The second fix
 
-Drafts are still asked about one at a time, and on a thin link each round trip waits behind the backlog.
-To ask for all IDs in one request, or to let a client say that a key is new, would change the wire or the API. Neither was tried.
+Drafts were still asked about one at a time. Nobody is asked now: [a first try goes at once](../lost-disks.md#retries).
 
 ## Tests
 
-`newest_first::a_holder_who_has_just_died_holds_up_no_keyed_message`.
-For what is left, `newest_first::known_issue_twenty_keyed_messages_behind_a_lost_history_are_sealed_in_a_second`.
+`newest_first::twenty_first_tries_behind_a_lost_history_are_sealed_in_a_second`, which was the known issue, and `a_holder_who_has_just_died_holds_up_no_keyed_message`.

@@ -14,12 +14,14 @@ A starter who is out can't tell members who are out of reach from none being lef
 
 A leave is called applied and unsettled, which is true either way. So is an update that its starter's own leave follows, since whoever takes the leave takes it.
 
-That of a starter whom another has removed has to be refused within ten seconds if the remover is destroyed, as `out::an_update_ends_refused_if_its_starter_is_out…` demands. If the remover is only off, the starter has the same inputs, and the update is carried out later. So no word is right in both, and that is left.
+So is one that every removal of its starter has seen. That had been left, since a remover who is destroyed looks like one who is off. But no member can take the removal without the update, so only the death of every member makes that word wrong.
+
+**What is left.** If the remover had not seen it, members may take it or refuse it, and the starter can't know which while it hears none.
 
 ## Cost
 
-None.
+Where no member is left at all, such a join is called applied, and no epoch ever lists its guest.
 
 ## Tests
 
-`out::a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_does`. `out::a_leavers_last_update_that_is_called_refused_is_not_applied_later`. What is left: `out::known_issue_a_removed_starters_update_that_is_called_refused_is_not_applied_later`.
+`out::a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_does`. `out::a_leavers_last_update_that_is_called_refused_is_not_applied_later`. `out::a_removed_starters_update_that_is_called_refused_is_not_applied_later`.

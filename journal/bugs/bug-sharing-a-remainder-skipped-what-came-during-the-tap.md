@@ -1,6 +1,6 @@
 # Sharing a remainder skipped what came during the tap
 
-**Partly fixed.** I28. Wrong answer. Found by an outside test of the clients.
+**Fixed.** I28. Wrong answer. Found by an outside test of the clients.
 
 ## How it showed
 
@@ -17,16 +17,17 @@ With `remainder_of` the node [lists it as it shares it](bug-sharing-a-remainder-
 A client that names `messages` still left out whatever had come since it listed them. A listing now has `listed_until`, and the remainder of a handover that is posted with it begins there.
 To share those unasked would give away messages that the user has not seen, and to refuse the list would never end under a backlog.
 
-## What is left
+## After a lost disk
 
-After a lost disk, or for a client that drops the field, its remainder begins at the handover. A message that comes back before the handover is then not offered. One that comes back after it is.
+The cursors are gone, and messages come back in any order. So one was skipped, and one that had been left out on purpose was offered. A handover now has [a note for its sharer](../lost-disks.md#a-handovers-remainder).
+One of 0.3.0 has none, nor has one whose client has dropped the plan's `offered`. Those still go by the log.
 
 ## Cost
 
-One row for such a handover.
+One row for such a handover, and about 290 bytes in each handover's file.
 
 ## Tests
 
 The cases `heirs/remainder_skips_messages` and `heirs/listed_remainder_skips_a_message`.
 
-What is left: the case `heirs/wiped_sharers_remainder_skips_a_message`.
+After a lost disk: `heirs/wiped_sharers_remainder_skips_a_message` and `heirs/wiped_sharers_remainder_has_nothing_withheld`.

@@ -19,7 +19,7 @@ stuck seeds that we went through, [many were restored or wiped](bug-many-wiped-t
 
 ## Fix
 
-**The throttle** (`net/throttle.rs`; the rules are in [the protocol](../../docs/protocol.md#sending)) is one pace for all that a lane sends, fetches of keys too, and probes get a share of it. A loss counts when it is noticed,
+**The throttle** (`net/throttle.rs`; the rules are in [the protocol](../../crates/tidewater-link/README.md#sending)) is one pace for all that a lane sends, fetches of keys too, and probes get a share of it. A loss counts when it is noticed,
 and only answers and a little time undo it. A receipt now replaces one that is still in line.
 
 We took 52 swarm seeds that had been stuck or late on a thin channel, and ran them 81 times with randomness that nothing was tuned on. The seeds themselves were tuned on.

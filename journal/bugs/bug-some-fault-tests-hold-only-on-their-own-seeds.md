@@ -12,4 +12,4 @@ Traced only in part: in `large-19` a grown delay passes for a queue.
 
 ## Test
 
-`slowness::known_issue_a_kept_scenario_holds_on_other_seeds_than_its_own` is expected to fail. `large-5` is late on four of the seeds 1 to 8, and takes up to 21 s. The other forms have no test.
+`slowness::known_issue_a_kept_scenario_holds_on_other_seeds_than_its_own` is expected to fail. `hub-full-of-relayed-handshakes` is late on the seeds 1, 12 and 19. `large-5` was late on four of the seeds 1 to 8, and now holds on all, probably by [the mends for spokes](../network-spokes.md). The other forms have no test.

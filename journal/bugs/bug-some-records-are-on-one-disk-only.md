@@ -27,7 +27,7 @@ The people whom an officer has enrolled are in no register, so their IDs, names 
 | Decisions that had reached no trustee | With nobody in reach there is no second disk. To refuse a block until there is would be worse |
 | Read marks of the last hours | They are paced to 5 bytes a second. Their loss shows messages as unread, and hides nothing |
 | The list from an officer's kit | It can have thousands, and the kit and the charter's register have it too |
-| Retry keys of foundings, joins, removals and refreshes | See below |
+| Retry keys of foundings, joins and refreshes | See below |
 
 **Retry keys.** Two runs that made the same update under different keys left the same bytes on all other disks, so a wiped node could not tell a retry from a new request.
 A keepsake does not mend that. It travels apart from the update, so either can outlast the disk alone. If the key does, a retried removal is called done though nobody has it, which is worse than doing it twice.
@@ -36,7 +36,9 @@ Only a tag inside the signed update would do, as a message has. [What is signed 
 But the signature has room. Its nonce is a hash of a secret and the text, and that secret can follow from the retry key too. It verifies as before, and an update's ID does not cover it. Its signer finds it again by signing each of its equal updates once more.
 That is built for a name and the settings, where a repeat undid a later choice, and an old time to keep could erase messages. It holds once the ledger is back, and until that update is folded into a summary.
 
-It does not carry over to the rest. The answer to a join or a removal is the ID of a request that was only on the lost disk, and one that is asked for while the node listens is signed later, outside its command. A refresh is no update, and a founding has no ledger to look in.
+A removal lists its requests, so a keyed request's ID now follows from its key, and a retry finds that in the ledger.
+
+Neither carries over to the rest. The answer to a join is the ID of a request that was only on the lost disk, and one that is asked for while the node listens is signed later, outside its command. A refresh is no update, and a founding has no ledger to look in.
 
 ## Cost
 
@@ -44,4 +46,4 @@ A mark causes three copies, 10 s later at the soonest, and within the keepsake's
 
 ## Tests
 
-`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::the_retry_key_of_a_choice_outlasts_a_wipe`, which was the known issue. What is left: `keepsakes::known_issue_the_retry_key_of_a_removal_outlasts_a_wipe`.
+`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::the_retry_key_of_a_choice_outlasts_a_wipe`, which was the known issue. `keepsakes::the_retry_key_of_a_removal_outlasts_the_disk`. What is left: `keepsakes::known_issue_the_retry_key_of_a_join_outlasts_a_wipe`.

@@ -13,7 +13,7 @@ Found by reading the code against what kernels do, and in a shift's work on real
 | A name of 37 Thai characters was refused, one with a line break taken, and an empty message sent | The limit was in bytes, and the rest unchecked | `check_name` and `is_blank`, on input only, so that stored names stay valid | `bad_input.rs` |
 
 **The suspend.** A diary took a jump of the wall clock against the monotonic one as the sign of sleep, and a node that has slept is no sure witness. With the new clock that sign would have gone in silence,
-so the driver now reports sleep itself (`Node::on_woken`). Expiry counts a suspend, as it always did a paused process. The runtime's timers still stand still, so one that was set before a suspend is late by at most its own wait, or until the next input.
+so the driver now reports sleep itself (`Node::on_woken`). Expiry counted a suspend, [until that proved unsafe](bug-a-suspend-could-erase-messages-early.md). The runtime's timers still stand still, so one that was set before a suspend is late by at most its own wait, or until the next input.
 
 **The clock.** Messages' own times would need no new field, but a backlog is as old as a slow clock is wrong, and a device that only writes would never know. 
 The first fix put the time into each reminder. That cost every start five bytes for each peer and group, had to be sent again when a clock was set, and gave a seeded test of the ten seconds a course on which it failed.

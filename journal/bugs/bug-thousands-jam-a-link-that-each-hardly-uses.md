@@ -21,7 +21,7 @@ We listed each datagram that the link was offered, with what its sender believed
 
 ## Fix
 
-The rules are in [the protocol](../../docs/protocol.md#sending), and most of them in `net/subnets.rs`.
+The rules are in [the protocol](../../crates/tidewater-link/README.md#sending), and most of them in `net/subnets.rs`.
 
 1. A queue that stands shows the crowd that it takes to make it.
 2. All subnets that are silent or slow share one pace, which falls to a try in 22 s. Knocks and soundings keep to it too.

@@ -13,7 +13,7 @@ A new life answered for a removal only once a member who knew of it had been in 
 ## Fix
 
 It answers for as long as any member holds the removal, with the two counted exceptions of [the format](../../scenarios/FORMAT.md#the-verdict). The drill passes over only the destroyed, and in the end those
-out of reach, and writes each such call in the history. Order is judged across lives too, for what a member in reach held. [The verdict](../../docs/verdict.md) has the readings.
+out of reach, and writes each such call in the history. Order is judged across lives too, for what a member in reach held. [The verdict](../../crates/tidewater-verdict/README.md) has the readings.
 
 ## Cost
 

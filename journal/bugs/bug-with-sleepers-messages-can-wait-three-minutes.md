@@ -4,7 +4,7 @@
 
 ## How it shows
 
-That was 13 of 999 random scenarios in which half the members are [mostly asleep](../../docs/drill.md#sleepers), and links or disks fail.
+That was 13 of 999 random scenarios in which half the members are [mostly asleep](../../crates/tidewater-drill/README.md#sleepers), and links or disks fail.
 
 ## Likely cause
 

@@ -14,13 +14,14 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 TESTS = HERE / "tests"
-LONGEST_S = 1200
+LONGEST_S = 1800
+RUNS_OF_A_RACE = 10
 
 
-def expectations() -> dict[str, set[str]]:
-    """The verdicts that each open case may have."""
+def open_cases() -> dict[str, int]:
+    """Each open case, and how many runs it has in which to show its bug."""
     rows = [line.split("#")[0].split() for line in (HERE / "open.txt").read_text().splitlines()]
-    return {row[0]: {"wrong", "right"} if "race" in row else {"wrong"} for row in rows if row}
+    return {row[0]: RUNS_OF_A_RACE if "race" in row else 1 for row in rows if row}
 
 
 def play(name: str, arguments: list[str]) -> tuple[str, str]:
@@ -57,28 +58,28 @@ def main() -> None:
     parser.add_argument("--verbose", action="store_true", help="print what every case says")
     args = parser.parse_args()
     names = sorted(f"{it.parent.name}/{it.stem}" for it in TESTS.glob("*/*.py") if it.parent.name != "harness")
-    if unknown := expectations().keys() - names:
+    if unknown := open_cases().keys() - names:
         parser.error(f"open.txt lists cases that don't exist: {', '.join(sorted(unknown))}")
     names = [name for name in names if not args.parts or any(part in name for part in args.parts)]
     if not names:
         parser.error("no case has such a name")
-    expected = {} if args.control else expectations()
+    expected = {} if args.control else open_cases()
 
     def judge(name: str) -> str:
         began = time.monotonic()
-        verdict, output = play(name, [str(args.program.resolve())] + ["--control"] * args.control)
-        if verdict in expected.get(name, {"right"}):
-            outcome = "open" if name in expected else "passed"
-        else:
-            outcome = "skipped" if verdict == "unjudged" and name in expected else "failed"
-        details = output if args.verbose or outcome in ("failed", "skipped") else ""
+        for _ in range(expected.get(name, 1)):
+            verdict, output = play(name, [str(args.program.resolve())] + ["--control"] * args.control)
+            if verdict == "wrong":
+                break
+        outcome = {("wrong", True): "open", ("right", False): "passed"}.get((verdict, name in expected), "failed")
+        details = output if args.verbose or outcome == "failed" else ""
         print(f"{outcome:7} {time.monotonic() - began:4.0f} s  {name}: {verdict}\n{details}", end="", flush=True)
         return outcome
 
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = collections.Counter(pool.map(judge, names))
     print(f"expected to fail: {counts['open']}")
-    print(f"cases: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
+    print(f"cases: {counts['passed']} passed, {counts['failed']} failed")
     sys.exit(counts["failed"] > 0)
 
 

@@ -348,18 +348,31 @@ class Judge:
                     continue
                 self.checked["readings"] += kind in OFFERS
                 call = self.sends.get(x["tx"])
+                if not call and x["tx"].startswith("handover/") and self._has_let_anyone_back(group, x["by"], moment):
+                    self._must_be_listed(life, group, kind, x)
+                    continue
                 if not call or (call["n"], call["g"]) != (x["by"], group) or self.messages[x["id"]]["call"] is not call:
                     self.breaks("other_text", group, f"{life} was given {x['id']} as {x['tx']} from node {x['by']}, which nobody sent so")
                     continue
                 if names.setdefault(x["tx"], x["id"]) != x["id"]:
                     self.breaks("retry_key", group, f"{x['tx']} of node {x['by']} became two messages, {names[x['tx']]} and {x['id']}")
-                roster = self.rosters_of.get((group, x["ep"]))
-                if kind in OFFERS and roster and life.n not in roster and self.heirs.get((group, life.n), {}).get("old") not in roster:
-                    self.breaks("shown_to_outsider", group, f"{life} was shown {x['id']}, and {x['ep']} does not list it")
+                self._must_be_listed(life, group, kind, x)
                 if x.get("marked") and self._was_in_question(life, group, x["by"], moment):
                     self._must_be_cleared(life, group, x)
                 elif x.get("marked") and not self.lost_seat(group, x["by"]):
                     self.breaks("false_accusation", group, f"{life} marks {x['id']} `after_removal` at {self.at(moment)}; node {x['by']} never lost its seat")
+
+    def _must_be_listed(self, life, group, kind, x):
+        roster = self.rosters_of.get((group, x["ep"]))
+        if kind in OFFERS and roster and life.n not in roster and self.heirs.get((group, life.n), {}).get("old") not in roster:
+            self.breaks("shown_to_outsider", group, f"{life} was shown {x['id']}, and {x['ep']} does not list it")
+
+    def _has_let_anyone_back(self, group, node, moment):
+        """Whether a node has had someone stand after a seat of theirs was overturned. It then hands over what they missed, unasked."""
+        held = [(key, t) for life in self.all_lives for key, seats in life.seats.items() for t, x in seats
+                if key[0] == group and x["st"] == "overturned" and t <= moment]
+        return any(x["st"] == "standing" and t >= since
+                   for key, since in held for life in self.lives[node] for t, x in life.seats.get(key, ()))
 
     def _was_in_question(self, life, group, person, moment):
         """Whether the node asked about them in its last view before that moment, or in its first after."""
@@ -702,6 +715,10 @@ class Judge:
                     rivals = [other for other in self.asked[group, call["op"], person] if other.get("key") != call["key"]]
                     if not rivals and not any(x["st"] != "standing" and x["by"] != life.n or x["st"] == "overturned" for _, x in life.seats.get((group, person), ())):
                         self.breaks("untrue_word", group, f"{what} is {word['st']}, and nobody else had asked for it")
+                elif word["st"] == "refused:superseded":
+                    opposite = (it for (g, op, p), calls in self.asked.items() if (g, p) == (group, person) and (op == "remove") != (call["op"] == "remove") for it in calls)
+                    if not any(it["n"] == life.n and it["t"] >= call["t"] for it in opposite):
+                        self.breaks("untrue_word", group, f"{what} is {word['st']}, and its starter did not then ask for the opposite")
                 elif word["st"] == "refused:removed_for_cause" and call["op"] != "remove":
                     if person in seats or not any(it.get("for_cause") for it in self._removals(group, person)) and person not in self.revoked:
                         self.breaks("untrue_word", group, f"{what} is {word['st']}, and its guest has a seat or was never removed for cause")
@@ -744,6 +761,13 @@ class Judge:
     def _removals(self, group, person, before=math.inf):
         """Those that were asked for by then, whatever became of them."""
         return [call for call in self.asked.get((group, "remove", person), ()) if call["t"] <= before]
+
+    def _line(self, group, person, before, asked):
+        """A person, those of the `asked` who had invited them by then since the run began, and so on."""
+        line = [person]
+        for guest in line:
+            line += {call["n"] for call in self.asked.get((group, "join", guest), ()) if call["t"] <= before} & asked - set(line)
+        return line
 
     def _could_have_heard(self, speaker, hearer, since, until):
         """Whether any chain of links, each open one way at any time between, led from one to the other. A stick is such a link."""
@@ -884,12 +908,16 @@ class Judge:
                     self.breaks("false_question", group, f"{life} reports `{kind}` at {self.at(moment)}, and node {x['by']} never removed node {x['person']}")
                 if kind == "removal_missed":
                     self.breaks("removed_and_back", group, f"{life} reports at {self.at(moment)} that an invitation has undone node {x['by']}'s removal of node {x['person']}")
+        asked = defaultdict(set)
         for entry in self.kinds["views"]:
             life = self.lives[entry["n"]][entry["l"]]
             for view in entry["views"]:
+                # A node does not list itself, though its guests are in question with it.
+                asked[view["g"]].update(view.get("questions", ()))
                 for person in view.get("questions", ()):
                     self.checked["questions"] += 1
-                    if not self._removals(view["g"], person, entry["t"]) and person not in thieves:
+                    line = self._line(view["g"], person, entry["t"], asked[view["g"]] | {life.n})
+                    if not any(self._removals(view["g"], it, entry["t"]) for it in line) and person not in thieves:
                         self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about node {person}, whom nobody had removed")
                 if view.get("other_side") and not any(g == view["g"] and op == "remove" and calls and calls[0]["t"] <= entry["t"] for (g, op, _), calls in self.asked.items()):
                     self.breaks("false_question", view["g"], f"{life} asks at {self.at(entry['t'])} about another side, and nobody had been removed")

@@ -1,4 +1,4 @@
-"""Section 1 of docs/protocol.md. A type is a pair of functions, which write and read it."""
+"""Section 1 of docs/spec. A type is a pair of functions, which write and read it."""
 
 import io
 from collections import namedtuple

@@ -1,4 +1,4 @@
-"""Bundles and files of mail, as the section on mail in docs/protocol.md gives them. It opens no enclosure."""
+"""Bundles and files of mail, as docs/spec/mail.md gives them. It opens no enclosure."""
 
 import io
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Leaves, headers, the door, messages and some updates, as sections 4 to 6 of docs/protocol.md give them.
+"""Leaves, headers, the door, messages and some updates, as sections 4 to 6 of docs/spec give them.
 
 It shares no code with the node, nor any library: signatures are libsodium's, and HPKE and the
 cipher are on OpenSSL. What a node must refuse raises `Refused`.
@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 import blake3
+import shorthand
 from encoding import BOOL, BYTES, I32, STRING, U16, U32, U64, UNIT, Refused
 from encoding import array, choice, decode, listof, mapped, optional, record, require, sequence
 
@@ -78,11 +79,17 @@ TERMS = choice(
 REMOVE = record(
     person=PERSON, generation=U32, seen=listof(NUMBER), requests=listof(UPDATE_ID), loss=ABSENT, terms=TERMS
 )
+EXTENT = record(person=PERSON, generation=U32, run=array(5), counts=listof(sequence(U32, U32)), by_unix_s=U64)
 OTHER = choice()
+SEAT = sequence(PERSON, U32)
+SETTING = choice(
+    Keep=optional(U32), Admins=listof(SEAT), Claim=optional(PERSON), Brief=listof(array(16)),
+    Succession=listof(sequence(SEAT, SEAT)),
+)
 ACTION = choice(
     Found=OTHER, Join=INVITES, Remove=REMOVE, Rename=STRING, Introduce=OTHER, Merge=UNIT, Recall=OTHER,
-    Replace=OTHER, Reinstate=OTHER, Set=OTHER, Summary=HASH, Tap=INVITES, Hold=listof(sequence(PERSON, U32)), Vouch=UNIT, Allege=OTHER,
-    Accuse=OTHER, Acquit=PERSON,
+    Replace=OTHER, Reinstate=OTHER, Set=SETTING, Summary=HASH, Tap=INVITES, Hold=listof(sequence(PERSON, U32)), Vouch=UNIT, Allege=OTHER,
+    Accuse=OTHER, Acquit=PERSON, Cut=listof(EXTENT), Question=OTHER, LetStay=OTHER,
 )
 UPDATE = record(author=PERSON, under=optional(UPDATE_ID), after=listof(UPDATE_ID), action=ACTION, is_in_doubt=BOOL)
 
@@ -237,12 +244,18 @@ class Epoch:
 
 
 def plaintext_of(body):
-    return BODY.encode(body) + (EXTENSIONS.encode(body["extensions"]) if "extensions" in body else b"")
+    plaintext = BODY.encode(body) + (EXTENSIONS.encode(body["extensions"]) if "extensions" in body else b"")
+    stream = io.BytesIO(plaintext)
+    return BYTES.encode(shorthand.write(BYTES.read(stream))) + stream.read() if "shorthand" in body else plaintext
 
 
 def body_in(plaintext):
-    """It has `extensions` only if there are some."""
+    """It has `extensions` only if there are some, and `shorthand` only if it is in that."""
     stream = io.BytesIO(plaintext)
+    if shorthand.is_marked(text := BYTES.read(stream)):
+        require(not shorthand.is_marked(text := shorthand.read(text)), "shorthand stands for UTF-8")
+        return body_in(BYTES.encode(text) + stream.read()) | {"shorthand": True}
+    stream.seek(0)
     body = BODY.read(stream)
     if rest := stream.read():
         body["extensions"] = decode(EXTENSIONS, rest)

@@ -1,4 +1,4 @@
-"""Holds the second implementation to the vectors in docs/protocol.md, as the node is held."""
+"""Holds the second implementation to the vectors in docs/spec/vectors.txt, as the node is held."""
 
 import re
 import unittest
@@ -9,8 +9,8 @@ import protocol
 from encoding import Refused
 from protocol import LEAF, Epoch
 
-DOCUMENT = (Path(__file__).parents[2] / "docs/protocol.md").read_text(encoding="utf-8")
-BLOCK = DOCUMENT.split("```vectors\n")[1].split("```")[0]
+DOCUMENT = (Path(__file__).parents[2] / "docs/spec/vectors.txt").read_text(encoding="utf-8")
+BLOCK = DOCUMENT.split("\n\n")[1]
 VECTORS = {
     name: bytes.fromhex(digits) for name, digits in re.findall(r"^(\w+)(.*(?:\n .*)*)", BLOCK, re.M)
 }
@@ -29,6 +29,11 @@ MAIL_LEAF = BOBS_LEAF | dict(answers=None, mail_key=protocol.leaf_key(MAIL_SECRE
 def header(serials=SERIALS, **changes):
     fields = dict(group=GROUP, height=200, parent=b"\x33" * 32, ledger=[b"\x11" * 20, b"\x22" * 20])
     return protocol.make_header(SEEDS[0], KEY, serials, **fields | dict(keep_s=86_400) | changes)
+
+
+def in_shorthand(epoch):
+    body = next(messages(epoch))[0]
+    return body | dict(content=body["content"] | dict(text=bytes(range(32, 127)).decode() + "\né"), shorthand=True)
 
 
 def messages(epoch):
@@ -88,6 +93,8 @@ def ledger_vectors():
     tap = update("Tap", [dict(profile=(profile, signature), generation=2)])
     terms = [cause + repeat for cause in ("Unstated", "Sweeping", "Distrust", "Ordinary") for repeat in ("", "Repeat")]
     later = ["DistrustDated", "DistrustForLoss", "OrdinaryRepeatDatedForLoss"]
+    settings = [("Brief", [b"\x44" * 16]), ("Succession", [((BOB, 1), (BOB, 2))])]
+    extent = dict(person=BOB, generation=1, run=b"\x05" * 5, counts=[(0, 1), (3, 300)], by_unix_s=1_800_000_000)
     formers = zip([ALICE, BOB, CAROL], [None, "Ordinary", "Distrust"])
     return {
         "removal": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], removal("Distrust")),
@@ -95,6 +102,8 @@ def ledger_vectors():
         "later_terms_ids": b"".join(protocol.update_id(removal(it, 1_800_000_000)) for it in later),
         "tap": protocol.make_signed(protocol.UPDATE, "update", SEEDS[0], tap),
         "hold_id": protocol.update_id(update("Hold", [(BOB, 2)])),
+        "setting_ids": b"".join(protocol.update_id(update("Set", it)) for it in settings),
+        "cut_id": protocol.update_id(update("Cut", [extent])),
         "formers": b"".join(sorted(protocol.former(person, 2, 3, cause) for person, cause in formers)),
     }
 
@@ -129,6 +138,7 @@ class Vectors(unittest.TestCase):
         made = {
             "leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], BOBS_LEAF),
             "leaf_hash": protocol.leaf_hash(BOBS_LEAF),
+            "shorthand": protocol.plaintext_of(in_shorthand(self.epoch)),
             "mail_leaf": protocol.make_signed(LEAF, "leaf", SEEDS[1], MAIL_LEAF),
             "stick": stick(epoch),
             "header": header(),
@@ -169,6 +179,9 @@ class Vectors(unittest.TestCase):
             self.assertRaises(Refused, mail.open_bundle, data, ("Group", GROUP), *bob)
         for data in damaged(VECTORS["stick"]):
             self.assertRaises(Refused, list, mail.bundles_in(data))
+
+    def test_it_reads_the_nodes_shorthand(self):
+        self.assertEqual(protocol.body_in(VECTORS["shorthand"]), in_shorthand(self.epoch))
 
     def test_a_list_of_extensions_that_is_empty_cut_short_or_too_long_does_not_open(self):
         body = next(messages(self.epoch))[0]

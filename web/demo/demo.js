@@ -101,8 +101,8 @@ function Steps({ mesh }) {
       ${step("carry", "Or carry the mail", mesh.split, "The same with no link: a file goes there and back.")}
     </ol>
     <p class="hint">
-      Below either app's groups, "Health of the mesh" shows who is cut off, and "Log of the shift"
-      prints it all.
+      Under either app's "Help and tools", "Health of the mesh" shows who is cut off, and "Log of
+      the shift" prints it all.
     </p>
     ${mesh.browsers.map((link) => html`<p class="hint"><a href=${link} target="_blank">Join with only a browser</a>, as a phone does: its keys and its node are in that tab.</p>`)}
     ${error && html`<p class="problem" role="alert">${error}</p>`}

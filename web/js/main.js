@@ -1,9 +1,10 @@
 // Starts the app: draws the state whenever it changes, and keeps the state in step with the node.
 
-import { ringForPins, watchForAlerts } from "./alerts.js";
+import { announce } from "./alerts.js";
 import { renewWakeLock, startWorker } from "./device.js";
 import { keepLocating } from "./map/sharing.js";
 import { followNode } from "./node/follow.js";
+import { keepCalling } from "./sos/own.js";
 import { keepSoundReady } from "./sound.js";
 import { onChange } from "./state.js";
 import { language } from "./strings/index.js";
@@ -13,9 +14,10 @@ import { App } from "./views/app.js";
 document.getElementById("too-old").remove();
 document.documentElement.lang = language;
 onChange(() => render(html`<${App} />`, document.body));
-followNode(watchForAlerts, ringForPins);
+followNode(announce);
 keepSoundReady();
 keepLocating();
+keepCalling();
 startWorker();
 renewWakeLock();
 document.addEventListener("visibilitychange", renewWakeLock);

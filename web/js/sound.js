@@ -4,15 +4,17 @@
 // WebKit starts a page's sound only within a moment of a tap, and an alarm comes at any time. So every
 // tap starts it, and it is kept running in silence.
 
-const BEEPS = 3;
+/** @typedef {{ hertz: number[], gain: number, vibration: number[] }} Tune */
+const ALARM = { hertz: [880, 880, 880], gain: 0.3, vibration: [200, 100, 200, 100, 200] };
+const CHIME = { hertz: [660, 990], gain: 0.12, vibration: [100] };
 const BEEP_EVERY_S = 0.22;
 /** A browser that will not start the sound does not say so. It never answers. */
 const START_WAIT_MS = 500;
 
 /** @type {AudioContext | undefined} */
 let audio;
-/** By `performance.now()`, since the sound's own clock stands while it is stopped. */
-let quietAt = 0;
+/** @type {Map<Tune, number>} By `performance.now()`, since the sound's own clock stands while it is stopped. */
+const quietAt = new Map();
 
 export function keepSoundReady() {
   for (const tap of ["click", "touchend", "keydown"]) addEventListener(tap, start, true);
@@ -28,27 +30,31 @@ async function start() {
   if (audio.state !== "running") await audio.resume().catch(() => {});
 }
 
-/** Resolves to whether it could be sounded. */
-export async function soundAlarm() {
+/** Each resolves to whether it could be sounded. */
+export const soundAlarm = () => play(ALARM);
+export const soundChime = () => play(CHIME);
+
+/** @param {Tune} tune */
+async function play(tune) {
   // Browsers allow neither sound nor vibration on a page that has never been touched.
   if (navigator.userActivation?.hasBeenActive === false) return false;
-  const isNew = performance.now() >= quietAt;
+  const isNew = performance.now() >= (quietAt.get(tune) ?? 0);
   if (isNew) {
-    quietAt = performance.now() + 2 * BEEPS * BEEP_EVERY_S * 1000;
-    navigator.vibrate?.([200, 100, 200, 100, 200]);
+    quietAt.set(tune, performance.now() + 2 * tune.hertz.length * BEEP_EVERY_S * 1000);
+    navigator.vibrate?.(tune.vibration);
   }
   await Promise.race([start(), new Promise((resolve) => setTimeout(resolve, START_WAIT_MS))]);
   if (audio?.state !== "running") return false;
-  if (isNew) beep(audio);
+  if (isNew) beep(audio, tune);
   return true;
 }
 
-/** @param {AudioContext} audio */
-function beep(audio) {
-  const volume = new GainNode(audio, { gain: 0.3 });
+/** @type {(audio: AudioContext, tune: Tune) => void} */
+function beep(audio, { hertz, gain }) {
+  const volume = new GainNode(audio, { gain });
   volume.connect(audio.destination);
-  for (let n = 0; n < BEEPS; n++) {
-    const tone = new OscillatorNode(audio, { frequency: 880 });
+  for (const [n, frequency] of hertz.entries()) {
+    const tone = new OscillatorNode(audio, { frequency });
     tone.connect(volume);
     tone.start(audio.currentTime + n * BEEP_EVERY_S);
     tone.stop(audio.currentTime + (n + 0.6) * BEEP_EVERY_S);

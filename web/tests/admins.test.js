@@ -18,7 +18,7 @@ test("only admins are offered adding and removing, and everyone is shown who the
   await base.confirm("Make me an admin");
   await medic.sees("Only admins add and remove now: Base.");
   await medic.press("Members and settings");
-  await medic.sees("In this group only admins add and remove.");
+  await medic.sees("In this group only admins add and remove,");
   assert.equal(await offered(medic, "Add people"), 0);
   await inspect(medic, "admins-member");
   await medic.openPerson("Radio");
@@ -78,4 +78,45 @@ test("a dialog that has been open for long makes no admin again of someone who w
   await page.confirm("Make admin");
   await until("Dora is an admin", async () => (await adminsAt(base)).includes(dora.id));
   assert.deepEqual(await adminsAt(base), [base.id, ana.id, dora.id]);
+});
+
+test("a volunteer can't remove a lead, rename the group or change the brief", async (t) => {
+  const { nodes, openAt } = await cast(t, "Lead", "Volunteer", "Radio");
+  const [lead, volunteer] = nodes;
+  const group = await lead.found("North sector", nodes.slice(1));
+  await lead.api("PUT", `/groups/${group}/admins`, { admins: [lead.id] });
+  const [leads, theirs] = await Promise.all(
+    [lead, volunteer].map((node) => openAt(node, "North sector", { viewport: PHONE })),
+  );
+  const offered = (who, name) => who.page.getByRole("button", { name, exact: true }).count();
+
+  await leads.press("Members and settings", "Brief", "Write a brief");
+  await leads.type("What everyone needs to know", "Radio on channel 4");
+  await leads.confirm("Pin");
+  await theirs.press("Brief Radio on channel 4");
+  await theirs.sees("Only this group's admins change the brief.");
+  assert.equal((await offered(theirs, "Change")) + (await offered(theirs, "Take down")), 0);
+  await inspect(theirs, "admins-member-brief");
+  await theirs.page.keyboard.press("Escape");
+  await theirs.press("Members and settings");
+  await theirs.sees("and change its name and brief.");
+  assert.equal(await offered(theirs, "Rename"), 0);
+  await theirs.openPerson("Started the group");
+  await theirs.dialog.waitFor();
+  assert.equal(await offered(theirs, "Remove from this group"), 0);
+
+  const { replaces } = await volunteer.api("GET", `/groups/${group}/brief`);
+  for (const [method, path, body] of [
+    ["DELETE", `/members/${lead.id}`],
+    ["PUT", "/name", { name: "Mine" }],
+    ["POST", "/messages", { text: "Channel 6", extensions: [{ pin: { replaces } }] }],
+  ])
+    await assert.rejects(
+      volunteer.api(method, `/groups/${group}${path}`, body),
+      /only this group's admins/,
+    );
+
+  await lead.api("PUT", `/groups/${group}/name`, { name: "South sector" });
+  const radio = await openAt(nodes[2], "South sector", { viewport: PHONE });
+  await radio.button("Brief Radio on channel 4").waitFor();
 });

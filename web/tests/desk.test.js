@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { Phone, team } from "./harness/camp.js";
 import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
+import { PHONE } from "./harness/responder.js";
 import { beside, charter, testInEachBrowser } from "./harness/scene.js";
 
 async function enrol(t, desk, camps, recruit) {
@@ -47,7 +48,8 @@ testInEachBrowser(
     const camps = await team(t, desk);
     await camps.box(box);
     const { link } = (await desk.api("GET", "/gate")).desk;
-    const boats = { groups: ["Boats"], founds: ["Boats"] };
+    await desk.api("POST", "/groups", { name: "Boats" });
+    const boats = { groups: ["Boats"] };
     const phones = [];
     for (const name of ["Ana", "Ben"]) {
       const phone = await enrol(t, desk, camps, { name, ...boats });
@@ -103,30 +105,51 @@ test("an officer's screen enrols a phone from the roster, verified and with only
     open,
   } = await beside(t, 1);
   await charter(t, "Relief")(desk, "Chief", "--officer");
-  for (const name of ["Boats", "Command"]) await desk.api("POST", "/groups", { name });
+  const ids = { Medical: "ab".repeat(20) };
+  for (const name of ["Boats", "Command"])
+    ids[name] = (await desk.api("POST", "/groups", { name })).id;
   const camps = await team(t, desk);
-  const chief = await open(desk);
+  const chief = await open(desk, { viewport: PHONE });
   await chief.press("My card", "People with only a phone");
   await chief.sees("The certificate lasts until");
   await inspect(chief, "desk");
   await chief.press("Enrol a phone");
-  await chief.sees("Load the roster");
+  await chief.sees("phones.csv");
   const load = (text) =>
     chief.dialog
       .locator("input[type=file]")
       .setInputFiles({ name: "people.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
   await load("Name,Groups\nAna,Boats");
   await chief.sees("in a column Phone only");
+  await load("Name,Phone only,Groups\nAna,yes,Boats");
+  await chief.sees("was not made from that roster");
   await load(
-    "Name,Role,Phone only,Groups\nChief,,,Boats;Command\nDoc,,,Medical\nAna,medic,yes,Boats;Medical\nBen,,yes,Command",
+    `name,role,group,group_id\nAna,medic,Boats,${ids.Boats}\nAna,medic,Medical,${ids.Medical}\nBen,,Command,${ids.Command}`,
   );
   await chief.lists("Yet to enrol", ["Ana", "Ben"]);
   await inspect(chief, "desk-roster");
   await chief.press("Ana");
   const certificate = await camps.certificate();
   await chief.sees(new X509Certificate(certificate).fingerprint256.replaceAll(":", " "));
+  await chief.sees("a member has to: Medical");
   await inspect(chief, "desk-certificate");
+  const [fingerprint, button] = await Promise.all(
+    [
+      chief.dialog.locator("p code"),
+      chief.dialog.getByRole("button", { name: "It is the same" }),
+    ].map((it) => it.boundingBox()),
+  );
+  const inView = Math.min(button.y, chief.page.viewportSize().height);
+  assert.ok(fingerprint.y >= 0 && fingerprint.y + fingerprint.height <= inView);
   await chief.press("It is the same");
+  await chief.sees("It works once");
+  await chief.page.evaluate(() => {
+    const now = Date.now;
+    Date.now = () => now() + 601_000;
+  });
+  await chief.sees("The ten minutes are over");
+  assert.equal(await chief.page.getByRole("img", { name: "The second code" }).count(), 0);
+  await chief.press("Show a new code");
   const code = chief.page.getByRole("img", { name: "The second code" });
   const link = await until("the code can be read", () =>
     code.evaluate(async (canvas) => (await import("/js/widgets/scanner.js")).readCode(canvas)),
@@ -134,10 +157,10 @@ test("an officer's screen enrols a phone from the roster, verified and with only
 
   const ana = await new Phone(t, certificate).switchOn(link);
   await ana.sees("This phone joins Relief for good");
-  await ana.sees("a member has to: Medical");
+  await ana.sees("You need do nothing: Medical");
   await inspect(ana, "enrol");
   await ana.press("Enrol this phone");
-  await ana.sees("The desk must show the same");
+  await ana.sees("The box must show the same");
   await chief.sees(await ana.dialog.locator("code").textContent());
   await inspect(ana, "enrolled");
   await ana.confirm("Start");
@@ -161,6 +184,61 @@ test("an officer's screen enrols a phone from the roster, verified and with only
   const onlooker = await new Phone(t, certificate).switchOn(link);
   await onlooker.press("Enrol this phone");
   await onlooker.sees("Another phone has used this code");
+});
+
+test("someone who is picked from the list again is offered the replacement of their device", async (t) => {
+  const {
+    nodes: [desk, old, spare],
+    open,
+  } = await beside(t, 3);
+  const certify = charter(t, "Relief");
+  await certify(desk, "Chief", "--officer");
+  await certify(old, "Ana");
+  const { id } = await desk.api("POST", "/groups", { name: "Boats" });
+  await desk.api("POST", `/groups/${id}/members`, { cards: [await old.card()] });
+  const { link } = (await desk.api("PUT", "/desk", { address: "127.0.0.1:0", plain: true })).desk;
+  const chief = await open(desk);
+  const buffer = Buffer.from(`name,role,group,group_id\nAna,,Boats,${id}`);
+  async function pickAna() {
+    await chief.press("My card", "People with only a phone", "Enrol a phone");
+    await chief.sees("phones.csv");
+    await chief.dialog
+      .locator("input[type=file]")
+      .setInputFiles({ name: "phones.csv", mimeType: "text/csv", buffer });
+    await chief.lists("Yet to enrol", ["Ana"]);
+    await chief.press("Ana");
+  }
+  await pickAna();
+  await chief.press("Report that device lost");
+  await chief.dialog.locator("button.danger").click();
+  await chief.dialog.waitFor({ state: "hidden" });
+  await pickAna();
+  await chief.sees("As its replacement");
+  await inspect(chief, "desk-replacement");
+  await chief.press("It replaces the lost device");
+
+  const shown = await until("the code is shown", () =>
+    chief.dialog.getByLabel("The same as a link").inputValue(),
+  );
+  await spare.api("PUT", "/me", { name: "Ana" });
+  const body = JSON.stringify({ code: shown.split("=")[1], card: await spare.card() });
+  const headers = { "content-type": "application/json" };
+  const answer = await fetch(new URL("/enrol", link), { method: "POST", headers, body });
+  assert.ok(answer.ok);
+  const [lost] = (await desk.api("GET", "/organisation")).organisation.lost;
+  assert.deepEqual(lost.replacements, [(await spare.api("GET", "/me")).id]);
+});
+
+test("a box that is asked to be the desk says what to do, with no command to type", async (t) => {
+  const {
+    nodes: [desk, box],
+    open,
+  } = await beside(t, 2);
+  await (await team(t, desk)).box(box);
+  const keeper = await open(box);
+  await keeper.press("My card", "People with only a phone");
+  await keeper.dialog.getByRole("switch", { name: "Enrolment desk" }).click();
+  await keeper.sees("Renew here only if every desk is lost");
 });
 
 test("a phone goes on through a renewal, and keeps all that it has once it trusts the new authority", async (t) => {

@@ -64,7 +64,8 @@ test("among 500, those who have never started are counted in each language, and 
   for (const [locale, s] of Object.entries(LANGUAGES)) {
     const lead = await open(nodes[0], { viewport: PHONE, locale });
     await lead.openGroup("Everyone");
-    await lead.press("Everyone", s.health.title);
+    await lead.press("Everyone");
+    await lead.button(s.health.title).click();
     await lead.sees(s.health.inReach(2, 500));
     await lead.press(s.health.concerns.never_seen);
     await lead.sees(s.health.advice.never_seen);

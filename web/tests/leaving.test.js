@@ -80,9 +80,11 @@ test("as people leave", async (t) => {
   await t.test(
     "while the node is stopped, all that waits and all that was there is in view",
     async () => {
+      await ben.api("PUT", `/groups/${group}/admins`, { admins: [] });
       await ben.say(group, "Before the stop");
       await base.openGroup("River road");
       await base.reads("Before the stop");
+      await base.sees("Any member can add and remove now.");
       await mesh.kill(me);
       await base.sees("Tidewater has stopped on this device");
       for (let n = 1; n <= 7; n++) await base.say(`Report ${n}`);

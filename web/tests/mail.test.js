@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { LANGUAGES } from "../js/strings/index.js";
 import { inspect } from "./harness/inspect.js";
-import { until } from "./harness/mesh.js";
+import { BEFORE_A_POLL_MS, until } from "./harness/mesh.js";
 import { PHONE, Responder } from "./harness/responder.js";
 import { cast, scene } from "./harness/scene.js";
 
@@ -85,7 +85,7 @@ test("an order and its acknowledgement cross by a courier who is not in the grou
   await base.press("Mail");
   await base.dialog.getByRole("button", { name: "Exchange now" }).click();
   await base.confirm("Close");
-  await base.sees("1 of 1 acknowledged");
+  await base.text("1 of 1 acknowledged").waitFor({ timeout: BEFORE_A_POLL_MS });
   assert.equal((await driver.api("GET", "/groups")).length, 1);
 });
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect } from "./harness/inspect.js";
 import { until } from "./harness/mesh.js";
 import { PHONE, phrase } from "./harness/responder.js";
 import { cast, testInEachBrowser } from "./harness/scene.js";
@@ -126,4 +127,43 @@ test("a member is written to in one tap, and found in any group by name or witho
   await base.type("Words or a name", "CAMION");
   await base.page.locator("mark", { hasText: "camión" }).click();
   await base.reads("En la estación");
+});
+
+test("an admin finds another's order among the open ones, sees its answers, and calls it off", async (t) => {
+  const { mesh, nodes, open, openAt } = await cast(t, "Chief", "Day lead", "Ana", "Luis");
+  const group = await nodes[0].found("North sector", nodes.slice(1));
+  const admins = [(await nodes[0].api("GET", "/me")).id];
+  await nodes[0].api("PUT", `/groups/${group}/admins`, { admins });
+  const order = { text: "Leave the valley", acknowledge: "everyone" };
+  await nodes[1].api("POST", `/groups/${group}/messages`, order);
+  const ana = await open(nodes[2], phone);
+  await ana.press("Open orders");
+  await ana.sees("Waits for your answer");
+  await ana.dialog.getByRole("button", { name: "Acknowledge" }).click();
+  await ana.sees("No order waits");
+  await ana.confirm("Close");
+  await mesh.split(nodes[1]);
+
+  const chief = await open(nodes[0], phone);
+  await chief.press("Open orders");
+  await chief.sees("1 of 3 acknowledged");
+  await inspect(chief, "open-orders");
+  await chief.press("1 of 3 acknowledged");
+  await chief.lists("Acknowledged", ["Ana"]);
+  await inspect(chief, "overseen-order");
+  await chief.press("Call off the order");
+  await chief.type("Reason (optional)", "The water is down");
+  await inspect(chief, "call-off");
+  await chief.confirm("Call it off");
+
+  const luis = await openAt(nodes[3], "North sector", phone);
+  await luis.reads("Leave the valley", "Cancelled");
+  await luis.pinned.getByText("The water is down").waitFor();
+  await inspect(luis, "called-off");
+  await chief.press("Open orders");
+  await chief.sees("No order waits");
+  await chief.confirm("Close");
+  await chief.openGroup("North sector");
+  await chief.message("Leave the valley").locator(".text").click();
+  await chief.lists("Acknowledged", ["Ana"]);
 });

@@ -56,6 +56,8 @@ test("an officer shuts a device out of a group that it is not in, and a member c
     await openAt(nodes[2], "North sector", onPhone),
   ];
   await luis.reads("From before");
+  const thief = await openAt(nodes[1], "North sector", onPhone);
+  await thief.reads("From before");
 
   await chief.press("My card", "Tidewater Relief");
   await inspect(chief, "organisation");
@@ -67,9 +69,17 @@ test("an officer shuts a device out of a group that it is not in, and a member c
   await chief.confirm("Shut it out");
   await luis.sees("The device of Ana is lost, says Chief.");
   assert.equal(await luis.text("removed Ana").count(), 0, "nobody is named as having chosen it");
-  const thief = await open(nodes[1], onPhone);
   await thief.sees("This device has been reported lost");
   await inspect(thief, "revoked");
+  const isBare = async () =>
+    assert.doesNotMatch(
+      await thief.page.locator("html").textContent(),
+      /From before|North sector|Urgent/,
+    );
+  await isBare();
+  await thief.page.reload();
+  await thief.sees("This device has been reported lost");
+  await isBare();
   await mesh.kill(nodes[1]);
 
   await chief.press("My card", "Tidewater Relief", "Reported by Chief");
@@ -95,7 +105,7 @@ test("an officer shuts a device out of a group that it is not in, and a member c
   const field = ana.page.getByLabel("The officer's code");
   await until("the code is read", async () => (await field.inputValue()).length > 100);
   await ana.confirm("Join");
-  await ana.sees("No groups yet");
+  await ana.sees("Each group comes once one of its members has confirmed that");
 
   await luis.sees("Ana has a new device, says Chief.");
   await inspect(luis, "replacement");
@@ -272,4 +282,24 @@ test("a replacement keeps its role, is told of its gap, and has no old alarm pin
   assert.equal(await heir.page.locator(".banner").count(), 0);
   await base.say(group, "Go west", { acknowledge: "everyone" });
   await heir.pinned.getByText("Go west").waitFor();
+});
+
+test("an admin is asked about the expiry that a lost device ended, and puts it back", async (t) => {
+  const { nodes, openAt } = await relief(t, ["Base", "Ana", "Chief"]);
+  const [base, ana, chief] = nodes;
+  const group = await ana.found("North sector", [base]);
+  const keepAt = async (node) => (await node.api("GET", `/groups/${group}`)).keep_s;
+  await ana.api("PUT", `/groups/${group}/admins`, { admins: [ana.id, base.id] });
+  await ana.api("PUT", `/groups/${group}/keep`, { keep_s: 86400 });
+  await until("Base has heard", async () => (await keepAt(base)) === 86400);
+  await base.api("PUT", `/groups/${group}/keep`, { keep_s: null });
+  await until("Ana has heard", async () => (await keepAt(ana)) === null);
+  await chief.api("POST", "/organisation/revocations", { person: base.id, age_s: 600 });
+
+  const page = await openAt(ana, "North sector", onPhone);
+  await page.sees("Before, messages were erased after");
+  await inspect(page, "changed-by-lost");
+  assert.equal(await keepAt(ana), null);
+  await page.press("Put back");
+  await until("it is back", async () => (await keepAt(ana)) === 86400);
 });

@@ -39,6 +39,18 @@ test("it also notices one that answers nothing, although its heartbeat goes on",
   await base.sees("Not connected");
 });
 
+test("only the first request for a message is called a first try", async (t) => {
+  const { river, base } = await atRiver(t);
+  const tries = [];
+  await base.page.route(`**/groups/${river}/messages`, (route) =>
+    tries.push(route.request().postDataJSON()) > 1 ? route.continue() : route.abort(),
+  );
+  await base.say("Anyone there?");
+  await base.reads("Anyone there?", "Reached Boat 2");
+  assert.deepEqual([tries[0].first_try, tries[1].first_try], [true, false]);
+  assert.equal(tries[0].retry_key, tries[1].retry_key);
+});
+
 test("a group that is busy holds up no other, and what it turns away can be taken back", async (t) => {
   const { nodes, river, base } = await atRiver(t);
   await nodes[0].found("Clinic", [nodes[1]]);

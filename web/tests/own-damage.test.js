@@ -101,18 +101,3 @@ knownIssue("K9: a bad first page costs no message that only the phone has", asyn
   const isKept = await has(scene, "Confirmed");
   return () => assert.ok(isKept, "the message is gone");
 });
-
-knownIssue("K9: a phone is the same person after the browser has erased its storage", async (t) => {
-  const scene = await camp(t);
-  const { origin } = new URL(scene.link);
-  const blank = await blankPage(scene.context, origin);
-  await scene.ana.page.close();
-  const session = await scene.context.newCDPSession(blank);
-  await until("its storage is erased", async () => {
-    await session.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
-    return Object.keys(await readFiles(blank)).length === 0;
-  });
-  await scene.openTab();
-  const { id } = await scene.phone.api("GET", "/me");
-  return () => assert.equal(id, scene.phone.id, "it has to be enrolled anew");
-});

@@ -111,6 +111,22 @@ testInEachBrowser(
   },
 );
 
+test("a page that is slow to get the lock waits for its node, and blames no other tab", async (t) => {
+  const { ana, context, link, openTab } = await camp(t);
+  const blank = await blankPage(context, new URL(link).origin);
+  await ana.page.close();
+  await blank.evaluate(() => navigator.locks.request("own node", () => {}));
+  await context.addInitScript(() => {
+    const request = navigator.locks.request.bind(navigator.locks);
+    const pause = () => new Promise((resolve) => setTimeout(resolve, 3000));
+    navigator.locks.request = (...call) =>
+      request(...call.slice(0, -1), (lock) => pause().then(() => call.at(-1)(lock)));
+  });
+  const { page } = await openTab();
+  const me = await page.evaluate(async () => (await import("/js/node/api.js")).api.get("/me"));
+  assert.equal(me.name, "Ana");
+});
+
 test("after a sleep that outlasts its line and a change of keys, it catches up and sends with no tap", async (t) => {
   const { ana, phone, box, boat, group, signalTabs } = await camp(t);
   await phone.say(group, "Going to sleep");

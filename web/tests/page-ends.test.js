@@ -104,11 +104,11 @@ test("a reload at enrolment does not skip the characters to compare", async (t) 
   const ana = await new Phone(t, await camps.certificate()).switchOn(link);
   await ana.sees("Are you Ana");
   await ana.press("Enrol this phone");
-  await ana.sees("The desk must show the same");
+  await ana.sees("The box must show the same");
   await ana.page.reload();
   await ana.sees("River");
   const words = await ana.page.locator("body").innerText();
-  assert.match(words, /The desk must show the same|Enrol this phone/);
+  assert.match(words, /The box must show the same|Enrol this phone/);
 });
 
 test("a text that never got from a killed page to its node stays a draft, and is called unsent", async (t) => {

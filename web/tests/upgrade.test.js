@@ -15,8 +15,12 @@ function cutTo(then, now) {
   return Object.fromEntries(Object.keys(then).map((key) => [key, cutTo(then[key], now[key])]));
 }
 
-test("a phone of release 0.2.0 keeps its history, file and draft, and sends what was waiting", async (t) => {
-  const frozen = readFileSync(new URL("phones/0.2.0.json.br", import.meta.url));
+for (const release of ["0.2.0", "0.3.0"])
+  test(`a phone of release ${release} keeps its history, file and draft, and sends what was waiting`, (t) =>
+    upgradeFrom(release, t));
+
+async function upgradeFrom(release, t) {
+  const frozen = readFileSync(new URL(`phones/${release}.json.br`, import.meta.url));
   const { files, group, id, answers } = JSON.parse(brotliDecompressSync(frozen));
   const { ana, phone, boat, context, link, openTab } = await camp(t);
   const blank = await blankPage(context, new URL(link).origin);
@@ -54,4 +58,4 @@ test("a phone of release 0.2.0 keeps its history, file and draft, and sends what
   await boat.api("POST", `/groups/${group}/accept`);
   await phone.say(group, "Upgraded");
   await until("it is read", async () => (await textsAt(boat)).includes("Upgraded"));
-});
+}

@@ -47,6 +47,14 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         let advice = "an answer to an order is changed by answering that order again";
         return Err(Problem::new(StatusCode::CONFLICT, "is_an_answer", advice));
     }
+    if named.call_off().is_some() {
+        let advice = "that message calls an order off; to put that back, give the order anew";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
+    if named.sos().is_some() {
+        let advice = "an SOS is not corrected; close it, or write a message";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
     if named.pin().is_some() || named.handover().is_some() || named.is_silent() {
         let advice = "a brief is changed by pinning another, and a handover can't be taken back";
         return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
@@ -124,6 +132,9 @@ pub struct Unable {
     /// Makes this safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// Says that no earlier request has had that key. After a lost disk it then does not wait for other members.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
 }
 
 /// Answers an order with "unable". That is a message, which the whole group reads.
@@ -133,9 +144,9 @@ pub struct Unable {
 async fn unable(
     api: Api,
     Path(order): Path<(GroupId, MessageId)>,
-    Json(Unable { text, retry_key }): Json<Unable>,
+    Json(Unable { text, retry_key, first_try }): Json<Unable>,
 ) -> Reply<Accepted> {
     let decline =
         move |node: &mut Node, now| node.decline_order(now, order, text, retry_key.as_deref());
-    Ok(Json(Accepted { id: api.node.command(decline).await? }))
+    Ok(Json(Accepted { id: api.trying(first_try).node.command(decline).await? }))
 }

@@ -1,26 +1,22 @@
 //! Routes for photos, voice notes and other files. They reach the disk only through the node.
 
 use axum::{
-    body::{Body, HttpBody, to_bytes},
-    http::{HeaderName, StatusCode, header},
+    body::Body,
+    http::{HeaderName, header},
     response::IntoResponse,
 };
-use data_encoding::BASE64;
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
-    api::{Error, FileProgress, MAX_FILE_BYTES},
+    api::{Error, FileProgress},
 };
 use utoipa::ToSchema;
 
 use super::{
-    Api, Json, MAX_BODY_BYTES, Path, Problem, Reply, Routes,
+    Api, Json, Path, Problem, Reply, Routes,
     messages::{self, Accepted, Draft},
-    strict::Object,
+    uploads,
 };
-
-/// The longest file in base64, and as much again as any other request may have.
-const MAX_UPLOAD_BYTES: usize = MAX_FILE_BYTES.div_ceil(3) * 4 + MAX_BODY_BYTES;
 
 /// A file is another person's work. Whatever it is or is called, no browser is to show or run it.
 pub(super) const INERT: [(HeaderName, &str); 4] = [
@@ -74,30 +70,22 @@ pub struct Binary(#[expect(dead_code, reason = "only its schema is used")] Vec<u
 #[utoipa::path(post, path = "/v1/groups/{group}/files", tag = "files", request_body = Upload,
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send_file(api: Api, Path(group): Path<GroupId>, body: Body) -> Reply<Accepted> {
-    if body.size_hint().lower() > MAX_UPLOAD_BYTES as u64 {
-        return Err(Error::FileTooLong.into());
-    }
-    let json = to_bytes(body, MAX_UPLOAD_BYTES).await.or(Err(Error::FileTooLong))?;
-    let axum::Json(Object(Upload { name, bytes, preview, message })) =
-        api.aside(move || axum::Json::from_bytes(&json)).await??;
-    let waited_s = message.waited_s.unwrap_or(0);
+    let (json, _turn) = uploads::receive(&api, body).await?;
+    let (Upload { name, preview, message, .. }, bytes) =
+        api.aside(move || uploads::parse(json)).await??;
+    let (api, waited_s) = (api.trying(message.first_try), message.waited_s.unwrap_or(0));
     let (content, extensions, retry_key) = message.into_parts()?;
     let key = retry_key.clone();
     let sealer = api.node.inquire(move |node, _| node.sealer(group, key.as_deref())).await?;
-    let seal =
-        move || Ok::<_, Problem>(sealer.seal(&name, &decode(&preview)?, &decode(&bytes)?)?);
+    let seal = move || {
+        let preview = uploads::decode(0..preview.len(), preview.into_bytes())?;
+        Ok::<_, Problem>(sealer.seal_in_place(&name, &preview, bytes)?)
+    };
     let file = api.aside(seal).await??;
     messages::accept(api, (group, retry_key), move |node, now, key| {
         node.backdated(waited_s, |node| node.send_file(now, file, content, &extensions, key))
     })
     .await
-}
-
-fn decode(text: &str) -> Result<Vec<u8>, Problem> {
-    BASE64.decode(text.as_bytes()).map_err(|error| {
-        let detail = format!("expected base64: {error}");
-        Problem::malformed(StatusCode::UNPROCESSABLE_ENTITY, "bad_body", &detail)
-    })
 }
 
 /// How much of a message's file this node has.

@@ -29,6 +29,9 @@ pub struct Forward {
     /// Makes this safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// Says that no earlier request has had that key. After a lost disk it then does not wait for other members.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
     /// That of the words which go before the text of an "unable", a withdrawal and their like.
     #[serde(default)]
     pub language: Language,
@@ -43,8 +46,9 @@ pub struct Forward {
 async fn forward(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
-    Json(Forward { to, retry_key, language }): Json<Forward>,
+    Json(Forward { to, retry_key, first_try, language }): Json<Forward>,
 ) -> Reply<Accepted> {
+    let api = api.trying(first_try);
     let asked = Derived { to, key: retry_key.clone(), request: ("forward", group, id) };
     let earlier = asked.clone().look_up(&api).await?;
     if let Earlier::TheSame(id) = earlier {
@@ -71,7 +75,7 @@ async fn forward(
             Act::Marks(symbol) => extensions.push(Extension::Marker(Marker { symbol })),
             // The other group has a brief of its own.
             Act::Pins => {}
-            Act::Unable | Act::Able | Act::Withdraws | Act::Unpins | Act::Unmarks => {
+            Act::Unable | Act::Able | Act::Withdraws | Act::Unpins | Act::Unmarks | Act::Sos(_) => {
                 words += &format!("[{}] ", act.words(language));
             }
         }

@@ -196,9 +196,7 @@ async fn create_group(
 ) -> Reply<Created> {
     ensure_unreserved(&body.name)?;
     let request = ("create", body.name.clone());
-    let id = retry
-        .once(&api, request, move |node, now| node.create_group_by_hand(now, &body.name))
-        .await?;
+    let id = retry.once(&api, request, move |node, now| node.create_group(now, &body.name)).await?;
     Ok(Json(Created { id }))
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use tidewater_core::{
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use utoipa::ToSchema;
 
-use crate::stamps::Stamps;
+use crate::stamps::{Stamp, Stamps};
 
 /// Calls that may wait for the driver. Further callers wait their turn.
 const CALL_QUEUE: usize = 256;
@@ -114,8 +114,12 @@ pub struct NodeHandle {
     is_read_only: watch::Sender<bool>,
     /// It has a receiver for each client that follows the events.
     listeners: watch::Sender<()>,
+    /// It changes after each command, of which some make no event.
+    commands: watch::Sender<()>,
     /// If this is one request's: the opening that its first call has reached.
     opening: Option<Arc<OnceLock<Opening>>>,
+    /// Whether that request is a [first try](Node::trying).
+    is_first_try: bool,
 }
 
 /// One opening of the node. Those that only show what a full disk has are all alike, and have no name.
@@ -132,7 +136,7 @@ impl Default for Callers {
     fn default() -> Callers {
         let (calls, queue) = mpsc::channel(CALL_QUEUE);
         let feed = broadcast::Sender::new(FEED_QUEUE);
-        let (stamps, space, is_read_only, listeners) = Default::default();
+        let (stamps, space, is_read_only, listeners, commands) = Default::default();
         Callers {
             calls: queue,
             handle: NodeHandle {
@@ -142,7 +146,9 @@ impl Default for Callers {
                 space,
                 is_read_only,
                 listeners,
+                commands,
                 opening: None,
+                is_first_try: false,
             },
         }
     }
@@ -165,7 +171,7 @@ impl Callers {
     }
 
     /// The events up to `cursor` are durable now.
-    pub fn note_durable(&self, cursor: u64, now: SystemTime) {
+    pub fn note_durable(&self, cursor: u64, now: Stamp) {
         self.handle.stamps.send_modify(|stamps| stamps.note(cursor, now));
     }
 
@@ -185,6 +191,11 @@ impl NodeHandle {
     /// ones have done or seen may be gone then.
     pub fn for_one_request(&self) -> NodeHandle {
         NodeHandle { opening: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// A handle for a request that its client says [is a first try](Node::trying), or does not.
+    pub(crate) fn trying(self, is_first_try: bool) -> NodeHandle {
+        NodeHandle { is_first_try, ..self }
     }
 
     /// Looks at the node. Events that have come while nobody listened are synced first.
@@ -224,7 +235,17 @@ impl NodeHandle {
         &self,
         change: impl FnOnce(&mut Node, Now) -> Result<T, api::Error> + Send + 'static,
     ) -> Result<T, CallError> {
-        self.call(change, Purpose::Command, |_| true).await
+        self.call(change, Purpose::Command, |_| true).await.inspect(|_| self.note_command())
+    }
+
+    /// Hears of each command from now on.
+    pub(crate) fn commands(&self) -> watch::Receiver<()> {
+        self.commands.subscribe()
+    }
+
+    /// The user has changed something, here or in the app's index.
+    pub(crate) fn note_command(&self) {
+        self.commands.send_replace(());
     }
 
     /// Hears the events that become durable from now on.
@@ -238,7 +259,7 @@ impl NodeHandle {
     }
 
     /// A time by which the event with this cursor was on the disk.
-    pub fn durable_by(&self, cursor: u64) -> Option<SystemTime> {
+    pub fn durable_by(&self, cursor: u64) -> Option<Stamp> {
         self.stamps.borrow().durable_by(cursor)
     }
 
@@ -260,6 +281,8 @@ impl NodeHandle {
     ) -> Result<T, CallError> {
         let (reply, answer) = oneshot::channel();
         let (first, is_read_only) = (self.opening.clone(), self.is_read_only.clone());
+        let is_first_try = self.is_first_try;
+        let act = move |node: &mut Node, now| node.trying(is_first_try, |node| act(node, now));
         let run: Run = Box::new(move |node, now| {
             let node = node.and_then(|node| {
                 let opening = (!*is_read_only.borrow()).then(|| node.run());

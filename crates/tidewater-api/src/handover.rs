@@ -8,7 +8,7 @@ use tidewater_core::{
     GroupId, MessageId, PersonId,
     api::{Brief, Error, Handover, MAX_QUOTES, Message, Pick, Quoted, Sieve},
     codec,
-    files::Sealer,
+    files::{SealedFile, Sealer},
     messages::quotes::{HandedFiles, Quotable, Quotes},
 };
 use utoipa::{IntoParams, ToSchema};
@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Api, Json, Path, Problem, Query, Reply, Routes, logbook,
     messages::Accepted,
+    remainders::{After, Offered},
     retry::{Derived, Earlier},
     search::Search,
     shared::{self, PAGE},
@@ -26,7 +27,7 @@ pub const MAX_HOURS: u32 = 168;
 /// A handover is gathered again if a message comes meanwhile, up to so many times.
 const MOST_GATHERINGS: usize = 5;
 /// One request sends up to so many handovers, since each time to keep takes a commit.
-const MOST_LIVES: usize = 4;
+const MOST_LIVES: usize = 8;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -69,12 +70,18 @@ pub struct Sharing {
     /// The cursor up to which those were listed. What has come since is then in this handover's remainder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listed_until: Option<u64>,
+    /// All that was listed. By it the node knows what was left out on purpose, also after a lost disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offered: Option<Offered>,
     /// An earlier handover. Only what has come here since that is shared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remainder_of: Option<MessageId>,
     /// Makes this safe to retry: the same key sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// Says that no earlier request has had that key. After a lost disk it then does not wait for other members.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
 }
 
 /// What sharing some hours would take.
@@ -123,23 +130,6 @@ async fn remainder(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
     Ok(Json(plan(&api, group, to, since_unix_s, after).await?))
 }
 
-/// Where a handover's remainder begins. By default, at the start of the log.
-#[derive(Clone, Copy, Default)]
-struct After {
-    /// The last cursor among which its messages were chosen,
-    listed: u64,
-    /// and its own.
-    sent: u64,
-}
-
-impl After {
-    async fn handover(api: &Api, group: GroupId, id: MessageId) -> Result<After, Problem> {
-        let sent = logbook::entry(api, id).await?.ok_or(Error::NotHandedOver)?.cursor;
-        let listed = api.node.read(move |node, _| Ok(node.listed_until(group, id))).await?;
-        Ok(After { listed: listed.map_or(sent, |it| it.min(sent)), sent })
-    }
-}
-
 async fn plan(
     api: &Api,
     group: GroupId,
@@ -153,12 +143,20 @@ async fn plan(
     let Gathered { found, misdated, unopened, until } =
         match fit.is_empty() && (after.sent > 0 || !barred.is_empty()) {
             true => Gathered::default(),
-            false => gather(api, group, &fit, (since_unix_s, after), |_| true).await?,
+            false => gather(api, group, &fit, (since_unix_s, &after), |_| true).await?,
         };
-    let messages = Some(found.iter().map(|it| it.message.id).collect());
+    let messages = Vec::from_iter(found.iter().map(|it| it.message.id));
     let listed_until = Some(until).filter(|&it| it > 0);
-    let handover =
-        Sharing { to, since_unix_s, messages, listed_until, remainder_of: None, retry_key: None };
+    let handover = Sharing {
+        to,
+        since_unix_s,
+        offered: Some(Offered { messages: messages.clone(), after: after.id }),
+        messages: Some(messages),
+        listed_until,
+        remainder_of: None,
+        retry_key: None,
+        first_try: false,
+    };
     Ok(SharingPlan { handover, misdated, unopened, barred })
 }
 
@@ -170,10 +168,16 @@ async fn plan(
 async fn hand_over(
     api: Api,
     Path(group): Path<GroupId>,
-    Json(Sharing { to, since_unix_s, messages, listed_until, remainder_of, retry_key }): Json<
-        Sharing,
-    >,
+    Json(sharing): Json<Sharing>,
 ) -> Reply<Accepted> {
+    let Sharing { to, since_unix_s, messages, listed_until, remainder_of, .. } = sharing;
+    let Sharing { offered, retry_key, first_try, .. } = sharing;
+    // Without `messages` nothing is left out. Of a list with no word of what was offered, nobody can tell.
+    let offered = match messages {
+        Some(_) => offered.map(|it| Offered { after: it.after.or(remainder_of), ..it }),
+        None => Some(Offered { messages: Vec::new(), after: remainder_of }),
+    };
+    let api = api.trying(first_try);
     let (to, named) = (Vec::from_iter(BTreeSet::from_iter(to)), messages.map(BTreeSet::from_iter));
     let ids = BTreeSet::from_iter(named.iter().flatten().copied().chain(remainder_of));
     let request = ("handover", to.clone(), since_unix_s, ids);
@@ -201,24 +205,10 @@ async fn hand_over(
             .await?;
         let is_chosen = |id| named.as_ref().is_none_or(|it| it.contains(&id));
         let Gathered { found, until, .. } =
-            gather(&api, group, &to, (since_unix_s, after), is_chosen).await?;
-        let mut parts = by_life(found, keep_s);
-        let Some((_, longest)) = parts.pop_last() else {
-            let advice = "those hours have no message that can be shared and that they lack; choose more hours";
-            return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));
-        };
-        let seal = |sealer: Sealer, quotes: Vec<Quotable>| {
-            let to = to.clone();
-            api.aside(move || sealer.seal_handover(&Quotes::from_iter(quotes), to, since_unix_s))
-        };
-        let (sealed, mut others) = (seal(sealer, longest).await??, Vec::new());
-        for (life_s, quotes) in parts {
-            let key = asked.key.as_ref().map(|it| key_of_part(it, life_s));
-            let own = key.clone();
-            let sealer =
-                api.node.inquire(move |node, _| node.sealer(group, own.as_deref())).await?;
-            others.push((seal(sealer, quotes).await??, key));
-        }
+            gather(&api, group, &to, (since_unix_s, &after), is_chosen).await?;
+        let terms = (&to[..], since_unix_s, offered.as_ref());
+        let (sealed, others) =
+            seal_parts(&api, (sealer, asked.key.as_deref()), by_life(found, keep_s), terms).await?;
         let id = api.node.command(move |node, now| {
             // What came while it was sealed would be neither in it nor in its remainder.
             let mut since = node.events_after(until, MAX_QUOTES)?;
@@ -240,14 +230,62 @@ async fn hand_over(
     Err(Error::NotCaughtUp.into())
 }
 
+/// A handover that is ready to be sent.
+type Sealed = (Handover, SealedFile);
+
+/// Seals the part that is kept longest, which has the note, and the others, each with a retry key of its own.
+async fn seal_parts(
+    api: &Api,
+    (sealer, retry_key): (Sealer, Option<&str>),
+    mut parts: BTreeMap<u32, Vec<Quotable>>,
+    (to, since_unix_s, offered): (&[PersonId], u64, Option<&Offered>),
+) -> Result<(Sealed, Vec<(Sealed, Option<String>)>), Problem> {
+    check_count(parts.len())?;
+    let Some((_, longest)) = parts.pop_last() else {
+        let advice =
+            "those hours have no message that can be shared and that they lack; choose more hours";
+        return Err(Problem::new(StatusCode::CONFLICT, "nothing_to_share", advice));
+    };
+    let seal = |sealer: Sealer, quotes: Vec<Quotable>, note: Option<Vec<u8>>| {
+        let to = to.to_vec();
+        api.aside(move || {
+            let mut quotes = Quotes::from_iter(quotes);
+            quotes.sharers_note = note.unwrap_or_default();
+            sealer.seal_handover(&quotes, to, since_unix_s)
+        })
+    };
+    let note = offered.map(|offered| {
+        let quoted = longest.iter().map(|it| it.message.id).collect();
+        offered.note(&api.identity, &quoted, parts.values().flatten().map(|it| it.message.id))
+    });
+    let group = sealer.group;
+    let (sealed, mut others) = (seal(sealer, longest, note).await??, Vec::new());
+    for (life_s, quotes) in parts {
+        let key = retry_key.map(|it| key_of_part(it, life_s));
+        let own = key.clone();
+        let sealer = api.node.inquire(move |node, _| node.sealer(group, own.as_deref())).await?;
+        others.push((seal(sealer, quotes, None).await??, key));
+    }
+    Ok((sealed, others))
+}
+
+/// Refuses a handover that would have to go in too many parts.
+fn check_count(parts: usize) -> Result<(), Problem> {
+    if parts <= MOST_LIVES {
+        return Ok(());
+    }
+    let advice = format!(
+        "those messages have over {MOST_LIVES} times to keep; share fewer hours or messages at once"
+    );
+    Err(Problem::new(StatusCode::CONFLICT, "too_many_times_to_keep", advice))
+}
+
 /// A handover is kept no longer than any of its messages, nor than the group now keeps one. So those that are
 /// kept for different times go apart, or the shortest would take the rest with it.
 fn by_life(all: Vec<Quotable>, keep_s: Option<u32>) -> BTreeMap<u32, Vec<Quotable>> {
     let life_s = |it: &Quotable| it.life_s().min(keep_s.unwrap_or(u32::MAX));
-    let lives = BTreeSet::from_iter(all.iter().map(life_s));
-    let least = lives.into_iter().rev().nth(MOST_LIVES - 1).unwrap_or(0);
     let mut parts = BTreeMap::<_, Vec<_>>::new();
-    all.into_iter().for_each(|it| parts.entry(life_s(&it).max(least)).or_default().push(it));
+    all.into_iter().for_each(|it| parts.entry(life_s(&it)).or_default().push(it));
     parts
 }
 
@@ -272,7 +310,7 @@ async fn gather(
     api: &Api,
     group: GroupId,
     to: &[PersonId],
-    (since_unix_s, after): (u64, After),
+    (since_unix_s, after): (u64, &After),
     is_chosen: impl Fn(MessageId) -> bool,
 ) -> Result<Gathered, Problem> {
     let sieve = Sieve { groups: Some([group].into()), pick: Pick::Period(since_unix_s..u64::MAX) };
@@ -312,6 +350,7 @@ async fn gather(
         more.extend(handed);
         more.retain(|Quotable { message, came_at_unix_s, .. }| {
             is_chosen(message.id)
+                && !after.has_settled(message.id)
                 && seen.insert(message.id)
                 && came_at_unix_s
                     .iter()

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_core::{GroupId, IpNet, PersonId, identity::Card};
 use utoipa::ToSchema;
 
-use crate::{Problem, app::IndexWork, handle::CallError};
+use crate::{Problem, app::IndexWork, backups::OwnIdentity, handle::CallError};
 
 /// How often a device compares the node's papers with those that it keeps with the identity.
 pub const PAPERS_INTERVAL: Duration = Duration::from_secs(10);
@@ -26,12 +26,15 @@ pub trait Host: Send + Sync {
     fn card_changed(&self);
     /// Gives others this address from now on.
     fn choose_address(&self, address: SocketAddr) -> BoxFuture<'_, Result<(), CallError>>;
-    /// Goes by this subnet and site from now on. For one that is left out, it goes by its links.
+    /// Goes by this subnet, site and access point from now on. For one that is left out, it goes by its links.
     fn place(
         &self,
         subnet: Option<IpNet>,
         site: Option<String>,
+        access_point: Option<[u8; 6]>,
     ) -> BoxFuture<'_, Result<(), CallError>>;
+    /// Its identity, if a client may back that up and restore it, as on a phone that has no command line.
+    fn own_identity(&self) -> Option<&dyn OwnIdentity>;
     /// The stores that were damaged.
     fn stores_set_aside(&self) -> Vec<SetAside>;
     /// The groups that it was provisioned for.

@@ -7,7 +7,9 @@
 mod routes;
 
 pub mod admission;
+pub mod alarms;
 pub mod app;
+pub mod backups;
 pub mod corrections;
 mod events;
 pub mod files;
@@ -19,6 +21,7 @@ pub mod handle;
 pub mod handover;
 mod health;
 pub mod host;
+pub mod identity_file;
 pub mod log;
 pub mod logbook;
 pub mod mail;
@@ -26,16 +29,20 @@ pub mod map;
 pub mod messages;
 pub mod names;
 pub mod node;
+pub mod orders;
 pub mod organisation;
 pub mod people;
 mod problem;
+mod remainders;
 mod retry;
 pub mod rosters;
 mod schema;
 pub mod search;
 mod shared;
+pub mod sos;
 mod stamps;
 mod strict;
+mod uploads;
 pub mod vital;
 
 use std::{convert::Infallible, ops::Deref, sync::Arc};
@@ -52,6 +59,7 @@ use handle::{CallError, NodeHandle};
 use host::Host;
 pub use problem::{Json, Path, Problem, Query, Reply};
 pub use routes::{Route, Routes};
+pub use stamps::Stamp;
 use tidewater_core::Identity;
 use tokio::sync::oneshot;
 
@@ -105,6 +113,14 @@ impl FromRequestParts<Arc<Context>> for Api {
     }
 }
 
+impl Api {
+    /// For a request whose client says that it is a first try, or does not.
+    pub(crate) fn trying(self, is_first: bool) -> Api {
+        let (identity, host) = (self.identity.clone(), self.host.clone());
+        Api(Arc::new(Context { node: self.node.clone().trying(is_first), identity, host }))
+    }
+}
+
 impl Deref for Api {
     type Target = Context;
 
@@ -118,17 +134,21 @@ pub fn routes() -> Routes {
     Routes::new()
         .merge(node::routes())
         .merge(admission::routes())
+        .merge(backups::routes())
         .merge(groups::routes())
         .merge(messages::routes())
         .merge(files::routes())
         .merge(mail::routes())
         .merge(corrections::routes())
+        .merge(orders::routes())
         .merge(handover::routes())
         .merge(shared::routes())
         .merge(forwards::routes())
         .merge(map::routes())
         .merge(health::routes())
         .merge(events::routes())
+        .merge(alarms::routes())
+        .merge(sos::routes())
         .merge(search::routes())
         .merge(log::routes())
         .merge(people::routes())

@@ -49,6 +49,9 @@ pub struct Draft {
     /// Makes the send safe to retry: the same key gives the same ID, and sends nothing more.
     #[serde(default)]
     pub retry_key: Option<String>,
+    /// Says that no earlier request has had that key. After a lost disk it then does not wait for other members.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
     /// For how long the client has held it, as while the node was off. It is dated that much earlier.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waited_s: Option<u32>,
@@ -68,6 +71,7 @@ impl Draft {
             acknowledge,
             extensions,
             retry_key,
+            first_try: _,
             waited_s: _,
         } = self;
         if extensions.iter().any(Extension::is_of_node) {
@@ -94,7 +98,7 @@ pub struct Accepted {
 #[utoipa::path(post, path = "/v1/groups/{group}/messages", tag = "messages",
     params(("group" = GroupId, Path)), responses((status = OK, body = Accepted)))]
 async fn send(api: Api, Path(group): Path<GroupId>, Json(draft): Json<Draft>) -> Reply<Accepted> {
-    let waited_s = draft.waited_s.unwrap_or(0);
+    let (api, waited_s) = (api.trying(draft.first_try), draft.waited_s.unwrap_or(0));
     let (content, extensions, retry_key) = draft.into_parts()?;
     let Content { text, position, .. } = &content;
     if position.is_none() && extensions.is_empty() && tidewater_core::api::is_blank(text) {
@@ -172,12 +176,13 @@ async fn discard(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Rep
     Ok(Json(Done {}))
 }
 
-/// Whom one of this node's messages is known to have reached, and who has acknowledged it.
+/// Whom one of this node's messages is known to have reached, and who has acknowledged it. An admin, and a relief
+/// to whom it was handed, can ask that of another's order, and learn most of it only by the `POST`.
 #[utoipa::path(get, path = "/v1/groups/{group}/messages/{id}/roll-call", tag = "messages",
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = RollCall)))]
 async fn roll_call(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
-    Ok(Json(api.node.inquire(move |node, now| node.roll_call(now, group, id)).await?))
+    Ok(Json(api.node.inquire(move |node, now| node.oversee(now, (group, id), false)).await?))
 }
 
 /// The same, and asks up to 25 of those who have not answered. Repeat it every second.
@@ -185,7 +190,7 @@ async fn roll_call(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = RollCall)))]
 async fn call_roll(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
-    Ok(Json(api.node.inquire(move |node, now| node.call_roll(now, group, id)).await?))
+    Ok(Json(api.node.inquire(move |node, now| node.oversee(now, (group, id), true)).await?))
 }
 
 /// Acknowledges a message that asks for it. Its sender is told, however long that takes.

@@ -8,14 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-pub use tidewater_core::api::breaks_layout;
+pub use tidewater_core::api::{DIRECT, breaks_layout, is_direct};
 use tidewater_core::{GroupId, Identity, PersonId, api::Group};
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
 use utoipa::ToSchema;
-
-/// The name of a group of two that was made for them to write to each other.
-pub const DIRECT: &str = "Direct message";
 
 const TAG_LENGTH: usize = 4;
 /// No two of these are easily taken for each other.
@@ -33,6 +30,12 @@ pub struct Lookalikes {
 }
 
 impl Lookalikes {
+    /// What to call someone who is or was in a group.
+    pub(crate) fn sender(&self, group: &Group, id: PersonId) -> String {
+        let known = group.members.iter().chain(&group.former).find(|it| it.id == id);
+        known.map_or_else(|| format!("{:.8}", id.to_string()), |it| self.person(id, &it.name))
+    }
+
     /// Compares the names in all of a node's groups, and those of the people `nearby`.
     pub fn among<'a>(
         me: &Identity,
@@ -72,7 +75,8 @@ impl Lookalikes {
         for person in group.members.iter_mut().chain(&mut group.former) {
             append(&mut person.name, self.people.get(&person.id));
         }
-        for (person, name) in group.other_side.iter_mut().flat_map(|it| &mut it.names) {
+        let others = group.other_side.iter_mut().flat_map(|it| &mut it.names);
+        for (person, name) in others.chain(&mut group.unheard_names) {
             append(name, self.people.get(person));
         }
         group.replacements.iter_mut().for_each(|it| it.officer = one_line(&it.officer));
@@ -88,6 +92,7 @@ impl Lookalikes {
         people
             .chain(officers)
             .chain(others)
+            .chain(group.unheard_names.values_mut())
             .chain([&mut group.name])
             .for_each(|name| *name = isolated(name));
         group
@@ -114,17 +119,6 @@ pub fn isolated(name: &str) -> String {
 /// Without the marks that set the direction of what follows them.
 pub fn unfenced(name: &str) -> String {
     name.replace(|c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}'), "")
-}
-
-/// Whether this is a direct conversation. It stops being one for good once a third is added,
-/// which a replacement is not. But anyone can found an organisation, and have it replace their own keys.
-/// So a key that has a seat always counts, and so does any in a group that is not of the user's own.
-pub fn is_direct(group: &Group, organisation: Option<PersonId>) -> bool {
-    let all = || group.members.iter().chain(&group.former);
-    let is_ours = organisation.is_some() && group.organisation == organisation;
-    let is_replaced = |id| is_ours && all().any(|it| it.replaces == Some(id));
-    let others = group.former.iter().filter(|it| !is_replaced(it.id));
-    group.name == DIRECT && group.members.len() + others.count() == 2
 }
 
 /// Those whose name looks like another's, but for one who has the best claim to it. So a stranger

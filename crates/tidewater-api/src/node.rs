@@ -91,6 +91,9 @@ pub struct OwnPlace {
     pub subnet: Option<IpNet>,
     /// A name for the camp or building that it is in.
     pub site: Option<String>,
+    /// The BSSID that it has joined, for a node that may not ask the kernel. A node in a browser goes by its gate's.
+    #[schema(example = "02:00:5e:10:00:01")]
+    pub access_point: Option<String>,
 }
 
 /// Who this node is.
@@ -135,10 +138,18 @@ pub fn can_be_sent_to(address: SocketAddr) -> bool {
     responses((status = OK, body = Whereabouts)))]
 async fn set_place(
     api: Api,
-    Json(OwnPlace { subnet, site }): Json<OwnPlace>,
+    Json(OwnPlace { subnet, site, access_point }): Json<OwnPlace>,
 ) -> Reply<Whereabouts> {
-    api.host.place(subnet, site).await?;
+    let advice = "an access point is six bytes in hexadecimal, with colons between them";
+    let refusal = || Problem::new(StatusCode::BAD_REQUEST, "bad_address", advice);
+    let access_point = access_point.map(|it| read_bssid(&it).ok_or_else(refusal)).transpose()?;
+    api.host.place(subnet, site, access_point).await?;
     whereabouts(api).await
+}
+
+fn read_bssid(text: &str) -> Option<[u8; 6]> {
+    let bytes = text.split(':').map(|it| u8::from_str_radix(it, 16).ok());
+    bytes.collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 /// Counts since the node started.
@@ -185,14 +196,15 @@ async fn awaited_groups(api: Api) -> Reply<Vec<KitGroup>> {
     Ok(Json(api.node.read(|node, _| Ok(awaited(listed, node))).await?))
 }
 
-pub(crate) fn kit_groups(api: &Api) -> Result<Vec<KitGroup>, Problem> {
+fn kit_groups(api: &Api) -> Result<Vec<KitGroup>, Problem> {
     let listed = api.host.kit_groups();
     listed.map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disk_failing", error))
 }
 
 /// Those of the list that the node has not had. One that its user has left and deleted has come.
 fn awaited(mut listed: Vec<KitGroup>, node: &Node) -> Vec<KitGroup> {
-    let had = Vec::from_iter(node.foundings().iter().map(|it| it.name.to_lowercase()));
+    let had = node.groups().into_iter().filter_map(|id| node.first_name_of(id));
+    let had = Vec::from_iter(had.map(|it| it.to_lowercase()));
     listed.retain(|it| match it.id {
         Some(id) => node.awaits(id),
         None => !had.contains(&it.name.to_lowercase()),

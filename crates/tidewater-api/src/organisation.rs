@@ -23,6 +23,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(deputise))
         .with(route!(take_notice))
         .with(route!(bring_back))
+        .with(route!(answer_changed))
         .with(route!(confirm_replacement, decline_replacement))
         .with(route!(offer_again))
 }
@@ -214,6 +215,28 @@ async fn bring_back(
     let request = ("bring back", group, people.clone());
     let command = move |node: &mut Node, now| try_to_bring_back(node, now, group, &people);
     Ok(Json(retry.once(&api, request, command).await?))
+}
+
+/// The user's word on a group's `changed_by_lost`.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PutBack {
+    /// Whether the earlier choices hold again. Otherwise things stay as they are.
+    pub put_back: bool,
+}
+
+/// Answers whether what a lost device has changed is put back. One answer serves the whole group.
+#[utoipa::path(post, path = "/v1/groups/{group}/changed", tag = "organisation",
+    params(("group" = GroupId, Path), Retry), responses((status = OK, body = Group)))]
+async fn answer_changed(
+    api: Api,
+    Query(retry): Query<Retry>,
+    Path(group): Path<GroupId>,
+    Json(PutBack { put_back }): Json<PutBack>,
+) -> Reply<Group> {
+    let command = move |node: &mut Node, now| node.answer_changed(now, group, put_back);
+    retry.once(&api, ("changed", group, put_back), command).await?;
+    Ok(Json(api.node.read(move |node, now| node.group(now, group)).await?))
 }
 
 /// A node takes back its own seat and gives up on the rest before it invites anyone. If it is

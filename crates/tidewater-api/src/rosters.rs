@@ -1,49 +1,39 @@
-//! What tells a roster's groups from others of the same name, and founds those that no kit has.
+//! The route by which a node founds a group that a kit has planned for it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_core::api::Founding;
+use tidewater_core::{GroupId, PlannedGroup, api::Error};
 use utoipa::ToSchema;
 
 use super::{
-    Api, Json, Query, Reply, Routes,
+    Api, Json, Reply, Routes,
     groups::{Created, ensure_unreserved},
-    node::{Name, kit_groups},
-    retry::Retry,
 };
-use crate::host::KitGroup;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().with(route!(origins, found_for_roster))
+    Routes::new().with(route!(found_planned))
 }
 
-/// Where a node's groups come from. No member can change any of it, as any can change a name.
+/// The row of a kit's `joins.csv` that founds a group.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Origins {
-    /// The groups that its kit lists.
-    pub kit: Vec<KitGroup>,
-    /// How each of its groups began.
-    pub foundings: Vec<Founding>,
+#[serde(deny_unknown_fields)]
+pub struct Planned {
+    /// The group's ID, which follows from the rest.
+    pub id: GroupId,
+    /// Its name.
+    pub name: String,
+    /// Its founder's card, as the kit has it.
+    pub card: String,
+    /// What tells it from other groups of that name and founder.
+    pub nonce: String,
 }
 
-/// The groups that this node's kit lists, and how each of its groups began.
-#[utoipa::path(get, path = "/v1/roster-groups", tag = "groups",
-    responses((status = OK, body = Origins)))]
-async fn origins(api: Api) -> Reply<Origins> {
-    let foundings = api.node.read(|node, _| Ok(node.foundings())).await?;
-    Ok(Json(Origins { kit: kit_groups(&api)?, foundings }))
-}
-
-/// Founds a group, marked as the one of that name which a roster asks this node to found.
-#[utoipa::path(post, path = "/v1/roster-groups", tag = "groups", params(Retry),
+/// Founds a group that a kit has planned for this node. It is safe to repeat.
+#[utoipa::path(post, path = "/v1/roster-groups", tag = "groups",
     responses((status = OK, body = Created)))]
-async fn found_for_roster(
-    api: Api,
-    Query(retry): Query<Retry>,
-    Json(Name { name }): Json<Name>,
-) -> Reply<Created> {
-    ensure_unreserved(&name)?;
-    let found = retry.once(&api, ("roster", name.clone()), move |node, now| {
-        node.create_group_for_roster(now, &name)
-    });
-    Ok(Json(Created { id: found.await? }))
+async fn found_planned(api: Api, Json(row): Json<Planned>) -> Reply<Created> {
+    ensure_unreserved(&row.name)?;
+    let plan = PlannedGroup::new(&row.name, &row.card, &row.nonce)?;
+    (plan.id() == row.id).then_some(()).ok_or(Error::UnknownGroup)?;
+    let id = api.node.command(move |node, now| node.create_planned_group(now, plan)).await?;
+    Ok(Json(Created { id }))
 }

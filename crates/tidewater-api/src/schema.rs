@@ -13,7 +13,7 @@ use super::Problem;
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "Tidewater", description = "The local API of one responder's node."),
+    info(title = "Tidewater", description = include_str!("reference.md")),
     components(schemas(Problem)),
     security(("token" = [])),
     modifiers(&Token)

@@ -8,7 +8,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use tidewater_api::gate::HEARTBEAT;
+use tidewater_api::{Stamp, gate::HEARTBEAT};
 use tidewater_core::{Instant, Now};
 
 use crate::browser::steady_ms;
@@ -44,6 +44,11 @@ fn unix_s() -> f64 {
 
 pub fn system_time() -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs_f64(unix_s())
+}
+
+/// This moment, by the wall clock and by the browser's steady one.
+pub fn stamp() -> Stamp {
+    Stamp { wall: system_time(), monotonic: Duration::from_secs_f64(steady_ms().max(0.0) / 1e3) }
 }
 
 impl Clock {

@@ -6,10 +6,13 @@ use futures_util::future::BoxFuture;
 use tidewater_api::{
     Problem,
     app::{IndexWork, keeper::IndexKeeper},
+    backups::OwnIdentity,
     handle::{CallError, NodeHandle},
     host::{Host, KitGroup, Nearby, PAPERS_INTERVAL, SetAside, site_name},
+    identity_file::{Parts, SALT_BYTES},
 };
-use tidewater_core::IpNet;
+use tidewater_core::{IpNet, codec};
+use zeroize::Zeroizing;
 
 use crate::{
     browser, files,
@@ -19,6 +22,28 @@ use crate::{
 pub struct Phone {
     pub node: NodeHandle,
     pub index: IndexKeeper,
+    pub secret: Zeroizing<[u8; 32]>,
+}
+
+impl OwnIdentity for Phone {
+    fn secret(&self) -> Zeroizing<[u8; 32]> {
+        self.secret.clone()
+    }
+
+    fn papers(&self) -> Vec<u8> {
+        files::kept("papers").ok().flatten().unwrap_or_default()
+    }
+
+    fn salt(&self) -> [u8; SALT_BYTES] {
+        codec::prefix(&*browser::random_bytes())
+    }
+
+    /// The worker ends once it has answered, and the page starts another.
+    fn replace(&self, file: &Parts) -> Result<(), String> {
+        crate::secret::stage(file).map_err(|it| it.to_string())?;
+        browser::run_after(Duration::ZERO, || browser::fail("a backup is being restored"));
+        Ok(())
+    }
 }
 
 impl Phone {
@@ -59,8 +84,13 @@ impl Host for Phone {
         &self,
         subnet: Option<IpNet>,
         site: Option<String>,
+        _access_point: Option<[u8; 6]>,
     ) -> BoxFuture<'_, Result<(), CallError>> {
         self.move_to(|it| (it.subnet, it.site) = (subnet, site_name(site.as_deref())))
+    }
+
+    fn own_identity(&self) -> Option<&dyn OwnIdentity> {
+        Some(self)
     }
 
     fn stores_set_aside(&self) -> Vec<SetAside> {

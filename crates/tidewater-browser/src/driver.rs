@@ -20,6 +20,7 @@ use tidewater_api::{
 use tidewater_core::{Config, Identity, Instant, Node, Now, OpenError, Spoilt, SyncNeed};
 use tidewater_store::plain::PlainStore;
 use wasm_bindgen::prelude::*;
+use zeroize::Zeroizing;
 
 use crate::{
     browser::{self, random_bytes},
@@ -56,9 +57,11 @@ pub fn with<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
     DRIVER.with_borrow_mut(|it| work(it.as_mut().expect("the node is open")))
 }
 
-/// Opens the node, and gives its disk's mark too. The first time, it makes an identity.
-pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
-    let identity = Identity::from_secret(&crate::secret::load(*random_bytes())?);
+/// Opens the node, and gives its secret and its disk's mark too. The first time, it makes an identity.
+pub fn start(is_suspect: bool) -> Result<(NodeHandle, Zeroizing<[u8; 32]>, [u8; 16])> {
+    crate::secret::take_staged()?;
+    let secret = Zeroizing::new(crate::secret::load(*random_bytes())?);
+    let identity = Identity::from_secret(&secret);
     let open = |store: PlainStore| {
         let clock = Clock::start(&store.mark_and_note()?.1);
         anyhow::Ok((open_node(&identity, &store, clock.now())?, store, clock))
@@ -88,8 +91,7 @@ pub fn start(is_suspect: bool) -> Result<(NodeHandle, Identity, [u8; 16])> {
         driver.trouble.take().map_or(Ok(()), |(error, _)| Err(error))?;
         files::keep("has run", true)?;
     }
-    let opened =
-        (driver.callers.handle(), driver.identity.clone(), driver.store.mark_and_note()?.0);
+    let opened = (driver.callers.handle(), secret, driver.store.mark_and_note()?.0);
     DRIVER.set(Some(driver));
     browser::want_turn();
     Ok(opened)
@@ -104,7 +106,7 @@ fn try_to_open(identity: &Identity, store: &PlainStore, spoilt: Spoilt, now: Now
     store.roll_back();
     let config = Config {
         disk_mark: Some(store.mark_and_note()?.0),
-        is_identity_old: has_run()?,
+        is_identity_old: files::is_identity_old()?,
         papers: files::kept("papers")?.unwrap_or_default(),
         sleeps: true,
         spoilt,
@@ -263,7 +265,7 @@ impl Driver {
         }
         tally::note(&self.store);
         self.node.synced(self.clock.now(), mark);
-        self.callers.note_durable(self.node.cursor(), clock::system_time());
+        self.callers.note_durable(self.node.cursor(), clock::stamp());
         if was_stopped {
             browser::redial();
         }

@@ -23,6 +23,7 @@ use crate::{browser, clock, secret, tally};
 
 const OWN_FILE: &str = "own.db";
 const STORE: &str = "rows.db";
+pub const INDEX: &str = "conversations.db";
 const ASIDE: (&str, &str) = ("damaged-", ".db");
 /// Under these is kept when the store last lost its latest writes, and all of them, with nothing to set aside.
 const LOSSES: [(&str, bool); 2] = [("rows.db-wal", true), (STORE, false)];
@@ -112,6 +113,18 @@ pub fn has_store() -> Result<bool> {
 /// Whether a store has ever been synced under this identity.
 pub fn has_run() -> Result<bool> {
     Ok(kept("has run")?.unwrap_or(false))
+}
+
+/// Whether the identity has had a store, here or on the device whose backup it came from.
+pub fn is_identity_old() -> Result<bool> {
+    Ok(has_run()? || kept("is restored")?.unwrap_or(false))
+}
+
+/// Erases the store and the index, which are closed. That they are then empty is no damage.
+pub fn erase_for_a_restore() -> Result<()> {
+    [STORE, INDEX].into_iter().try_for_each(delete)?;
+    keep("is restored", true)?;
+    Ok(keep("has run", false)?)
 }
 
 /// Opens the store, or an empty one if it is damaged.

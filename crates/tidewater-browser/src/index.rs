@@ -13,7 +13,6 @@ use tidewater_store::plain;
 
 use crate::{browser, driver, files};
 
-const FILE: &str = "conversations.db";
 /// Datagrams wait while so many events are indexed. Fewer would take more transactions.
 const SLICE: usize = 512;
 
@@ -45,7 +44,7 @@ struct PrivateFile;
 
 impl Shelter for PrivateFile {
     fn open(&self) -> Result<Connection, Failure> {
-        Ok(files::connect(FILE)?)
+        Ok(files::connect(files::INDEX)?)
     }
 
     fn copy(&self) -> Result<Connection, Failure> {
@@ -56,7 +55,7 @@ impl Shelter for PrivateFile {
     }
 
     fn delete(&self) -> Result<(), Failure> {
-        files::delete(FILE).map_err(|error| Failure::Disk(error.to_string()))
+        files::delete(files::INDEX).map_err(|error| Failure::Disk(error.to_string()))
     }
 
     fn log_path(&self) -> Option<PathBuf> {

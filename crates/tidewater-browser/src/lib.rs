@@ -48,12 +48,13 @@ extern "C" {
 #[wasm_bindgen]
 pub fn open(is_suspect: bool) -> Result<(), JsError> {
     let opened = driver::start(is_suspect).map_err(|it| JsError::new(&format!("{it:#}")));
-    let (node, identity, disk_mark) = opened?;
+    let (node, secret, disk_mark) = opened?;
+    let identity = tidewater_core::Identity::from_secret(&secret);
     let index = index::keeper(&node, identity.id(), disk_mark);
     spawn_local(api::search::prepare(node.clone()));
     spawn_local(api::app::tending::follow(node.clone(), index.clone()));
     spawn_local(device::renew_papers(node.clone()));
-    let host = Arc::new(device::Phone { node: node.clone(), index });
+    let host = Arc::new(device::Phone { node: node.clone(), index, secret });
     let router = api::router(api::routes).fallback(api::no_such_route);
     ROUTER.with(|it| drop(it.set(router.with_state(Arc::new(Context { node, identity, host })))));
     Ok(())

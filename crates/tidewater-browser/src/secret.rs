@@ -2,11 +2,30 @@
 
 use anyhow::{Result, bail};
 use rusqlite::Connection;
+use tidewater_api::identity_file::Parts;
 use tidewater_core::codec;
 
 use crate::files;
 
 const SPARE: &str = "spare.db";
+/// Under this name a backup waits to take the place of an unused identity.
+const STAGED: &str = "staged backup";
+
+/// Has the next start do that.
+pub fn stage(file: &Parts) -> rusqlite::Result<()> {
+    files::keep(STAGED, file.to_text().as_str())
+}
+
+/// Does that. The backup stays until the end, so a start that is cut short can be repeated.
+pub fn take_staged() -> Result<()> {
+    let Some(file) = files::kept::<Option<String>>(STAGED)?.flatten() else { return Ok(()) };
+    let file = Parts::of(&file)?;
+    files::erase_for_a_restore()?;
+    files::delete(SPARE)?;
+    files::keep("secret", *file.open("")?)?;
+    files::keep("papers", &file.papers)?;
+    Ok(files::keep(STAGED, None::<String>)?)
+}
 
 /// The secret, which is `drawn` if this phone has never had one. Mends whichever copy is damaged.
 pub fn load(drawn: [u8; 32]) -> Result<[u8; 32]> {

@@ -18,7 +18,12 @@ mod ages;
 mod answers;
 mod diaries;
 mod ends;
-mod reports;
+mod files;
+mod marks;
+mod pins;
+mod questions;
+mod tails;
+mod unowed;
 
 use crate::{
     ids::PersonId,
@@ -53,10 +58,19 @@ const STEPS: &[Step] = &[
     // To 15: new rows and variants.
     |records| {
         ends::list_by_epoch(records);
-        reports::note_seats_known(records);
     },
     // To 16: new rows and variants.
     |_| {},
+    // To 17: new rows and variants.
+    |records| {
+        tails::list_by_group(records);
+        unowed::owe_answers(records);
+        files::list_promises(records);
+        files::note_what_is_unchecked(records);
+        pins::have_listed(records);
+        marks::list_by_run(records);
+        questions::share(records);
+    },
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.

@@ -10,7 +10,7 @@ use crate::{time::Instant, tuning};
 
 /// Why a node is in a group.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Footing {
+pub enum ConsentLevel {
     /// On a stranger's word.
     Request,
     /// On a colleague's.
@@ -117,26 +117,26 @@ pub struct Rooms {
 }
 
 impl Rooms {
-    /// The room of the groups on this footing. Those that are touched need none.
-    pub fn of(&self, footing: Footing) -> Option<&Room> {
-        self.both.get(footing as usize)
+    /// The room of the groups on this consent level. Those that are touched need none.
+    pub fn of(&self, consent_level: ConsentLevel) -> Option<&Room> {
+        self.both.get(consent_level as usize)
     }
 
     /// The same, to change.
-    pub fn of_mut(&mut self, footing: Footing) -> Option<&mut Room> {
-        self.both.get_mut(footing as usize)
+    pub fn of_mut(&mut self, consent_level: ConsentLevel) -> Option<&mut Room> {
+        self.both.get_mut(consent_level as usize)
     }
 
-    /// Whether other groups may be made to wait for one on this footing. A stranger could keep its
+    /// Whether other groups may be made to wait for one on this consent level. A stranger could keep its
     /// own unsettled for ever, so a request holds up only other requests.
-    pub fn may_go_first(&self, footing: Footing) -> bool {
-        footing != Footing::Request || self.wanted == 0
+    pub fn may_go_first(&self, consent_level: ConsentLevel) -> bool {
+        consent_level != ConsentLevel::Request || self.wanted == 0
     }
 
     /// A group takes up this much.
-    pub fn enter(&mut self, (footing, own): (Footing, Load)) {
-        self.wanted += usize::from(footing != Footing::Request);
-        if let Some(Room { load, .. }) = self.of_mut(footing) {
+    pub fn enter(&mut self, (consent_level, own): (ConsentLevel, Load)) {
+        self.wanted += usize::from(consent_level != ConsentLevel::Request);
+        if let Some(Room { load, .. }) = self.of_mut(consent_level) {
             load.ledgers += own.ledgers;
             load.gathered += own.gathered;
             load.held += own.held;
@@ -145,9 +145,9 @@ impl Rooms {
     }
 
     /// It no longer does.
-    pub fn leave(&mut self, (footing, own): (Footing, Load)) {
-        self.wanted -= usize::from(footing != Footing::Request);
-        if let Some(Room { load, .. }) = self.of_mut(footing) {
+    pub fn leave(&mut self, (consent_level, own): (ConsentLevel, Load)) {
+        self.wanted -= usize::from(consent_level != ConsentLevel::Request);
+        if let Some(Room { load, .. }) = self.of_mut(consent_level) {
             load.ledgers -= own.ledgers;
             load.gathered -= own.gathered;
             load.held -= own.held;

@@ -1,4 +1,4 @@
-//! The test vectors of `docs/protocol.md`, which are read from that file.
+//! The test vectors of `docs/spec/vectors.txt`, which are read from that file.
 
 use std::{collections::BTreeMap, convert::Infallible};
 
@@ -18,6 +18,7 @@ use tidewater_core::{
     identity::{Profile, Signed, Whereabouts},
     ledger::{
         formers::{Former, Formers},
+        settings::Setting,
         summary::Summary,
         update::{Action, Cause, Invite, Terms, Update},
     },
@@ -55,9 +56,9 @@ impl TryCryptoRng for Repeat {}
 
 /// Each is a name and its hex, which goes on in indented lines.
 fn documented() -> BTreeMap<&'static str, String> {
-    let (_, block) = include_str!("../../../docs/protocol.md").split_once("```vectors\n").unwrap();
+    let (_, block) = include_str!("../../../docs/spec/vectors.txt").split_once("\n\n").unwrap();
     let (mut vectors, mut name) = (BTreeMap::<_, String>::new(), "");
-    for line in block.lines().take_while(|line| *line != "```") {
+    for line in block.lines() {
         let (start, hex) = line.split_once(' ').unwrap();
         name = if start.is_empty() { name } else { start };
         vectors.entry(name).or_default().push_str(hex.trim());
@@ -124,6 +125,7 @@ fn messages(epoch: &Epoch) -> [(Envelope, Body); 3] {
         set_back_s: 0,
         retry_tag: None,
         extensions: Vec::new(),
+        is_in_shorthand: false,
     };
     let full_envelope = Envelope {
         number: Number { count: 1000, ..number },
@@ -159,6 +161,18 @@ fn handover_id(keys: u8, retry_tag: Option<[u8; 12]>) -> [u8; 16] {
     body.id(GROUP, bob.id(), envelope.number).0
 }
 
+fn in_shorthand() -> Body {
+    let [(_, body), ..] = messages(&child());
+    let text = (' '..='~').chain(['\n', 'é']).collect();
+    Body { content: Content { text, ..Content::default() }, is_in_shorthand: true, ..body }
+}
+
+#[test]
+fn the_node_reads_the_documents_shorthand() {
+    let plaintext = HEXLOWER.decode(documented()["shorthand"].as_bytes()).unwrap();
+    assert_eq!(Body::from_plaintext(&plaintext), Some(in_shorthand()));
+}
+
 fn child() -> Epoch {
     let listed = people().iter().map(Identity::id).zip([0, 300, 1 << 40]).collect();
     epoch(Some(EpochId { height: 199, hash: EpochHash([0x33; _]) }), listed)
@@ -183,9 +197,9 @@ fn removal(terms: Terms) -> Signed<Update> {
 fn later_terms() -> [Terms; 3] {
     let (distrust, until_unix_s) = (Terms::from(Cause::Distrust), Some(1_800_000_000));
     [
-        Terms { until_unix_s, ..distrust },
+        Terms { until_unix_s, ..distrust.clone() },
         Terms { is_for_loss: true, ..distrust },
-        Terms { cause: Cause::Ordinary, is_repeat: true, until_unix_s, is_for_loss: true },
+        Terms { is_repeat: true, until_unix_s, is_for_loss: true, ..Cause::Ordinary.into() },
     ]
 }
 
@@ -232,6 +246,10 @@ fn the_node_makes_the_documents_vectors() {
             (Sealed::new(&bob, &child, &key(), envelope, &body), id)
         });
     full.is_in_time = true;
+    let mut counts = tidewater_core::ranges::Ranges::up_to(300);
+    counts.remove(2);
+    let (seat, by_unix_s) = ((bob.id(), 1), 1_800_000_000);
+    let extent = tidewater_core::ledger::cuts::Extent { seat, run: [5; 5], counts, by_unix_s };
     let sealed_key = SealedKey::new(&child, &key(), &leaf, &[], Repeat(0x0e)).unwrap();
     let made = [
         ("leaf", codec::encode(&leaf)),
@@ -245,6 +263,7 @@ fn the_node_makes_the_documents_vectors() {
         ("sealed_key", codec::encode(&sealed_key)),
         ("message", codec::encode(&message)),
         ("message_id", id.0.into()),
+        ("shorthand", in_shorthand().to_plaintext()),
         ("full_message", codec::encode(&full)),
         ("full_message_id", full_id.0.into()),
         ("removal", codec::encode(&removal(Cause::Distrust.into()))),
@@ -257,6 +276,16 @@ fn the_node_makes_the_documents_vectors() {
         ("later_terms_ids", later_terms().map(|it| removal(it).id().0).concat()),
         ("tap", codec::encode(&tap())),
         ("hold_id", update(Action::Hold(vec![(bob.id(), 2)])).id().0.into()),
+        (
+            "setting_ids",
+            [
+                Setting::Brief(vec![[0x44; _]]),
+                Setting::Succession(vec![((bob.id(), 1), (bob.id(), 2))]),
+            ]
+            .map(|it| update(Action::Set(it)).id().0)
+            .concat(),
+        ),
+        ("cut_id", update(Action::Cut(vec![extent])).id().0.into()),
         ("formers", formers()),
         ("extended_message", codec::encode(&extended)),
         ("extended_message_id", extended_id.0.into()),

@@ -3,7 +3,7 @@
 //! A [`scenario`] and its seed give a [`plan`]. The [`director`] follows the plan and writes the
 //! history, which `tidewater-verdict` judges. It does so through one of two runners: [`sim`] drives
 //! the nodes' logic in virtual time, and [`processes`] drives real daemons. Both put the same
-//! [`link`] model between the nodes. See docs/drill.md.
+//! [`link`] model between the nodes. See this crate's README.
 
 mod chance;
 pub mod demo;

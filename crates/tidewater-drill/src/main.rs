@@ -1,4 +1,4 @@
-//! The `tidewater-drill` program. See docs/drill.md.
+//! The `tidewater-drill` program. See this crate's README.
 
 mod cli;
 

@@ -91,13 +91,6 @@ fn a_burst_among_fifty_on_one_lossy_channel_drains_in_five_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "its words disagree")]
-fn known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself() {
-    let failures = swarm::trial(&swarm::scenario(225).parse().unwrap()).failures;
-    assert!(failures.is_empty(), "its words disagree: {failures:#?}");
-}
-
-#[test]
 fn a_failure_is_called_late_only_if_more_time_mends_it() {
     let outlook = |link: &str| {
         let text = format!(

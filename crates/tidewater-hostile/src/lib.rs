@@ -1,4 +1,4 @@
-//! A hostile peer, for tests only. `docs/threat-model.md` says what it must fail to do.
+//! A hostile peer, for tests only. This crate's README says what it must fail to do.
 //!
 //! It is no honest node with a switch thrown. An [`Intruder`] has real links under some identity,
 //! says whatever it is told to, and keeps all that it hears. A [`Forger`] has that identity's key

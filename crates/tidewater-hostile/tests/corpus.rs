@@ -69,7 +69,7 @@ fn the_nonsense_has_every_kind_of_frame_item_talk_request_and_answer() {
             | Frame::Ping
             | Frame::Bulletin(_)
             | Frame::Profile(_)
-            | Frame::Keepsake(..)
+            | Frame::SettingsBackup(..)
             | Frame::Mail(_)
             | Frame::Health(..)
             | Frame::Clock(..) => {}
@@ -101,7 +101,7 @@ fn a_fuzzed_member_says_every_kind_of_word_about_the_network() {
         });
         let (mut inputs, mut said) =
             (fuzz::corpus(name).into_iter().rev().chain(drawn), BTreeSet::new());
-        // Claims and shirkers are items.
+        // Claims and bad relays are items.
         while said.len() < variants::<tidewater_core::wire::MeshTalk>().len() + 2 {
             let input = inputs.next().unwrap_or_else(|| panic!("{name} has only {said:?}"));
             let words = fuzz::mesh_words(&input, is_crowd);

@@ -87,7 +87,7 @@ pub use folder::{JOURNAL_ASIDE_PREFIX, SET_ASIDE_PREFIX, SetAside};
 #[cfg(unix)]
 pub use header::FORMAT_VERSION;
 #[cfg(unix)]
-pub use origin::own_since_unix_ns;
+pub use origin::time_of_birth;
 #[cfg(unix)]
 pub use recovery::mark_as_restored;
 pub use rusqlite;

@@ -10,11 +10,11 @@
 use std::fs::{self, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use crate::database::Folded;
 use crate::error::{At, Error};
-use crate::folder::{STORE, open_private};
+use crate::folder::open_private;
 use crate::tuning::TIME_STAMP_SLACK;
 use crate::{database, header, journal};
 
@@ -28,23 +28,17 @@ pub(crate) struct Origin(blake3::Hash);
 impl Origin {
     pub fn of(dir: &Path) -> Result<Origin, Error> {
         let header = about(&dir.join(header::FILE_NAME))?;
-        let rows = about(&dir.join(database::FILE_NAME))?;
+        let rows = birth(&dir.join(database::FILE_NAME))?;
         // The header is written only once.
         let header = [header.ino().into(), changed_ns(&header)].map(i128::to_le_bytes);
-        Ok(Origin(blake3::hash([header, birth(&rows)].as_flattened().as_flattened())))
+        Ok(Origin(blake3::hash([header, rows].as_flattened().as_flattened())))
     }
 
     /// What the database keeps of these files and of the journal that follows on from it.
     pub fn with_journal(self, dir: &Path, file: u64) -> Result<[u8; 32], Error> {
-        let journal = birth(&about(&journal::file_path(dir, file))?);
+        let journal = birth(&journal::file_path(dir, file))?;
         Ok(blake3::keyed_hash(self.0.as_bytes(), journal.as_flattened()).into())
     }
-}
-
-/// When the store of a data folder was made, copied, or marked as restored. A change of mode counts too.
-pub fn own_since_unix_ns(data: &Path) -> Result<i128, Error> {
-    let header = about(&data.join(STORE).join(header::FILE_NAME))?;
-    Ok(changed_ns(&header))
 }
 
 /// Whether a journal has been given the time of a backup's. A write sets both of its times alike.
@@ -89,14 +83,13 @@ fn closing(dir: &Path, last: &Folded) -> Result<Option<blake3::Hash>, Error> {
     let (mut hasher, journal) =
         (blake3::Hasher::new_keyed(&last.origin), journal::file_path(dir, last.next.file));
     for path in [dir.join(header::FILE_NAME), dir.join(database::FILE_NAME), journal] {
-        let file = about(&path)?;
         // A backup made of hard links has the same births.
-        if file.created().is_err() || file.nlink() > 1 {
+        if about(&path)?.nlink() > 1 || time_of_birth(&path).is_none() {
             return Ok(None);
         }
-        hasher.update(birth(&file).as_flattened());
+        hasher.update(birth(&path)?.as_flattened());
     }
-    hasher.update(birth(&about(dir)?).as_flattened());
+    hasher.update(birth(dir)?.as_flattened());
     Ok(Some(hasher.finalize()))
 }
 
@@ -105,9 +98,24 @@ fn about(path: &Path) -> Result<Metadata, Error> {
 }
 
 /// Some file systems keep no time of birth, and leave only the inode to go by.
-fn birth(file: &Metadata) -> [[u8; 16]; 2] {
-    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    [file.ino().into(), born.unwrap_or_default().as_nanos()].map(u128::to_le_bytes)
+fn birth(path: &Path) -> Result<[[u8; 16]; 2], Error> {
+    let born = time_of_birth(path).unwrap_or_default();
+    Ok([about(path)?.ino().into(), born.as_nanos()].map(u128::to_le_bytes))
+}
+
+/// When a file was made, since 1970, if its file system says. With musl, Rust's own library never asks.
+#[cfg(target_os = "linux")]
+pub fn time_of_birth(path: &Path) -> Option<Duration> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    let file = statx(CWD, path, AtFlags::empty(), StatxFlags::BTIME).ok()?;
+    let born = (file.stx_mask & StatxFlags::BTIME.bits() != 0).then_some(file.stx_btime)?;
+    Some(Duration::new(born.tv_sec.try_into().ok()?, born.tv_nsec))
+}
+
+/// When a file was made, since 1970, if its file system says.
+#[cfg(not(target_os = "linux"))]
+pub fn time_of_birth(path: &Path) -> Option<Duration> {
+    path.metadata().ok()?.created().ok()?.duration_since(std::time::UNIX_EPOCH).ok()
 }
 
 fn changed_ns(file: &Metadata) -> i128 {

@@ -8,7 +8,7 @@
 //! 3. `promises` and `figures` judge and measure a case.
 //! 4. [`report`] puts the results together.
 //!
-//! `scenarios/FORMAT.md` says what is judged, and `docs/verdict.md` how its words are read.
+//! `scenarios/FORMAT.md` says what is judged, and this crate's README how its words are read.
 
 mod case;
 mod error;

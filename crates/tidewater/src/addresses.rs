@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 pub use tidewater_api::node::can_be_sent_to;
 use tokio::net::TcpListener;
 
-use crate::{config::Settings, driver::Socket};
+use crate::{config::Settings, driver::Socket, interfaces::all_links};
 
 /// The UDP port of a node that is given none.
 const MESH_PORT: u16 = 4747;
@@ -120,7 +120,9 @@ pub fn list(addresses: &[SocketAddr]) -> String {
 
 /// The addresses of this machine's links that are up, loopback aside.
 pub fn of_this_machine() -> Vec<IpAddr> {
-    let links = if_addrs::get_if_addrs().unwrap_or_default();
+    let Ok(links) = if_addrs::get_if_addrs() else {
+        return all_links().iter().map(|it| it.ip).filter(|ip| !ip.is_loopback()).collect();
+    };
     // Some drivers, those of tunnels and radios among them, never say whether they are up.
     let is_up = |link: &&if_addrs::Interface| link.oper_status != if_addrs::IfOperStatus::Down;
     links.iter().filter(is_up).map(if_addrs::Interface::ip).filter(|ip| !ip.is_loopback()).collect()

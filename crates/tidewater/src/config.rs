@@ -49,6 +49,12 @@ pub struct Settings {
     /// The addresses that need no router, such as 10.4.7.0/24 [default: by the netmasks]
     #[arg(long, value_name = "CIDR")]
     pub subnet: Option<IpNet>,
+    // Unset by default, since a machine's routes usually know best. A phone's don't: on a Wi-Fi with no internet
+    // they all lead to mobile data, and it reaches nobody. The Android app sets it. See `journal/android.md`.
+    /// Use only the interfaces whose names begin so, such as wlan,eth, whatever the routes say [default: all]
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub interfaces: Vec<String>,
     /// The loopback address of the app and the HTTP API [default: 127.0.0.1:4748]
     #[arg(long, value_name = "ADDR")]
     pub api: Option<SocketAddr>,
@@ -64,6 +70,16 @@ pub struct Settings {
     /// Say that this device is mostly asleep, so that no member counts on it to pass things on
     #[arg(long)]
     pub sleeps: bool,
+    // It gains a backup on a device with no command line. It is off since every client, and every paired phone, could then
+    // take the identity for good. The Android app turns it on. See `journal/phone-backups.md`.
+    /// Let the app, and any other client, back up the identity and restore one. A restore stops the node
+    #[arg(long)]
+    pub backups_in_app: bool,
+    // Unset by default, since only its owner knows what is wired to a device. Set it on a node that has no
+    // screen in use. It gains an alarm with no browser open. See `journal/alarms.md`.
+    /// A program to run every 10 s while an alarm rings, and once for a private message or a mention
+    #[arg(long, value_name = "FILE")]
+    pub buzzer: Option<PathBuf>,
     /// How often keys refresh by themselves; 0 is never [default: 24]
     #[arg(long, value_name = "HOURS")]
     pub refresh_hours: Option<u32>,
@@ -96,6 +112,7 @@ impl Settings {
         Ok(Settings {
             identity: file.identity.map(beside),
             passphrase_file: file.passphrase_file.map(beside),
+            buzzer: file.buzzer.map(beside),
             ..file
         })
     }
@@ -110,9 +127,12 @@ impl Settings {
             advertise: self.advertise.or(file.advertise),
             site: self.site.or(file.site),
             subnet: self.subnet.or(file.subnet),
+            interfaces: if self.interfaces.is_empty() { file.interfaces } else { self.interfaces },
             api: self.api.or(file.api),
             no_discovery: self.no_discovery || file.no_discovery,
             sleeps: self.sleeps || file.sleeps,
+            backups_in_app: self.backups_in_app || file.backups_in_app,
+            buzzer: self.buzzer.or(file.buzzer),
             refresh_hours: self.refresh_hours.or(file.refresh_hours),
             reserve_mb: self.reserve_mb.or(file.reserve_mb),
             files_mb: self.files_mb.or(file.files_mb),

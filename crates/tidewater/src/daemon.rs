@@ -1,6 +1,7 @@
-//! `tidewater node`: puts the parts together, and runs them until a signal says to stop.
+//! `tidewater node` and `tidewater box`: puts the parts together, and runs them until a signal says to stop.
 
 use std::{
+    future::ready,
     io::{IsTerminal, Write},
     net::SocketAddr,
     path::PathBuf,
@@ -16,49 +17,97 @@ use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
     sync::watch,
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
 };
 
 use crate::{
     addresses,
     api::{self, app::keeper::IndexKeeper, host::PAPERS_INTERVAL, vital::vital},
+    buzzer::Buzzer,
     config::Settings,
     discovery::Discovery,
-    driver::{DiskNews, Driver, NodeHandle, Recipe, rest},
+    draft::Draft,
+    driver::{DiskNews, Driver, NodeHandle, Recipe, Socket, rest},
     folder::{Claim, Endpoint, Folder},
     gate::Gate,
     identity::{self, IdentityFile, Passphrase, Secret},
     interfaces::Interfaces,
     phones::Phones,
-    server::{self, device::Device},
+    server::{
+        self,
+        device::{Device, OwnFile},
+    },
+    setup::{NewBox, opening},
     ticket::Ticket,
 };
 
 /// How long a stop waits for the last answers to reach their clients.
 const LAST_ANSWERS: Duration = Duration::from_secs(1);
 
+/// What becomes of a folder that no node has had.
+#[derive(Clone, Copy)]
+pub enum Duty {
+    /// It gets a new identity.
+    Node,
+    /// A page sets it up as a camp's box, which serves phones at this address.
+    Box(Option<SocketAddr>),
+}
+
 /// Runs a node in `folder`.
-pub fn run(folder: Folder, flags: Settings) -> Result<()> {
+pub fn run(folder: Folder, flags: Settings, duty: Duty) -> Result<()> {
     let settings = flags.or_config_of(&folder)?;
     crate::log::start(&settings)?;
     keep_secrets_off_the_disk();
     let claim = Arc::new(folder.claim()?);
+    Draft::resume(folder.path())?;
     // The driver is the runtime's main future, so a panic in the node ends the process.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(folder, &claim, &settings))
+    runtime.block_on(start(folder, &claim, settings, duty))
 }
 
-async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Result<()> {
-    let mut socket = addresses::bind_mesh(settings)?;
-    let addresses::ApiSockets { main: listener, twin } = addresses::bind_api(settings).await?;
-    let (listen, api_at) = (socket.address(), listener.local_addr()?);
-    let file = IdentityFile::at(settings.identity_in(&folder));
-    let identity = load_identity(&folder, &file, settings)?;
+/// A new box's page has the sockets and the link that its node then goes on with.
+async fn start(folder: Folder, claim: &Arc<Claim>, settings: Settings, duty: Duty) -> Result<()> {
+    let socket = addresses::bind_mesh(&settings)?;
+    let addresses::ApiSockets { main, twin } = addresses::bind_api(&settings).await?;
+    let (listen, api_at) = (socket.address(), main.local_addr()?);
+    let listeners = [main].into_iter().chain(twin).map(TcpListener::into_std);
+    let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
+    let mut shown = None;
+    if let Duty::Box(desk) = duty
+        && NewBox::is_due(&folder, &settings)
+    {
+        let addresses = Interfaces::new(listen, &settings, None).for_card();
+        let new = NewBox::begin((&folder, &settings), addresses, desk)?;
+        let (endpoint, stop) = (shown.insert(endpoint(claim, api_at, listen)?), stop_signal()?);
+        let (router, mut done) = server::setup::router(new, (endpoint, api_at.port()));
+        serve_api(&listeners, &router, (ready(()), &done))?;
+        claim.publish(endpoint)?;
+        print_link(endpoint, "This box is new. To set it up, open this link on this device:");
+        tokio::select! {
+            _ = done.changed() => {}
+            () = stop => return Ok(()),
+        }
+    }
+    // The folder may have come by a config file since that was read.
+    let settings = settings.or_config_of(&folder)?;
+    serve((folder, claim), (socket, &listeners, shown), &settings, duty).await
+}
+
+async fn serve(
+    (folder, claim): (Folder, &Arc<Claim>),
+    (mut socket, listeners, shown): (Socket, &[std::net::TcpListener], Option<Endpoint>),
+    settings: &Settings,
+    duty: Duty,
+) -> Result<()> {
+    let buzzer = settings.buzzer.as_deref().map(Buzzer::new).transpose()?;
+    let (listen, api_at) = (socket.address(), listeners[0].local_addr()?);
+    let (file, identity, own_file) = load_identity(&folder, settings)?;
     let phones = Arc::new(Phones::of(&folder, &identity));
-    let interfaces = Interfaces::new(listen, settings, &phones);
-    socket.follow(interfaces.subscribe());
+    let interfaces = Interfaces::new(listen, settings, phones.served_at());
+    interfaces.guide(&mut socket);
     let (on_card, surroundings) = (interfaces.for_card(), interfaces.surroundings());
-    let mut endpoint = endpoint(claim, api_at, listen)?;
+    let is_link_shown = shown.is_some();
+    let mut endpoint = shown.map_or_else(|| endpoint(claim, api_at, listen), Ok)?;
 
     let stop = stop_signal()?;
     let config = settings.for_core(on_card.clone());
@@ -99,29 +148,58 @@ async fn serve(folder: Folder, claim: &Arc<Claim>, settings: &Settings) -> Resul
         phones.clone(),
         (folder.clone(), gate.clone()),
     ));
-    let device = Device { node, identity, folder, interfaces, discovery, gate, index };
+    // No client is to find a new box without its desk.
+    let opened = open_desk((folder.clone(), identity.clone()), gate.clone(), duty).shared();
+    let device = Device { node, identity, folder, interfaces, discovery, gate, index, own_file };
+    if let Some(buzzer) = buzzer {
+        tokio::spawn(vital(buzzer.follow(device.clone().into_context())));
+    }
     let router =
         server::router(device, (phones.clone(), driver.health()), (&endpoint, api_at.port()));
     tokio::spawn(vital(phones.server(router.clone())));
     let (close, closed) = watch::channel(());
-    let serve = |listener: TcpListener| {
-        // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let mut closed = closed.clone();
-        let server = axum::serve(listener, router.clone().into_make_service())
-            .with_graceful_shutdown(async move { closed.changed().await.unwrap_or_default() });
-        tokio::spawn(vital(server.into_future()))
-    };
-    let servers = Vec::from_iter([listener].into_iter().chain(twin).map(serve));
+    let servers = serve_api(listeners, &router, (opened, &closed))?;
 
     claim.publish(&endpoint)?;
-    print_link(&endpoint);
+    if !is_link_shown {
+        print_link(&endpoint, "The node is running. Open its app on this device:");
+    }
 
     let outcome = driver.run(started, stop).await;
     drop(close);
     tokio::time::timeout(LAST_ANSWERS, join_all(servers)).await.ok();
     tracing::info!("stopped");
     outcome
+}
+
+/// Serves from when `begun` ends until `closed` is closed. The ports stay bound after that.
+fn serve_api(
+    listeners: &[std::net::TcpListener],
+    router: &axum::Router,
+    (begun, closed): (impl Future<Output = ()> + Clone + Send + 'static, &watch::Receiver<()>),
+) -> Result<Vec<JoinHandle<std::io::Result<()>>>> {
+    let serve = |listener: &std::net::TcpListener| {
+        let (listener, mut closed) =
+            (TcpListener::from_std(listener.try_clone()?)?, closed.clone());
+        // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let server = axum::serve(listener, router.clone().into_make_service())
+            .with_graceful_shutdown(async move { closed.changed().await.unwrap_or_default() });
+        Ok(tokio::spawn(vital(begun.clone().then(|()| server.into_future()))))
+    };
+    listeners.iter().map(serve).collect()
+}
+
+/// Completes a new box, and tells the user of any other why it serves no phones.
+async fn open_desk((folder, identity): (Folder, Identity), gate: Arc<Gate>, duty: Duty) {
+    let address = if let Duty::Box(address) = duty { address } else { None };
+    if let Err(error) = opening::complete((&folder, &identity), &gate, address).await {
+        tracing::warn!("this box serves no phones until it is started again: {error:#}");
+    } else if matches!(duty, Duty::Box(_)) && gate.status().gate.is_none() {
+        tracing::warn!(
+            "this folder has a node already, whose gate is closed; for a new box, name a new folder with --data"
+        );
+    }
 }
 
 fn endpoint(claim: &Claim, api_at: SocketAddr, listen: SocketAddr) -> Result<Endpoint> {
@@ -138,9 +216,9 @@ fn endpoint(claim: &Claim, api_at: SocketAddr, listen: SocketAddr) -> Result<End
     Ok(endpoint)
 }
 
-fn print_link(endpoint: &Endpoint) {
+fn print_link(endpoint: &Endpoint, advice: &str) {
     if std::io::stdout().is_terminal() {
-        writeln!(std::io::stdout(), "The node is running. Open its app on this device:").ok();
+        writeln!(std::io::stdout(), "{advice}").ok();
     }
     // Nobody may be reading, and that is no reason to stop.
     writeln!(std::io::stdout(), "{}", endpoint.link()).ok();
@@ -213,17 +291,25 @@ async fn renew_papers(node: NodeHandle, path: PathBuf, stop: impl Future<Output 
     }
 }
 
-fn load_identity(folder: &Folder, file: &IdentityFile, settings: &Settings) -> Result<Identity> {
+fn load_identity(
+    folder: &Folder,
+    settings: &Settings,
+) -> Result<(IdentityFile, Identity, Option<OwnFile>)> {
+    let path = settings.identity_in(folder);
+    identity::take_staged(&path, folder)?;
+    let file = IdentityFile::at(path.clone());
     // A new identity could not open the store, and would stand in the way of restoring the old.
     ensure!(
         file.present().exists() || !folder.has_store(),
         "{} is missing, and the data in {} needs it; bring it back with `tidewater identity \
          restore`, or name a new data folder with --data",
-        settings.identity_in(folder).display(),
+        path.display(),
         folder.path().display()
     );
     let passphrase = Passphrase(settings.passphrase_file.as_deref());
-    Ok(Secret::load_or_create(file.present(), passphrase)?.identity())
+    let secret = Secret::load_or_create(file.present(), passphrase)?;
+    let own_file = settings.backups_in_app.then(|| OwnFile { path, secret: secret.bytes() });
+    Ok((file, secret.identity(), own_file))
 }
 
 fn stop_signal() -> Result<impl Future<Output = ()>> {

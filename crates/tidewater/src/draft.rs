@@ -28,6 +28,15 @@ impl Draft {
 
     /// Begins beside the target. One that is there already may be a mount point, and is built in.
     pub fn begin(target: &Path) -> Result<Draft> {
+        Draft::begin_if(target, Draft::has_room)
+    }
+
+    /// Begins in a folder that the caller has locked, and whose other entries are to stay.
+    pub fn begin_among(target: &Path) -> Result<Draft> {
+        Draft::begin_if(target, |_| true)
+    }
+
+    fn begin_if(target: &Path, has_room: fn(&Path) -> bool) -> Result<Draft> {
         let begin = || {
             let target = std::path::absolute(target)?;
             let path = match target.file_name().filter(|_| !target.exists()) {
@@ -37,7 +46,7 @@ impl Draft {
             create_private_dir(&path)?;
             let lock = File::open(&path)?;
             lock.try_lock().context("another command is making it")?;
-            ensure!(Draft::has_room(&target), "another command has made it");
+            ensure!(has_room(&target), "another command has made it");
             empty(&path)?;
             Ok(Draft { path, target, _lock: lock })
         };
@@ -56,6 +65,11 @@ impl Draft {
         }
         rename_durably(&self.path, &self.target.join(WHOLE))?;
         Draft::move_up(&self.target)
+    }
+
+    /// Deletes it.
+    pub fn discard(self) -> Result<()> {
+        Ok(fs::remove_dir_all(&self.path)?)
     }
 
     /// Completes a [`Draft::finish`] that was killed, and says whether there was one.

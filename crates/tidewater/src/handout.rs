@@ -1,6 +1,8 @@
 //! Hands public files to a device that has no reason to trust this one yet, over plain HTTP and
 //! only while a command runs or a desk is open. The device checks what it got against a digest on this screen.
 
+pub mod poster;
+
 use std::{
     net::{IpAddr, SocketAddr, TcpListener},
     thread,
@@ -27,6 +29,7 @@ pub struct Pages {
     language: &'static str,
     pub trust: &'static str,
     pub share: &'static str,
+    poster: &'static str,
 }
 
 /// The first is for a browser that asks for none of them.
@@ -35,11 +38,13 @@ const LANGUAGES: [Pages; 2] = [
         language: "en",
         trust: include_str!("handout/en/trust.html"),
         share: include_str!("handout/en/share.html"),
+        poster: include_str!("handout/en/poster.html"),
     },
     Pages {
         language: "es",
         trust: include_str!("handout/es/trust.html"),
         share: include_str!("handout/es/share.html"),
+        poster: include_str!("handout/es/poster.html"),
     },
 ];
 

@@ -1,14 +1,4 @@
-//! The identity file: a person's one secret, plain or locked with a passphrase.
-//!
-//! The secret is one line, so that a backup can be printed and typed in again:
-//!
-//! ```text
-//! tidewater-identity 1 plain  BASE64URL(secret, check)
-//! tidewater-identity 1 locked BASE64URL(salt, ChaCha20-Poly1305(secret))
-//! ```
-//!
-//! Format 2 adds a line, `papers BASE64URL`, which the node [seals](tidewater_core::Node::papers) and keeps
-//! up to date. It may be left out, and if it is damaged the secret still counts.
+//! The identity file on a computer's disk. [Its text](tidewater_api::identity_file) is the same on every device.
 //!
 //! The database's key is derived from the secret, so locking this file locks everything.
 
@@ -18,71 +8,27 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use argon2::{Algorithm, Argon2, Block, Params, Version};
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
-use data_encoding::BASE64URL_NOPAD as BASE64;
-use sha2::{Digest, Sha256};
+use anyhow::{Context, Result, anyhow, ensure};
+use tidewater_api::identity_file::{Parts, Unusable};
 use tidewater_core::Identity;
 use zeroize::Zeroizing;
 
 use crate::{
-    folder::{rename_durably, write_private},
+    folder::{Folder, rename_durably, write_private},
     random::random_bytes,
 };
 
-const MAGIC: &str = "tidewater-identity";
-/// The format's version. It fixes the cost of the passphrase hash too.
-const VERSION: &str = "1";
-/// That of a file with papers.
-const WITH_PAPERS: &str = "2";
-const SALT_BYTES: usize = 16;
-/// Without a check, a slip in typing a backup would silently make another person.
-const CHECK_BYTES: usize = 4;
-/// RFC 9106's choice for small machines: Argon2id with 64 MiB, three passes and four lanes.
-const HASH_COST: (u32, u32, u32) = (64 * 1024, 3, 4);
-
-/// The length of a plain secret in a file, and of a locked one.
-const PLAIN_CHARACTERS: usize = 48;
-const LOCKED_CHARACTERS: usize = 86;
-
-/// A file's secret is not whole.
-#[derive(Debug, thiserror::Error)]
-#[error("its first line is damaged")]
-pub struct Damaged;
-
-/// What a file has. Each part has its length, so that neither a wrapped line nor damage after the secret matters.
-struct Parts {
-    kind: &'static str,
-    secret: Zeroizing<String>,
-    papers: Vec<u8>,
-}
-
-impl Parts {
-    fn of(text: &str) -> Result<Parts> {
-        let mut words = text.split_whitespace();
-        let (kind, length) = match [(); 3].map(|()| words.next().unwrap_or_default()) {
-            [MAGIC, VERSION | WITH_PAPERS, "plain"] => ("plain", PLAIN_CHARACTERS),
-            [MAGIC, VERSION | WITH_PAPERS, "locked"] => ("locked", LOCKED_CHARACTERS),
-            [MAGIC, version, _] if ![VERSION, WITH_PAPERS, ""].contains(&version) => bail!(
-                "it has format {version}, and this program reads format {WITH_PAPERS}; use the \
-                 version of tidewater that wrote it"
-            ),
-            _ => bail!(Damaged),
-        };
-        let mut rest = words.flat_map(str::chars);
-        let secret = Zeroizing::new(String::from_iter(rest.by_ref().take(length)));
-        let papers = String::from_iter(rest.skip("papers".len()));
-        Ok(Parts { kind, secret, papers: BASE64.decode(papers.as_bytes()).unwrap_or_default() })
-    }
-
-    fn read(path: &Path) -> Result<Parts> {
-        Parts::of(&read_text(path)?)
-    }
+fn read_parts(path: &Path) -> Result<Parts> {
+    Ok(Parts::of(&read_text(path)?)?)
 }
 
 fn read_text(path: &Path) -> std::io::Result<Zeroizing<String>> {
     Ok(encoding_rs::UTF_8.decode(&Zeroizing::new(fs::read(path)?)).0.into_owned().into())
+}
+
+/// Whether an identity could not be read because its secret is not whole.
+pub fn is_damage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unusable::Damaged))
 }
 
 /// The 32 bytes that are a person.
@@ -92,6 +38,11 @@ impl Secret {
     /// A new person.
     pub fn generate() -> Secret {
         Secret(random_bytes())
+    }
+
+    /// The bytes, for a backup.
+    pub fn bytes(&self) -> Zeroizing<[u8; 32]> {
+        self.0.clone()
     }
 
     /// The keys that follow from it.
@@ -110,7 +61,7 @@ impl Secret {
 
     /// The same for a node's own, which a backup can mend.
     pub fn load_own(path: &Path, passphrase: Passphrase) -> Result<Secret> {
-        Secret::load(path, passphrase).map_err(|error| match error.is::<Damaged>() {
+        Secret::load(path, passphrase).map_err(|error| match is_damage(&error) {
             true => anyhow!("{error:#}; restore it with `tidewater identity restore`"),
             false => error,
         })
@@ -173,45 +124,19 @@ impl Secret {
         write(path, &self.encode(passphrase), papers)
     }
 
-    fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
-        let (kind, payload) = match passphrase {
-            None => ("plain", [&self.0[..], &self.check()].concat()),
-            Some(passphrase) => {
-                let salt = random_bytes::<SALT_BYTES>();
-                // The salt is new, so the key is used this once, and a fixed nonce is safe.
-                let sealed = cipher(passphrase, &*salt)
-                    .encrypt(&Nonce::default(), &self.0[..])
-                    .expect("32 bytes are not too long to encrypt");
-                ("locked", [&salt[..], &sealed].concat())
-            }
-        };
-        let payload = Zeroizing::new(BASE64.encode(&Zeroizing::new(payload)));
-        Zeroizing::new([MAGIC, " ", VERSION, " ", kind, " ", &payload, "\n"].concat())
+    /// The line that a file has for it.
+    pub(crate) fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
+        Parts::new(&self.0, passphrase.map(|it| (it, *random_bytes()))).to_text()
     }
 
-    fn decode(text: &str, ask: impl FnOnce() -> Result<Zeroizing<String>>) -> Result<Secret> {
-        let (damaged, Parts { kind, secret, .. }) = (|| anyhow!(Damaged), Parts::of(text)?);
-        let payload = Zeroizing::new(BASE64.decode(secret.as_bytes()).map_err(|_| damaged())?);
-        match kind {
-            "plain" => {
-                let (secret, check) = payload.split_first_chunk().ok_or_else(damaged)?;
-                let secret = Secret(Zeroizing::new(*secret));
-                ensure!(secret.check() == check, damaged());
-                Ok(secret)
-            }
-            "locked" => {
-                let (salt, sealed) = payload.split_at_checked(SALT_BYTES).ok_or_else(damaged)?;
-                let opened = cipher(&ask()?, salt).decrypt(&Nonce::default(), sealed);
-                let opened = Zeroizing::new(opened.map_err(|_| anyhow!("wrong passphrase"))?);
-                Ok(Secret(Zeroizing::new(opened[..].try_into().map_err(|_| damaged())?)))
-            }
-            _ => Err(damaged()),
-        }
-    }
-
-    fn check(&self) -> [u8; CHECK_BYTES] {
-        let hash = Sha256::new().chain_update(MAGIC).chain_update(&self.0[..]).finalize();
-        std::array::from_fn(|index| hash[index])
+    /// The reverse. It asks for the passphrase only if the line is locked.
+    pub(crate) fn decode(
+        text: &str,
+        ask: impl FnOnce() -> Result<Zeroizing<String>>,
+    ) -> Result<Secret> {
+        let parts = Parts::of(text)?;
+        let passphrase = if parts.is_locked() { ask()? } else { Zeroizing::default() };
+        Ok(Secret(parts.open(&passphrase)?))
     }
 }
 
@@ -245,9 +170,23 @@ impl IdentityFile {
     }
 }
 
+/// Where a backup waits, unlocked, to take the place of an unused identity at the next start.
+pub fn staged(own: &Path) -> PathBuf {
+    own.with_added_extension("restored")
+}
+
+/// Does that. The unused one's store goes first, so a start that is cut short can be repeated.
+pub fn take_staged(own: &Path, folder: &Folder) -> Result<()> {
+    if !staged(own).exists() {
+        return Ok(());
+    }
+    folder.erase_store().context("can't erase the store of the identity that is replaced")?;
+    rename_durably(&staged(own), own)
+}
+
 /// The papers in an identity file, or nothing.
 pub fn papers(path: &Path) -> Vec<u8> {
-    Parts::read(path).map(|it| it.papers).unwrap_or_default()
+    read_parts(path).map(|it| it.papers).unwrap_or_default()
 }
 
 /// Puts these papers in an identity file. That takes no passphrase.
@@ -267,30 +206,14 @@ fn take_turn(path: &Path) -> Option<fs::File> {
 fn write(path: &Path, text: &str, papers: &[u8]) -> Result<()> {
     let target = if path.is_symlink() { fs::canonicalize(path) } else { Ok(path.to_owned()) };
     let target = target.with_context(|| format!("{} is a link to nothing", path.display()))?;
-    let Parts { kind, secret, .. } =
+    let parts =
         Parts::of(text).with_context(|| format!("{} is no identity file", path.display()))?;
-    let (version, papers) = match papers {
-        [] => (VERSION, String::new()),
-        _ => (WITH_PAPERS, format!("papers {}\n", BASE64.encode(papers))),
-    };
-    let text = [MAGIC, " ", version, " ", kind, " ", &secret, "\n", &papers].concat();
-    write_private(&target, Zeroizing::new(text).as_bytes())
+    write_private(&target, Parts { papers: papers.to_vec(), ..parts }.to_text().as_bytes())
 }
 
 /// Whether the identity file at `path` needs a passphrase.
 pub fn is_locked(path: &Path) -> bool {
-    Parts::read(path).is_ok_and(|it| it.kind == "locked")
-}
-
-fn cipher(passphrase: &str, salt: &[u8]) -> ChaCha20Poly1305 {
-    let (memory_kib, passes, lanes) = HASH_COST;
-    let params = Params::new(memory_kib, passes, lanes, None).expect("the cost is within range");
-    let mut memory = Zeroizing::new(vec![Block::default(); params.block_count()]);
-    let mut key = Zeroizing::new([0; 32]);
-    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into_with_memory(passphrase.as_bytes(), salt, &mut *key, &mut memory[..])
-        .expect("the salt and the key have legal lengths");
-    ChaCha20Poly1305::new((&*key).into())
+    read_parts(path).is_ok_and(|it| it.is_locked())
 }
 
 /// Where a passphrase comes from: this file, or else the terminal. Never an argument or a

@@ -2,17 +2,16 @@
 //!
 //! The list is sealed under the identity, as the store is: it tells whom its owner works with.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
-use sha2::{Digest, Sha256};
+use serde::{Deserialize, Serialize};
 pub use tidewater_api::host::KitGroup;
-use tidewater_core::Identity;
+use tidewater_core::{GroupId, Identity};
+use utoipa::ToSchema;
 
-use crate::{folder::Folder, roster::key, sealed};
+use crate::{folder::Folder, sealed};
 
 const FILE: &str = "kit";
-const TAKEN: &str = "kit-names";
+const IDS: &str = "kit-ids";
 
 /// Writes the list into a new folder.
 pub fn save(folder: &Folder, identity: &Identity, groups: &[KitGroup]) -> Result<()> {
@@ -24,32 +23,31 @@ pub fn load(folder: &Folder, identity: &Identity) -> Result<Vec<KitGroup>> {
     Ok(sealed::load(&folder.path().join(FILE), identity, FILE)?.unwrap_or_default())
 }
 
-/// Hashes of the names of all the groups that kits have seen to, so that a desk founds none of them again.
-pub struct Taken(BTreeSet<String>);
-
-impl Taken {
-    /// Those of these names.
-    pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Taken {
-        Taken(names.map(hash).collect())
-    }
-
-    /// Whether a name is among them.
-    pub fn has(&self, name: &str) -> bool {
-        self.0.contains(&hash(name))
-    }
-
-    /// Writes them into a new folder.
-    pub fn save(&self, folder: &Folder, identity: &Identity) -> Result<()> {
-        sealed::save(&folder.path().join(TAKEN), identity, TAKEN, &self.0)
-    }
-
-    /// None for a folder that came from no kit.
-    pub fn load(folder: &Folder, identity: &Identity) -> Result<Option<Taken>> {
-        let hashes = sealed::load(&folder.path().join(TAKEN), identity, TAKEN)?;
-        Ok(folder.path().join(FILE).exists().then(|| Taken(hashes.unwrap_or_default())))
-    }
+/// A roster's group, by its ID.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RosterGroup {
+    /// As the roster has it.
+    pub name: String,
+    /// The group.
+    pub id: GroupId,
 }
 
-fn hash(name: &str) -> String {
-    data_encoding::HEXLOWER.encode(&Sha256::digest(key(name))[..8])
+/// Writes the IDs of the groups of a roster's phones into a new folder. Only that roster opens them again.
+pub(crate) fn save_ids(
+    folder: &Folder,
+    identity: &Identity,
+    fingerprint: &str,
+    ids: &[RosterGroup],
+) -> Result<()> {
+    sealed::save(&folder.path().join(IDS), identity, &format!("{IDS} {fingerprint}"), &ids)
+}
+
+/// Those IDs, if the folder was made from the roster that has this fingerprint.
+pub(crate) fn load_ids(
+    folder: &Folder,
+    identity: &Identity,
+    fingerprint: &str,
+) -> Option<Vec<RosterGroup>> {
+    sealed::load(&folder.path().join(IDS), identity, &format!("{IDS} {fingerprint}")).ok()?
 }

@@ -6,6 +6,7 @@
 //! have nodes of their own.
 
 pub mod addresses;
+mod buzzer;
 pub mod cli;
 pub mod client;
 pub mod config;
@@ -21,10 +22,12 @@ pub mod interfaces;
 pub mod kit;
 mod log;
 pub mod phones;
+mod provision;
 pub mod random;
 mod roster;
 mod sealed;
 pub mod server;
+mod setup;
 mod tables;
 pub mod ticket;
 mod tiles;

@@ -9,12 +9,13 @@ use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 use crate::config::Settings;
 
+/// The crates under `tidewater_core`, which a filter for the core covers too.
+const UNDER_THE_CORE: [&str; 9] =
+    ["base", "keys", "link", "records", "membership", "messages", "mail", "wire", "mesh"];
+
 /// Starts logging as the settings say.
 pub fn start(settings: &Settings) -> Result<()> {
-    let filter = settings.log.as_deref().unwrap_or("info");
-    let filter: Targets = filter.parse().with_context(|| {
-        format!("{filter:?} is no log filter; try `debug`, or `warn,tidewater_core=debug`")
-    })?;
+    let filter = filter(settings.log.as_deref().unwrap_or("info"))?;
     // A log on a full disk must not take the node down with it.
     let lines = fmt::layer().with_writer(stderr).log_internal_errors(false);
     let lines = if settings.log_json {
@@ -23,6 +24,18 @@ pub fn start(settings: &Settings) -> Result<()> {
         lines.with_ansi(stderr().is_terminal()).boxed()
     };
     Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}
+
+/// Reads a filter such as `warn,tidewater_core=debug`. A crate that it names has that level.
+fn filter(text: &str) -> Result<Targets> {
+    let asked: Targets = text.parse().with_context(|| {
+        format!("{text:?} is no log filter; try `debug`, or `warn,tidewater_core=debug`")
+    })?;
+    let in_core = asked.iter().filter_map(|(target, level)| {
+        let module = target.strip_prefix("tidewater_core")?;
+        Some(UNDER_THE_CORE.map(|name| (format!("tidewater_{name}{module}"), level)))
+    });
+    Ok(asked.clone().with_targets(in_core.flatten()).with_targets(asked.iter()))
 }
 
 /// Logs an event. Each field is picked by hand, so that no content can slip in.
@@ -55,6 +68,7 @@ pub(crate) fn event(event: &Event) {
         Happening::Deleted => debug!(?group, "group deleted"),
         Happening::Named(_) => debug!(?group, "group renamed"),
         Happening::Discarded(id) => debug!(?group, ?id, "discarded"),
+        Happening::Briefed => debug!(?group, "the ledger names another brief"),
         Happening::Asked => info!(?group, "the user's question about members has changed"),
         Happening::NamedBy(by) => debug!(?group, ?by, "by a member"),
         Happening::Authority(it) => {
@@ -72,5 +86,24 @@ pub(crate) fn event(event: &Event) {
         Happening::Twins(twins) => {
             warn!(?group, sender = ?twins.sender, "two messages were signed under one number");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Level;
+
+    use super::filter;
+
+    #[test]
+    fn a_filter_for_the_core_covers_the_crates_under_it() {
+        let all = filter("warn,tidewater_mesh=info,tidewater_core=debug").unwrap();
+        assert!(all.would_enable("tidewater_link::net", &Level::DEBUG));
+        assert!(!all.would_enable("tidewater_mesh::transport", &Level::DEBUG));
+        assert!(!all.would_enable("tidewater_store", &Level::INFO));
+
+        let one_module = filter("tidewater_core::net=trace").unwrap();
+        assert!(one_module.would_enable("tidewater_link::net::peer", &Level::TRACE));
+        assert!(!one_module.would_enable("tidewater_keys::ledger", &Level::ERROR));
     }
 }

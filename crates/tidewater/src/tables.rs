@@ -41,18 +41,18 @@ pub fn write_csv<T: Serialize>(path: &Path, rows: impl IntoIterator<Item = T>) -
 
 pub fn read_csv<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let bytes = fs::read(path).with_context(|| format!("can't read {}", path.display()))?;
-    let read = || -> csv::Result<_> {
-        let mut reader = csv::Reader::from_reader(&bytes[..]);
-        let headings = reader.headers()?.clone();
-        let row = |cells: StringRecord| {
-            let bare = cells
-                .iter()
-                .map(|it| it.strip_prefix('\'').filter(|it| is_guarded(it)).unwrap_or(it));
-            StringRecord::from_iter(bare).deserialize(Some(&headings))
-        };
-        reader.records().map(|cells| row(cells?)).collect()
+    from_csv(&bytes).with_context(|| format!("{} is damaged; put back a copy", path.display()))
+}
+
+pub fn from_csv<T: DeserializeOwned>(bytes: &[u8]) -> csv::Result<Vec<T>> {
+    let mut reader = csv::Reader::from_reader(bytes);
+    let headings = reader.headers()?.clone();
+    let row = |cells: StringRecord| {
+        let bare =
+            cells.iter().map(|it| it.strip_prefix('\'').filter(|it| is_guarded(it)).unwrap_or(it));
+        StringRecord::from_iter(bare).deserialize(Some(&headings))
     };
-    read().with_context(|| format!("{} is damaged; put back a copy", path.display()))
+    reader.records().map(|cells| row(cells?)).collect()
 }
 
 /// A spreadsheet saves `true` as `TRUE`.

@@ -7,7 +7,7 @@ import { openQuestions, openWaiting } from "../dialogs/waiting.js";
 import { api, hasOwnNode } from "../node/api.js";
 import { bringBack, letIn, letStay, remove } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
-import { go, state } from "../state.js";
+import { acceptedGroups, go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
@@ -22,8 +22,11 @@ import {
   officerName,
   partnerIn,
   personIn,
+  titleOf,
 } from "../words/people.js";
+import { span } from "../words/text.js";
 import { changeOf } from "../words/versions.js";
+import { otherParts } from "./doubles.js";
 
 /** More of my updates than this are summed up in one line. */
 const MOST_UPDATES = 2;
@@ -33,6 +36,7 @@ const MOST_NAMES = 6;
 export function Banners({ group }) {
   const all = [
     ...gap(group),
+    ...otherParts(group),
     ...losses(group),
     ...(hasSeat(group) ? [...decisions(group), ...progress(group)] : waiting(group)),
     ...myUpdates(group),
@@ -102,6 +106,20 @@ function* losses(group) {
     yield may_bring_back
       ? { icon: "warning", text, choices }
       : { icon: "warning", text: `${text} ${t.askToBeBroughtBack}` };
+  }
+  if (group.changed_by_lost) {
+    const { by, keep_s, admins } = group.changed_by_lost;
+    const answer = (put_back) => () => api.post(`/groups/${group.id}/changed`, { put_back });
+    const text = [
+      t.changed.by(nameOf(group, by)),
+      keep_s && t.changed.keep(span(keep_s)),
+      admins && (admins.length > 0 ? t.changed.admins(listOf(group, admins)) : t.changed.open),
+    ];
+    const choices = [
+      [t.changed.leave, answer(false)],
+      [t.changed.putBack, answer(true)],
+    ];
+    yield { icon: "warning", text: text.filter(Boolean).join(" "), choices };
   }
   for (const { old, new: heir, officer } of replacements) {
     const path = `/groups/${group.id}/replacements/${heir}`;
@@ -223,13 +241,27 @@ function unheard(group) {
         ? t.phoneStartedAlone
         : t.startedAlone;
   const readers = t.readers(listOf(group, others, MOST_READERS_NAMED));
-  return { icon: "warning", text: `${why} ${readers}`, choices };
+  const answer = group.answer_waits ? `${t.answerHeld} ` : "";
+  return { icon: "warning", text: `${answer}${why} ${readers}`, choices };
 }
 
 const MOST_READERS_NAMED = 12;
 
 export const isHeldUp = (group) =>
   group.is_alone || (group.is_in_doubt && group.unheard.length > 0);
+
+/** An order can be answered from any screen, and the tap that lets the answer go is only in its conversation. */
+export function HeldAnswers() {
+  const isHeld = (group) => group.answer_waits && isHeldUp(group);
+  const strip = (group) =>
+    html`<button class="strip" key=${group.id} onClick=${() => go({ group: group.id })}>
+      ${t.answerHeldIn(titleOf(group))} <u>${t.openToGoOn}</u>
+    </button>`;
+  const isInView = ({ id }) => id === state.route.group && !state.route.panel;
+  return acceptedGroups()
+    .filter((it) => isHeld(it) && !isInView(it))
+    .map(strip);
+}
 
 function* progress(group) {
   if (group.is_in_doubt) {

@@ -29,7 +29,16 @@ import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, personIn, who, whom } from "../words/people.js";
 import { wayTo } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
-import { changeOf, fateOf, handoverOf, isVoid, lead, revisionOf } from "../words/versions.js";
+import {
+  changeOf,
+  fateOf,
+  handoverOf,
+  isCancellation,
+  isVoid,
+  lead,
+  revisionOf,
+  sosOf,
+} from "../words/versions.js";
 
 export class Entry extends Component {
   /** Every refresh brings the whole page again, and drawing all of it made scrolling stutter. */
@@ -71,6 +80,7 @@ function looks({ group, entry, continues, followsGap, startsUnread, found }) {
     new Date().getDate(),
     mayWrite(group),
     entry.pin,
+    entry.is_with_carrier,
     entry.answered,
     entry.unable,
     entry.answer_waits && listOf(group, [message.sender]),
@@ -116,11 +126,12 @@ function Message({ group, entry, message, continues, onShow }) {
   }
   // A tap anywhere opens it, unless it hit a control or ended a selection.
   const onClick = (event) =>
-    !event.target.closest("button") && getSelection().isCollapsed && openMessage(entry);
+    !event.target.closest("button, input") && getSelection().isCollapsed && openMessage(entry);
   const isStruck = isVoid(entry.fate);
   const holds = !after_removal && !isStruck;
-  const urgent = content.urgent && holds;
-  const order = content.acknowledge && holds && !revisionOf(message)?.is_withdrawn;
+  const sos = sosOf(message);
+  const urgent = content.urgent && holds && (!sos || sos.step === "raise");
+  const order = content.acknowledge && holds && !isCancellation(message);
   const forMe = holds && (asksMe(group, message) || content.mentions.some(isMe));
   const unsent = entry.delivery?.state === "unsent";
   return html`
@@ -138,7 +149,7 @@ function Message({ group, entry, message, continues, onShow }) {
                 <p class="flags">
                   ${entry.fate && html`<b class="flag"><${Icon} name="warning" />${fateOf(message, entry.fate)}</b>`}
                   ${changeOf(message) && html`<b class="flag">${changeOf(message)}</b>`}
-                  ${urgent && html`<b class="flag alarm"><${Icon} name="warning" />${t.urgent}</b>`}
+                  ${urgent && !sos && html`<b class="flag alarm"><${Icon} name="warning" />${t.urgent}</b>`}
                   ${order && html`<b class="flag"><${Icon} name="order" />${t.order}</b>`}
                   ${content.mentions.length > 0 && html`<b class="flag">${t.to(listOf(group, content.mentions))}</b>`}
                 </p>
@@ -163,6 +174,7 @@ function Message({ group, entry, message, continues, onShow }) {
           ${entry.left_out.length > 0 && html`<span class="tag">${t.notSentToThem(listOf(group, entry.left_out))}</span>`}
           <span>${sentAt(message.sent_at_unix_s)}</span>
           ${mark && html`<span class="mark"><${Icon} name=${mark.icon} />${mark.short}</span>`}
+          ${entry.is_with_carrier && mark?.icon !== "checks" && html`<span class="mark"><${Icon} name="mail" />${t.withCarrier}</span>`}
           ${entry.answered && html`<span class="mark"><${Icon} name="check" />${t.youAcknowledged}</span>`}
           ${entry.unable && html`<span class="mark"><${Icon} name="close" />${t.youAreUnable}</span>`}
           ${entry.answer_waits && html`<span class="tag">${t.answerWaits(nameOf(group, sender))}</span>`}

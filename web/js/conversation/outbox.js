@@ -52,7 +52,12 @@ export function Outbox({ group, onTakeBack }) {
       ${mayTakeBack(item) && html`<button type="button" onClick=${() => withdraw(item)}>${onTakeBack ? t.edit : t.delete}</button>`}
     </div>
   `;
+  /** @type {Item[]} A large file takes a moment to reach the node. */
+  const storing = state.outbox.filter(
+    (/** @type {Item} */ it) => it.group === group.id && it.content.file,
+  );
   return html`<div class="outbox" role="status">
+    ${items.length === 0 && storing.length > 0 && html`<p class="hint">${t.files.storing}</p>`}
     ${items.length > 0 && html`<div class="waiting" tabindex="0"><div>${items.map(row)}</div></div>`}
     ${waiting.length > 0 && html`<p class="hint">${why(waiting[0], waiting.length)}</p>`}
   </div>`;

@@ -86,7 +86,7 @@ export class Timeline extends Component {
     // A keyboard or a banner takes room from the box, and a longer mark makes a row taller.
     this.resizes = new ResizeObserver(() => this.following && this.follow());
     this.resizes.observe(this.scroller.current);
-    this.resizes.observe(this.scroller.current.firstElementChild);
+    this.resizes.observe(this.scroller.current.firstElementChild, { box: "border-box" });
     this.load();
     this.showLastPage();
   }

@@ -11,6 +11,7 @@ import { CommandDialog, Dialog, Problem } from "../widgets/dialog.js";
 import { FileButton } from "../widgets/file-button.js";
 import { Icon } from "../widgets/icon.js";
 import { Switch } from "../widgets/switch.js";
+import { openPoster } from "./poster.js";
 import { Certificate, openRecruit } from "./recruit.js";
 
 export const DeskRow = () =>
@@ -28,7 +29,8 @@ function Desk() {
   const hasJoins = enrolled.some((it) => it.is_done && it.groups.some(({ is_left }) => is_left));
 
   /** @param {string} path @param {unknown} isOpen */
-  const toggle = (path, isOpen) => run(() => (isOpen ? api.delete(path) : api.put(path, {})));
+  const toggle = (path, isOpen) =>
+    run(() => (isOpen ? api.delete(path) : api.put(path, {}).catch(askAboutKey)));
   /** @param {File} file */
   const loadKey = (file) => run(async () => api.put("/gate", { key: await file.text() }));
   const saveKey = async () => saveFile(new Blob([(await api.get("/gate/key")).key]), "gate.key");
@@ -44,7 +46,8 @@ function Desk() {
   return html`
     <${Dialog} title=${t.desk.forPhones}>
       <p>${t.desk.note}</p>
-      ${desk && html`<button class="primary" onClick=${openRecruit}>${t.desk.enrolPhone}</button>`}
+      ${desk && html`<button class="primary" onClick=${() => openPoster()}>${t.poster.title}</button>`}
+      ${desk && html`<button onClick=${openRecruit}>${t.desk.enrolPhone}</button>`}
       <div>
         <${Switch}
           label=${t.desk.title}
@@ -79,10 +82,30 @@ function openCertificate() {
   );
 }
 
-function Renew() {
+/**
+ * A desk that does not open for want of a key says what can be done here.
+ * @param {{ code?: string }} refusal
+ */
+function askAboutKey(refusal) {
+  if (refusal.code === "no_desk_key")
+    return openDialog(() => html`<${Renew} why=${t.desk.onlyAGate} />`);
+  if (refusal.code !== "desk_key_from_copy") throw refusal;
+  const command = () => api.put("/desk", { not_renewed: true }).then(() => openDialog(Desk));
+  return openDialog(
+    () => html`
+      <${CommandDialog} title=${t.desk.title} verb=${t.desk.notRenewed} command=${command} danger>
+        <p>${t.desk.fromCopy}</p>
+      <//>
+    `,
+  );
+}
+
+/** @param {{ why?: string }} props */
+function Renew({ why }) {
   const command = () => api.post("/desk/renewal", undefined).then(openCertificate);
   return html`
     <${CommandDialog} title=${t.desk.renew} verb=${t.desk.renew} command=${command} danger>
+      ${why && html`<p>${why}</p>`}
       <p>${t.desk.renewNote}</p>
     <//>
   `;

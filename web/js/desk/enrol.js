@@ -1,6 +1,8 @@
 // @ts-check
 // Enrolment as the phone sees it: a desk's code gives it a name, a certificate and groups. Only its card leaves it.
 
+import { android, callDesk } from "../android/bridge.js";
+import { openWillItRing } from "../android/will-it-ring.js";
 import { api, hasOwnNode, sleep, wordsFor } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
 import { change, closeDialog, onChange, openDialog, state } from "../state.js";
@@ -17,34 +19,87 @@ import { store } from "../storage.js";
 const KEPT = "enrolment";
 /** Likewise its outcome, until the user has closed the dialog with the characters to compare. */
 const DONE = "enrolment-done";
+/** The key with which this browser has enrolled. */
+const ENROLLED = "enrolled";
 /** A desk that is out of range does not refuse, it only never answers. */
 const PATIENCE_MS = 20_000;
 /** Only Safari has this, and it is false outside the home screen, whose app has storage of its own. */
-const mustInstall = Reflect.get(navigator, "standalone") === false;
+export const mustInstall = Reflect.get(navigator, "standalone") === false;
 
-/** @param {string} link */
-const codeIn = (link) => link.startsWith(`${origin}/#enrol=`) && link.split("=")[1];
+const canEnrol = hasOwnNode || android;
+
+/**
+ * The Android app is not from any desk, so it needs the whole link.
+ * @param {string} link
+ */
+const codeIn = (link) =>
+  android
+    ? /^https:.*#enrol=.*\./.test(link) && link
+    : link.startsWith(`${origin}/#enrol=`) && link.split("=")[1];
+
+/** @param {string} code */
+export const isPoster = (code) => /(^|#enrol=)poster(\.|$)/.test(code);
 
 /** The code that this phone has been given, and has yet to finish with. */
-export const deskCode = () => hasOwnNode && (codeIn(location.href) || localStorage.getItem(KEPT));
+export function deskCode() {
+  const given = canEnrol && codeIn(location.href);
+  // People scan the poster again to open the app.
+  const isDone = given && isPoster(given) && localStorage.getItem(ENROLLED) === Object(state.me).id;
+  return canEnrol && ((!isDone && given) || localStorage.getItem(KEPT));
+}
 
 /** @param {string | null} code */
-function keep(code) {
+export function keep(code) {
   if (code) store(KEPT, code);
   else localStorage.removeItem(KEPT);
   history.replaceState(history.state, "", location.pathname);
   change({});
 }
 
-/** @param {{ code: string, card?: string, is_admitted?: boolean }} application */
-async function askDesk(application) {
+/** @typedef {{ code: string, ticket?: string, name?: string }} Application */
+
+/** @param {Application & { card?: string, is_admitted?: boolean }} application */
+export async function askDesk(application) {
   const [method, headers] = ["POST", { "content-type": "application/json" }];
-  const asked = fetch("/enrol", { method, headers, body: JSON.stringify(application) });
-  const answer = await Promise.race([asked.then((it) => it.json()), sleep(PATIENCE_MS)]).catch(
-    () => null,
-  );
-  if (!answer || answer.error) throw new Error(answer ? wordsFor(answer) : t.desk.outOfReach);
+  const asked = android
+    ? callDesk(application.code, application)
+    : fetch("/enrol", { method, headers, body: JSON.stringify(application) }).then((it) =>
+        it.json(),
+      );
+  const answer = await Promise.race([asked, sleep(PATIENCE_MS)]).catch(() => null);
+  if (!answer) throw new Error(t.desk.outOfReach);
+  if (answer.error) throw Object.assign(new Error(wordsFor(answer)), { code: answer.error });
   return answer;
+}
+
+/**
+ * Takes every step that it can. Each is safe to repeat.
+ * @param {Application} application
+ * @returns {Promise<string | undefined>} The digits to show, if an officer has yet to approve it.
+ */
+export async function apply(application) {
+  if (localStorage.getItem(KEPT) !== application.code) keep(application.code);
+  // Whoever left the desk before the app's files were kept could never open it again.
+  const isKept =
+    android || (await Promise.race([navigator.serviceWorker?.ready, sleep(PATIENCE_MS)]));
+  if (!isKept) throw new Error(t.desk.notKept);
+  const first = await askDesk({ ...application, card: (await api.get("/me")).card });
+  if (first.short_code) return first.short_code;
+  const me = await api.post("/me/admission", first.admission);
+  const last = await askDesk({ ...application, card: me.card, is_admitted: true });
+  // The desk has restarted in between.
+  if (last.short_code) return last.short_code;
+  const outcome = {
+    groups: last.groups,
+    isApproved: isPoster(application.code),
+    isReplacement: last.is_replacement,
+  };
+  change({ me });
+  store(DONE, JSON.stringify(outcome));
+  store(ENROLLED, me.id);
+  keep(null);
+  showDone(outcome);
+  return undefined;
 }
 
 /** For the first screen of a phone that no link has opened. */
@@ -73,23 +128,10 @@ export function Enrol({ code }) {
   const look = () => run(async () => setOffer(await askDesk({ code })));
   useEffect(() => void look(), []);
 
-  async function enrol() {
-    keep(code);
-    // Whoever left the desk before the app's files were kept could never open it again.
-    const isKept = await Promise.race([navigator.serviceWorker?.ready, sleep(PATIENCE_MS)]);
-    if (!isKept) throw new Error(t.desk.notKept);
-    const { admission } = await askDesk({ code, card: (await api.get("/me")).card });
-    const me = await api.post("/me/admission", admission);
-    const { groups } = await askDesk({ code, card: me.card, is_admitted: true });
-    change({ me });
-    store(DONE, JSON.stringify(groups));
-    keep(null);
-    showDone(groups);
-  }
   const button = html`<button
     class="primary"
     disabled=${busy}
-    onClick=${offer ? () => run(enrol) : look}
+    onClick=${offer ? () => run(() => apply({ code })) : look}
   >
     ${offer || busy ? t.desk.enrolMe : t.desk.tryAgain}
   </button>`;
@@ -98,7 +140,7 @@ export function Enrol({ code }) {
       <${Logo} />
       <h1>${offer ? t.desk.areYou(isolated(offer.name)) : t.desk.title}</h1>
       ${offer?.organisation && html`<p>${t.desk.joins(isolated(offer.organisation))}</p>`}
-      ${offer && html`<${Placings} groups=${offer.groups} />`}
+      ${offer && html`<${Placings} groups=${offer.groups} isReplacement=${offer.is_replacement} isOwn />`}
       <${Problem} error=${error} />
       ${mustInstall ? html`<p><b>${t.desk.installFirst}</b></p>` : button}
       <button disabled=${busy} onClick=${() => keep(null)}>${t.cancel}</button>
@@ -106,24 +148,31 @@ export function Enrol({ code }) {
   `;
 }
 
-/** @param {{ groups: import("./placings.js").Placing[] }} props */
-const Done = ({ groups }) => html`
+/** @typedef {{ groups: import("./placings.js").Placing[], isApproved?: boolean, isReplacement?: boolean }} Outcome */
+
+/** @param {Outcome} props */
+const Done = ({ groups, isApproved, isReplacement }) => html`
   <${Dialog} title=${t.desk.done}>
-    <p>${t.desk.compare} <code>${Object(state.me).id.slice(0, 8)}</code></p>
-    <${Placings} groups=${groups} />
-    <p class="hint">${t.desk.doesNotRing}</p>
-    <button class="primary" onClick=${closeDialog}>${t.start}</button>
+    ${
+      isApproved
+        ? html`<p>${t.poster.youAre(isolated(Object(state.me).name))}</p>`
+        : html`<p>${t.desk.compare} <code>${Object(state.me).id.slice(0, 8)}</code></p>`
+    }
+    <${Placings} groups=${groups} isReplacement=${isReplacement} isOwn />
+    ${!android && html`<p class="hint">${t.desk.doesNotRing}</p>`}
+    <button class="primary" onClick=${android ? openWillItRing : closeDialog}>${t.start}</button>
   <//>
 `;
 
 /** @type {Function | null} */
 let doneDialog = null;
 
-/** @param {import("./placings.js").Placing[]} groups */
-const showDone = (groups) => openDialog((doneDialog = () => html`<${Done} groups=${groups} />`));
+/** @param {Outcome} outcome */
+const showDone = (outcome) => openDialog((doneDialog = () => html`<${Done} ...${outcome} />`));
 
 onChange(() => {
-  const groups = hasOwnNode && state.me && localStorage.getItem(DONE);
-  if (groups && !doneDialog) showDone(JSON.parse(groups));
-  else if (groups && state.dialog !== doneDialog) localStorage.removeItem(DONE);
+  const kept = canEnrol && state.me && localStorage.getItem(DONE);
+  // Release 0.3.0 kept only the groups.
+  if (kept && !doneDialog) showDone(JSON.parse(kept[0] === "[" ? `{"groups":${kept}}` : kept));
+  else if (kept && state.dialog !== doneDialog) localStorage.removeItem(DONE);
 });

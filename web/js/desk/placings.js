@@ -1,5 +1,5 @@
 // @ts-check
-// The groups that a desk gives someone, as both screens say them.
+// What both screens show: the groups that a desk gives someone, and a request's digits.
 
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -10,11 +10,21 @@ import { isolated } from "../words/text.js";
 /** @param {Placing[]} groups */
 const names = (groups) => groups.map(({ name }) => isolated(name)).join(", ");
 
-/** @param {{ groups: Placing[] }} props */
-export function Placings({ groups }) {
+/**
+ * A volunteer can do nothing about one that is left, unless it waits for a member to confirm a replacement.
+ * @param {{ groups: Placing[], isOwn?: boolean, isReplacement?: boolean }} props
+ */
+export function Placings({ groups, isOwn, isReplacement }) {
   const left = groups.filter((group) => group.is_left);
+  const later = isReplacement ? t.desk.onceConfirmed : t.desk.later;
   return html`
     ${groups.length > 0 && html`<p>${t.desk.groups(names(groups))}</p>`}
-    ${left.length > 0 && html`<p class="hint">${t.desk.left(names(left))}</p>`}
+    ${left.length > 0 && html`<p class="hint">${(isOwn ? later : t.desk.left)(names(left))}</p>`}
   `;
 }
+
+/** @param {string} code */
+export const spaced = (code) => `${code.slice(0, 3)} ${code.slice(3)}`;
+
+/** @param {{ code: string }} props */
+export const ShortCode = ({ code }) => html`<code class="digits large">${spaced(code)}</code>`;

@@ -1,13 +1,13 @@
 // Who adds and removes in a group: anyone, or only its admins.
 
-import { api } from "../node/api.js";
+import { api, once } from "../node/api.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { isAdmin, isMe, nameOf } from "../words/people.js";
 import { state } from "../state.js";
 import { confirm } from "./group.js";
 
-const choose = (group, admins) => () => api.put(`/groups/${group.id}/admins`, { admins });
+const choose = (group, admins) => () => once("PUT", `/groups/${group.id}/admins`, { admins });
 
 /** The list is made from the node's at the last moment, since a dialog may have been open for long. */
 const amend = (group, change) => async () => {
@@ -27,7 +27,7 @@ export function adminsAction(group) {
   if (isMe(chooser)) return action(t.admins.only, choose(group, [state.me.id]));
   if (admins.some(isMe)) return action(t.admins.anyone, choose(group, []));
   if ((admins.length > 0 || group.admins_lost) && !isMe(claimant))
-    return action(t.admins.claim, () => api.post(`/groups/${group.id}/admins/claim`));
+    return action(t.admins.claim, () => once("POST", `/groups/${group.id}/admins/claim`));
 }
 
 /** An admin can make another, and unmake one who has not been in the group for as long. */

@@ -3,18 +3,19 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { latest, openDialog, state } from "../state.js";
+import { change, latest, openDialog, state } from "../state.js";
+import { store } from "../storage.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { CommandDialog, Dialog } from "../widgets/dialog.js";
-import { Icon } from "../widgets/icon.js";
+import { Icon, IconButton } from "../widgets/icon.js";
 import { TextField, useRetryKey, useText } from "../widgets/text-field.js";
 import { UserText } from "../widgets/user-text.js";
 import { mayWrite } from "../words/network.js";
-import { whom } from "../words/people.js";
-import { sentAt, wellFormed } from "../words/text.js";
+import { mayManage, whom } from "../words/people.js";
+import { sentAt, span, wellFormed } from "../words/text.js";
 
-/** @typedef {{ id: string }} Group */
+/** @typedef {{ id: string, keep_s?: number | null, authority: { admins: string[] } }} Group */
 /** @typedef {{ id: string, text: string, by: string, sent_at_unix_s: number, is_copy: boolean, is_unconfirmed?: boolean }} Pinned */
 /** @typedef {{ pins: Pinned[], replaces: string[] }} Brief */
 
@@ -32,6 +33,16 @@ const pin = ({ id }, { replaces }, text, retry_key) =>
 export function BriefBar({ group }) {
   const brief = useBrief(group);
   const texts = textsOf(brief);
+  // One that is taken down leaves a pin with no text, and a message that says so. One that expires leaves nothing.
+  const key = `had-brief-${group.id}`;
+  const isErased = brief?.pins.length === 0 && key in localStorage;
+  if (texts.length > 0 && group.keep_s) key in localStorage || store(key, "yes");
+  else if (brief?.pins.length && texts.length === 0) localStorage.removeItem(key);
+  if (isErased)
+    return html`<${Erased}
+      group=${group}
+      onSeen=${() => (localStorage.removeItem(key), change({}))}
+    />`;
   if (texts.length === 0) return null;
   const title = texts.length > 1 ? t.brief.rivals(texts.length) : t.brief.title;
   return html`<div class="my-order beside done">
@@ -44,6 +55,19 @@ export function BriefBar({ group }) {
     </button>
   </div>`;
 }
+
+/** @param {{ group: Group, onSeen: () => void }} props */
+const Erased = ({ group, onSeen }) =>
+  html`<div class="my-order beside">
+    <button class="row" onClick=${() => openBrief(group)}>
+      <${Icon} name="brief" />
+      <span class="lines"><b>${t.brief.erased}</b><span>${t.brief.erasedNote}</span></span>
+    </button>
+    <${IconButton} icon="close" label=${t.understood} onClick=${onSeen} />
+  </div>`;
+
+/** @type {(group: Group) => unknown} */
+const expiryNote = ({ keep_s }) => keep_s && html`<b>${t.brief.expires(span(keep_s))}</b>`;
 
 /** @param {Group} group */
 export const openBrief = (group) => openDialog(() => html`<${Reading} group=${latest(group)} />`);
@@ -68,9 +92,16 @@ function Reading({ group }) {
   return html`<${Dialog} title=${t.brief.title}>
     ${brief.pins[0]?.is_unconfirmed && html`<p class="problem">${t.fateNotes.unknown}</p>`}
     ${brief.pins.length > 1 && html`<p class="problem">${t.brief.rivalsNote}</p>`}
-    ${brief.pins.length === 0 && html`<p>${t.brief.none}</p>`} ${brief.pins.map(version)}
+    ${
+      brief.pins.length === 0 &&
+      html`<p>${t.brief.none}</p>
+        ${expiryNote(group)}`
+    }
+    ${brief.pins.map(version)}
+    ${!mayManage(group) && html`<p class="hint">${t.admins.briefHint}</p>`}
     ${
       mayWrite(group) &&
+      mayManage(group) &&
       html`<div class="buttons even">
         ${has && html`<button onClick=${takeDown}>${t.brief.takeDown}</button>`}
         <button class="primary" onClick=${edit}>${has ? t.brief.change : t.brief.write}</button>
@@ -101,6 +132,7 @@ function Editing({ group, brief }) {
     disabled=${!text.trim()}
   >
     <${TextField} label=${t.brief.label} rows="8" ...${{ text, setText }} />
+    ${expiryNote(group)}
     <p class="hint">${t.brief.joinersRead}</p>
   <//>`;
 }

@@ -3,13 +3,14 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { closeDialog, go, groupById, state } from "../state.js";
+import { closeDialog, go, groupById, rememberPosition, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useState } from "../ui.js";
 import { CommandDialog } from "../widgets/dialog.js";
 import { PlaceField } from "../widgets/place-field.js";
 import { TextField, useRetryKey, useText } from "../widgets/text-field.js";
 import { asksMe, gistOf, messageOf, placeName } from "../words/entries.js";
+import { isSamePlace } from "../words/here.js";
 import { readMentions } from "../words/mentions.js";
 import { mayWrite, othersIn } from "../words/network.js";
 import { isMe, listOf, tagOf } from "../words/people.js";
@@ -17,12 +18,14 @@ import { parsePosition } from "../words/position.js";
 import { isolated, wellFormed } from "../words/text.js";
 import {
   answerOf,
+  callsOff,
   fateOf,
   handoverOf,
   isVoid,
   lead,
   pinOf,
   revisionOf,
+  sosOf,
 } from "../words/versions.js";
 import { openOn } from "./on-message.js";
 
@@ -48,7 +51,12 @@ export function Changes({ entry }) {
   const [group, message] = [groupById(entry.group), messageOf(entry)];
   const isSettled = revisionOf(message)?.is_withdrawn && entry.fate?.state !== "rivalled";
   const holds = mayWrite(group) && !isVoid(entry.fate);
-  const isFixed = answerOf(message) || pinOf(message) || handoverOf(message);
+  const isFixed =
+    callsOff(message) ||
+    answerOf(message) ||
+    pinOf(message) ||
+    handoverOf(message) ||
+    sosOf(message);
   const isMine = isMe(message.sender) && !isFixed && entry.delivery?.state !== "unsent";
   const mayChange = holds && isMine && !isSettled;
   const mayDecline = holds && asksMe(group, message) && !entry.unable;
@@ -100,8 +108,13 @@ function Unable({ entry }) {
  */
 function useDrafts(entry) {
   const [drafts, retry_key] = [useAnswer(`${pathOf(entry)}/correction`, state.link), useRetryKey()];
-  /** @param {object} draft */
-  const send = (draft) => api.post(`/groups/${entry.group}/messages`, { ...draft, retry_key });
+  /** @param {{ position?: object | null }} draft */
+  async function send(draft) {
+    await api.post(`/groups/${entry.group}/messages`, { ...draft, retry_key });
+    // Distances are from the position that the user last gave, which this may have put right or taken back.
+    if (isSamePlace(state.here?.position, messageOf(entry).content.position))
+      rememberPosition(draft.position ? { ...state.here, position: draft.position } : null);
+  }
   const { current = [], new_readers = [] } = drafts ?? {};
   /** @param {Message} it */
   const version = (it) => html`<p class="quoted-in-full" dir="auto">${lead(it)}${gistOf(it)}</p>`;

@@ -1,6 +1,6 @@
 // The dialogs that confirm something about a whole group.
 
-import { api } from "../node/api.js";
+import { api, once } from "../node/api.js";
 import { exportConversation } from "../node/commands.js";
 import { openDialog } from "../state.js";
 import { t } from "../strings/index.js";
@@ -16,7 +16,7 @@ export const confirm = (props, body) =>
   openDialog(() => html`<${CommandDialog} ...${props}>${body}<//>`);
 
 export function openLeave(group) {
-  const command = () => api.post(`/groups/${group.id}/leave`);
+  const command = () => once("POST", `/groups/${group.id}/leave`);
   const title = t.leaveTitle(titleOf(group));
   const { admins } = group.authority;
   const isOnlyAdmin = admins.length === 1 && isMe(admins[0]) && group.members.length > 1;
@@ -34,7 +34,7 @@ export function openDelete(group) {
 }
 
 export function openRefresh(group) {
-  const command = () => api.post(`/groups/${group.id}/refresh`);
+  const command = () => once("POST", `/groups/${group.id}/refresh`);
   confirm(
     { title: t.technical.refreshKeys, verb: t.technical.refresh, command },
     html`<p>${t.technical.refreshNote}</p>
@@ -44,7 +44,7 @@ export function openRefresh(group) {
 
 export function openKeep(group) {
   const command = ({ time }) =>
-    api.put(`/groups/${group.id}/keep`, { keep_s: Number(time) || null });
+    once("PUT", `/groups/${group.id}/keep`, { keep_s: Number(time) || null });
   const choice = (time) => html`
     <label class="row">
       <input type="radio" name="time" value=${time ?? 0} defaultChecked=${time === group.keep_s} />

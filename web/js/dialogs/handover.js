@@ -172,6 +172,28 @@ export function SharedQuote({ group, id, missing }) {
     : html`<p class="quote">${missing}</p>`;
 }
 
+/**
+ * In one line, what a message replaces, if it replaces anything. A handover may have that in place of the conversation.
+ * @param {{ entry: Entry & { replaces: any } }} props
+ */
+export function ReplacedLine({ entry }) {
+  const revision = Object(revisionOf(messageOf(entry)));
+  if (entry.replaces) return html`<s dir="auto">${gistOf(entry.replaces)}</s>`;
+  const id = revision.replaces?.[0] ?? revision.of;
+  return (
+    id && html`<${SharedLine} group=${entry.group} id=${id} sender=${messageOf(entry).sender} />`
+  );
+}
+
+/** @param {{ group: string, id: string, sender: string }} props */
+function SharedLine({ group, id, sender }) {
+  const message = useShared(group, id)?.quote.message;
+  // Nobody corrects another's message, so one that says so is not made to look as if it did.
+  return message?.sender === sender
+    ? html`<s dir="auto">${gistOf(message)}</s>`
+    : html`<span>${t.replacedMissing}</span>`;
+}
+
 /** @param {{ group: Group, message: any, is_outdated: boolean }} props */
 const QuoteLine = ({ group, message, is_outdated }) =>
   html`<p class="quote lines">

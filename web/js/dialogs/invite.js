@@ -1,7 +1,7 @@
 // Gathers people from pasted cards, scanned codes, the local network and my other groups,
 // and adds them all at once.
 
-import { api } from "../node/api.js";
+import { api, once } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
 import { acceptedGroups, latest, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -75,7 +75,7 @@ function Invite({ group }) {
   async function add() {
     const cardOf = async ({ id, card }) => card ?? (await api.get(`/people/${id}`)).card;
     const cards = await Promise.all([...chosen.values()].map(cardOf));
-    await api.post(`/groups/${group.id}/members`, { cards });
+    await once("POST", `/groups/${group.id}/members`, { cards });
     await sharing.share();
   }
 

@@ -2,7 +2,7 @@
 // The station's log for a period: as a page to print, as a spreadsheet, and as a list to mark entries in.
 
 import { api, request } from "../node/api.js";
-import { saveFile } from "../node/commands.js";
+import { saveFile, showPage } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { acceptedGroups, openDialog } from "../state.js";
 import { store } from "../storage.js";
@@ -19,6 +19,7 @@ import { isolated, sentAt } from "../words/text.js";
  * @property {string} group_name
  * @property {string} from
  * @property {string} text
+ * @property {string[]} notes
  * @property {number | null} sent_at_unix_s
  * @property {number | null} arrived_at_unix_s
  * @property {boolean} is_marked
@@ -26,8 +27,6 @@ import { isolated, sentAt } from "../words/text.js";
 
 /** So many more entries are listed with each tap. */
 const LINES_AT_A_TIME = 50;
-/** How long a page that was opened can be loaded again. */
-const PAGE_LIFE_MS = 3600_000;
 
 /**
  * What was last typed. It is kept in memory alone, since a browser's storage is not encrypted.
@@ -85,20 +84,7 @@ async function fetchLog(form, format) {
 }
 
 /** @param {HTMLFormElement} form */
-async function openPage(form) {
-  // A browser opens a tab only while the tap is fresh.
-  const tab = open();
-  try {
-    const page = new Blob([await fetchLog(form, "html")], { type: "text/html" });
-    if (!tab) return saveFile(page, `ICS-${typed.form}.html`);
-    const address = URL.createObjectURL(page);
-    tab.location.replace(address);
-    setTimeout(() => URL.revokeObjectURL(address), PAGE_LIFE_MS);
-  } catch (error) {
-    tab?.close();
-    throw error;
-  }
-}
+const openPage = (form) => showPage(() => fetchLog(form, "html"), `ICS-${typed.form}.html`);
 
 /** @param {HTMLFormElement} form */
 async function saveSheet(form) {
@@ -198,13 +184,23 @@ function LogDialog() {
 function Lines({ lines }) {
   const [count, setCount] = useState(LINES_AT_A_TIME);
   /** @param {Line} line */
-  function row({ id, is_marked, group_name, from, text, sent_at_unix_s, arrived_at_unix_s }) {
+  function row({
+    id,
+    is_marked,
+    group_name,
+    from,
+    text,
+    notes,
+    sent_at_unix_s,
+    arrived_at_unix_s,
+  }) {
     const time = sent_at_unix_s ?? arrived_at_unix_s;
     const about = [time !== null && sentAt(time), isolated(group_name), from && isolated(from)];
     return html`
       <${Mark} key=${id} id=${id} isMarked=${is_marked}>
         <span class="lines"
-          ><b dir="auto">${text}</b><small>${about.filter(Boolean).join(" · ")}</small></span
+          ><b dir="auto">${text || notes.join("; ")}</b
+          ><small>${about.filter(Boolean).join(" · ")}</small></span
         >
       <//>
     `;

@@ -1,5 +1,6 @@
 // All that is known about one message, and what can be done with it.
 
+import { silence } from "../alerts.js";
 import { WhyWaiting, isHeldUp } from "../conversation/banners.js";
 import { InheritedFile, MessageFile } from "../files/view.js";
 import { api } from "../node/api.js";
@@ -17,16 +18,20 @@ import { deliveryMark, mayWrite } from "../words/network.js";
 import { isMe, listOf, nameOf, partnerIn, personIn } from "../words/people.js";
 import { NOTATIONS } from "../words/position.js";
 import { sentAt } from "../words/text.js";
-import { lead } from "../words/versions.js";
+import { isCancellation, isVoid, lead } from "../words/versions.js";
 import { Changes } from "./corrections.js";
 import { ForwardButton } from "./forward.js";
-import { HandoverNote } from "./handover.js";
+import { HandoverNote, ReplacedLine } from "./handover.js";
 import { MessageMark } from "./log.js";
 import { openOn } from "./on-message.js";
+import { Oversight } from "./orders.js";
 import { openMyPosition } from "./position.js";
 import { RollCall } from "./roll-call.js";
 
-export const openMessage = (entry) => openOn(entry, MessageDialog);
+export function openMessage(entry) {
+  silence(messageOf(entry).id);
+  openOn(entry, MessageDialog);
+}
 
 function MessageDialog({ entry }) {
   const { run, busy, error } = useCommand();
@@ -35,6 +40,8 @@ function MessageDialog({ entry }) {
   const { sender, content, after_removal } = message;
   const mine = isMe(sender);
   const waits = !mine && (entry.pin || owesAnswer(group, entry));
+  const oversees =
+    !mine && content.acknowledge && !after_removal && group.authority.admins.some(isMe);
   const canWrite = !mine && !partnerIn(group) && personIn(group, sender)?.seat === "standing";
   // The dialog has to be gone first, or it would take the focus back.
   const closeAnd = (action) => () => {
@@ -68,10 +75,12 @@ function MessageDialog({ entry }) {
       >
         <${UserText} text=${lead(message) + (content.text || gist(content))} />
       </p>
+      ${!entry.replaces && html`<${ReplacedLine} entry=${entry} />`}
       <${HandoverNote} group=${group} entry=${entry} />
       <${Changes} entry=${entry} />
       ${!mine && content.mentions.length > 0 && html`<b>${t.to(listOf(group, content.mentions, Infinity))}</b>`}
       ${mine && html`<${Delivery} group=${group} message=${message} known=${entry.delivery} />`}
+      ${oversees && html`<${Oversight} group=${group} order=${message} holds=${!isVoid(entry.fate) && !isCancellation(message)} />`}
       <${Facts} entry=${entry} message=${message} />
       ${entry.answer_waits && html`<b class="mark"><${Icon} name="clock" />${t.answerWaits(nameOf(group, sender))}</b>`}
       ${entry.answer_waits && isHeldUp(group) && html`<${WhyWaiting} group=${group} />`}

@@ -1,17 +1,21 @@
 // My contact card, as a code to photograph and a link to paste, and this device's few settings.
 
+import { android } from "../android/bridge.js";
+import { AndroidRows } from "../android/will-it-ring.js";
 import { DeskRow } from "../desk/desk.js";
 import { api } from "../node/api.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { openDialog, state } from "../state.js";
-import { LANGUAGES, chooseLanguage, language, t } from "../strings/index.js";
+import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Code } from "../widgets/code.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Switch } from "../widgets/switch.js";
 import { Icon } from "../widgets/icon.js";
+import { LanguageChoice } from "../widgets/language.js";
 import { isolated } from "../words/text.js";
 import { openAlarms } from "./alarms.js";
+import { BackupRow } from "./backup.js";
 import { BlockedRow } from "./blocked.js";
 import { openMyName } from "./names.js";
 import { OrganisationRow } from "./organisation.js";
@@ -32,8 +36,9 @@ function MyCard() {
       <div>
         <${OrganisationRow} />
         <${DiscoverySwitch} />
-        <button class="row" onClick=${openAlarms}><${Icon} name="warning" />${t.alarms}</button>
+        ${android ? html`<${AndroidRows} />` : html`<button class="row" onClick=${openAlarms}><${Icon} name="warning" />${t.alarms}</button>`}
         ${!state.organisation && html`<button class="row" onClick=${openMyName}><${Icon} name="pencil" />${t.changeMyName}</button>`}
+        <${BackupRow} />
         <${DeskRow} />
         <${BlockedRow} />
       </div>
@@ -55,24 +60,5 @@ export function DiscoverySwitch() {
       onClick=${toggle}
     />
     <${Problem} error=${error} />
-  `;
-}
-
-function LanguageChoice() {
-  const chip = ([code, { languageName }]) => html`
-    <button
-      class="chip"
-      lang=${code}
-      aria-pressed=${code === language}
-      onClick=${() => chooseLanguage(code)}
-    >
-      ${languageName}
-    </button>
-  `;
-  return html`
-    <div role="group" aria-label=${t.language}>
-      <h3 class="caption">${t.language}</h3>
-      <div class="chips">${Object.entries(LANGUAGES).map(chip)}</div>
-    </div>
   `;
 }

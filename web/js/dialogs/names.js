@@ -1,6 +1,6 @@
 // The dialogs that ask for a name.
 
-import { api } from "../node/api.js";
+import { api, once } from "../node/api.js";
 import { change, go, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -36,7 +36,7 @@ export const openNewGroup = () =>
     label: t.groupName,
     placeholder: t.groupExample,
     verb: t.create,
-    command: async (name) => go({ group: (await api.post("/groups", { name })).id }),
+    command: async (name) => go({ group: (await once("POST", "/groups", { name })).id }),
   });
 
 export const openRename = (group) =>
@@ -45,5 +45,5 @@ export const openRename = (group) =>
     label: t.groupName,
     value: group.name,
     verb: t.rename,
-    command: (name) => api.put(`/groups/${group.id}/name`, { name }),
+    command: (name) => once("PUT", `/groups/${group.id}/name`, { name }),
   });

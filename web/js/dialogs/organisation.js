@@ -110,8 +110,10 @@ function openReport() {
   openDialog(() => html`<${Choose} title=${t.reportLost} note=${t.whoseDevice} onPick=${pick} />`);
 }
 
-export function openRevoke(name, person) {
-  const revoke = ({ age }) => api.post("/organisation/revocations", { person, age_s: Number(age) });
+/** @param {string} name @param {string} person @param {() => Promise<void>} [then] */
+export function openRevoke(name, person, then) {
+  const revoke = ({ age }) =>
+    api.post("/organisation/revocations", { person, age_s: Number(age) }).then(then);
   const choice = (seconds, index) => html`
     <label class="row">
       <input

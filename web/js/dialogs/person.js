@@ -1,6 +1,6 @@
 // One person: the way to write to them, the safety number to compare, and the ways to remove them.
 
-import { api } from "../node/api.js";
+import { api, once } from "../node/api.js";
 import { inviteAgain, remove, writeTo } from "../node/commands.js";
 import { useAnswer, useCommand } from "../node/hooks.js";
 import { acceptedGroups, closeDialog, go, isOfficer, latest, openDialog, state } from "../state.js";
@@ -141,7 +141,7 @@ function openLost(name, id, shared) {
         verb=${t.lostVerb(groups.length)}
         disabled=${groups.length === 0}
         danger
-        command=${() => api.post(`/people/${id}/lost`)}
+        command=${() => once("POST", `/people/${id}/lost`)}
       >
         ${groups.length > 0 && html`<p>${t.lostNote}</p>`}
         <ul class="bullets">

@@ -7,10 +7,11 @@ import { CommandDialog } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { PlaceField } from "../widgets/place-field.js";
 import { placeName } from "../words/entries.js";
+import { isFresh } from "../words/here.js";
 import { NOTATIONS, fromDegrees, parsePosition } from "../words/position.js";
 import { ago } from "../words/text.js";
 
-const FIX_TIMEOUT_MS = 30_000;
+export const FIX_TIMEOUT_MS = 30_000;
 const EXAMPLE = fromDegrees(11.244, 125.0035);
 
 const open = (props) => openDialog(() => html`<${PositionDialog} ...${props} />`);
@@ -19,11 +20,18 @@ const open = (props) => openDialog(() => html`<${PositionDialog} ...${props} />`
 export const openMyPosition = () =>
   open({ title: t.whereAreYou, verb: t.set, note: t.whereAreYouNote });
 
-export const openSharePosition = (onPosition) =>
-  open({ title: t.sharePosition, verb: t.attach, note: t.sharePositionNote, onPosition });
+export const openSharePosition = (onPosition, onMap) =>
+  open({ title: t.sharePosition, verb: t.attach, note: t.sharePositionNote, onPosition, onMap });
 
+/** The map takes it as of now, so an old one is not offered. */
 export const openTypedPosition = (onPosition) =>
-  open({ title: t.whereAreYou, verb: t.handover.verb, note: t.map.typedNote, onPosition });
+  open({
+    title: t.whereAreYou,
+    verb: t.handover.verb,
+    note: t.map.typedNote,
+    onPosition,
+    offered: isFresh(state.here) ? state.here : null,
+  });
 
 export function NotationChoice({ onChoose }) {
   function chip([notation, label]) {
@@ -44,17 +52,21 @@ export function NotationChoice({ onChoose }) {
   `;
 }
 
-function PositionDialog({ title, verb, note, onPosition }) {
-  const { here } = state;
+function PositionDialog({ title, verb, note, onPosition, onMap, offered = state.here }) {
+  // It keeps its age for as long as the field has it.
+  const [here, setHere] = useState(offered);
   const [text, setText] = useState(here ? placeName(here.position) : "");
   const [status, setStatus] = useState(here && t.whereYouWere(ago(Date.now() - here.at)));
-  const position = parsePosition(text);
+  const isUntouched = here && Object.values(NOTATIONS).some((it) => it(here.position) === text);
+  const position = isUntouched ? here.position : parsePosition(text);
 
   function locate() {
     setStatus(t.locating);
     navigator.geolocation.getCurrentPosition(
       ({ coords }) => {
-        setText(placeName(fromDegrees(coords.latitude, coords.longitude)));
+        const found = fromDegrees(coords.latitude, coords.longitude);
+        setHere({ position: found, at: Date.now() });
+        setText(placeName(found));
         setStatus(t.accuracy(Math.ceil(coords.accuracy)));
       },
       () => setStatus(t.noFix),
@@ -64,7 +76,7 @@ function PositionDialog({ title, verb, note, onPosition }) {
   function use() {
     const examples = Object.values(NOTATIONS).map((write) => write(EXAMPLE));
     if (!position) throw new Error(t.badPosition(examples.join(" · ")));
-    rememberPosition(position);
+    rememberPosition(isUntouched ? here : { position, at: Date.now() });
     return onPosition?.(position);
   }
   return html`
@@ -77,6 +89,7 @@ function PositionDialog({ title, verb, note, onPosition }) {
         ...${{ text, setText }}
       />
       <p class="hint" role="status">${status} ${note}</p>
+      ${onMap && html`<button type="button" onClick=${onMap}><${Icon} name="map" />${t.map.shareInstead}</button>`}
       <${NotationChoice} onChoose=${() => position && setText(placeName(position))} />
     <//>
   `;

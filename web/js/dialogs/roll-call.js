@@ -1,22 +1,23 @@
-// Whom one of my messages has reached, and who has acknowledged it. Members are asked only for as
+// Whom one of my messages, or an order that I oversee, has reached, and who has acknowledged it. Members are asked only for as
 // long as this is on the screen.
 
 import { api, sleep } from "../node/api.js";
 import { t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { PeopleList, PersonRow } from "../widgets/people-list.js";
-import { personIn } from "../words/people.js";
+import { isMe, personIn } from "../words/people.js";
 import { lastHeard } from "../words/reach.js";
 import { openPerson } from "./person.js";
 
 const ASK_EVERY_MS = 1000;
 
-function useRollCall(path) {
+/** The latest answer to a POST that is repeated while the view is in sight. */
+export function useAsking(path, pauseMs = ASK_EVERY_MS) {
   const [roll, setRoll] = useState(null);
   useEffect(() => {
     let isOpen = true;
     (async () => {
-      for (; isOpen; await sleep(ASK_EVERY_MS))
+      for (; isOpen; await sleep(pauseMs))
         if (!document.hidden) await api.post(path).then(setRoll, () => {});
     })();
     return () => (isOpen = false);
@@ -29,7 +30,7 @@ const Meter = ({ label, value, max }) => html`
 `;
 
 export function RollCall({ group, message: { id, content }, note }) {
-  const roll = useRollCall(`/groups/${group.id}/messages/${id}/roll-call`);
+  const roll = useAsking(`/groups/${group.id}/messages/${id}/roll-call`);
   if (!roll) return null;
   const { reached, missing, without_file, left_out, acknowledged, unable } = roll;
   const awaited = [...roll.awaited, ...(roll.gone ?? [])];
@@ -45,22 +46,29 @@ export function RollCall({ group, message: { id, content }, note }) {
     order: (a, b) => isNamed(b) - isNamed(a),
     row: (person) => html`
       <${PersonRow} person=${person} onClick=${() => openPerson(group, person.id)}>
-        ${tone && html`<small class="wraps">${lastHeard(person)}</small>`}
+        ${tone && !isMe(person.id) && html`<small class="wraps">${lastHeard(person)}</small>`}
       <//>
     `,
   });
-  const owes = (each) => awaited.includes(each);
+  const deleted = (roll.deleted ?? []).filter(
+    (each) => ![...acknowledged, ...unable].includes(each),
+  );
+  const doubted = roll.doubted ?? [];
+  const silent = awaited.filter((each) => !doubted.includes(each));
+  const owes = (each) => silent.includes(each) && !deleted.includes(each);
   const isGone = (each) => ![reached, missing, left_out].some((list) => list.includes(each));
   const rest = reached.filter(
-    (each) => !owes(each) && ![...acknowledged, ...unable].includes(each),
+    (each) => !owes(each) && ![...acknowledged, ...unable, ...deleted, ...doubted].includes(each),
   );
   const unheard = missing.filter((each) => !without_file.includes(each));
   const sections = [
     section(t.roll.unable, unable, "bad"),
+    section(t.roll.doubted, doubted, "bad"),
     section(t.roll.missing, unheard, "bad"),
+    section(t.roll.deleted, deleted, "bad"),
     section(t.roll.withoutFile, without_file, "caution"),
     section(t.roll.awaited, reached.filter(owes), "caution"),
-    section(t.roll.gone, awaited.filter(isGone), "bad"),
+    section(t.roll.gone, silent.filter(isGone), "bad"),
     section(t.roll.leftOut, left_out, "caution"),
     section(t.roll.acknowledged, acknowledged),
     section(t.roll.reached, rest),

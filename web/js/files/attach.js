@@ -55,6 +55,36 @@ export function sendWithFiles(group, content) {
   rest.forEach(({ file }, n) => send(group, { text: "", file }, t.nthFile(n + 2, rest.length + 1)));
 }
 
+/** @type {(group: string, picked: File[]) => void} */
+function attach(group, picked) {
+  changeTray(group, async (files) => {
+    if (files.length + picked.length > MOST_AT_ONCE) throw new Error(t.files.tooMany(MOST_AT_ONCE));
+    /** @type {Error[]} */
+    const refusals = [];
+    for (const original of picked) {
+      const photo = await shrunk(original);
+      if (photo) files.push({ file: photo, original });
+      else
+        await asItIs(original).then(
+          (file) => files.push({ file }),
+          (it) => refusals.push(it),
+        );
+    }
+    if (refusals.length > 0) throw new Error(refusals.map((it) => it.message).join(" "));
+  });
+}
+
+/**
+ * Takes the files that are pasted. A spreadsheet gives a picture of its cells beside their text, and then the text is meant.
+ * @type {(group: string, event: ClipboardEvent) => void}
+ */
+export function attachPasted(group, event) {
+  const { files = [], types = [] } = event.clipboardData ?? {};
+  if (files.length === 0 || ["text/plain", "text/html"].every((it) => types.includes(it))) return;
+  event.preventDefault();
+  attach(group, [...files]);
+}
+
 /** @param {{ group: string }} props */
 export function AttachButton({ group }) {
   const picker = useRef();
@@ -62,22 +92,7 @@ export function AttachButton({ group }) {
     /** @type {File[]} */
     const picked = [...picker.current.files];
     picker.current.value = "";
-    changeTray(group, async (files) => {
-      if (files.length + picked.length > MOST_AT_ONCE)
-        throw new Error(t.files.tooMany(MOST_AT_ONCE));
-      /** @type {Error[]} */
-      const refusals = [];
-      for (const original of picked) {
-        const photo = await shrunk(original);
-        if (photo) files.push({ file: photo, original });
-        else
-          await asItIs(original).then(
-            (file) => files.push({ file }),
-            (it) => refusals.push(it),
-          );
-      }
-      if (refusals.length > 0) throw new Error(refusals.map((it) => it.message).join(" "));
-    });
+    attach(group, picked);
   }
   return html`
     <input ref=${picker} type="file" multiple hidden onChange=${take} />

@@ -9,7 +9,7 @@ const BITS_PER_S = 16_000;
 /** The first that the browser has. Safari before 18.4 has only the last, which is AAC and needs more bits. */
 const TYPES = ["audio/webm;codecs=opus", "audio/ogg;codecs=opus", "audio/mp4"];
 
-/** @typedef {{ startedAt: number, stop: () => Promise<File> }} Recording */
+/** @typedef {{ startedAt: number, isCut: () => boolean, stop: () => Promise<File> }} Recording */
 
 /**
  * An iPhone gives no microphone to a page whose sound is for playback, as the alarm's is.
@@ -42,13 +42,17 @@ export async function record() {
     );
     recorder.start();
     const startedAt = performance.now();
+    /** @type {number | undefined} When the microphone was taken away, as by a call. */
+    let cutAt;
+    for (const track of stream.getTracks())
+      track.onended = track.onmute = () => (cutAt ??= performance.now());
     const stop = async () => {
-      const name = noteName((performance.now() - startedAt) / 1000, mimeType);
+      const name = noteName(((cutAt ?? performance.now()) - startedAt) / 1000, mimeType);
       if (recorder.state !== "inactive") recorder.stop();
       close();
       return new File([await sound], name);
     };
-    return { startedAt, stop };
+    return { startedAt, isCut: () => cutAt !== undefined, stop };
   } catch {
     close();
     throw new Error(t.files.noMicrophone);

@@ -37,21 +37,21 @@ export function TalkButton({ group, onSend }) {
   }
   /** @param {"send" | "keep" | "drop"} fate */
   async function end(fate) {
-    const note = take.current?.recording?.stop();
+    const [isCut, note] = [take.current?.recording?.isCut(), take.current?.recording?.stop()];
     take.current = null;
     redraw();
     if (!note || fate === "drop") return;
     await changeTray(group, async (files) => {
       files.push({ file: await asItIs(await note) });
+      if (isCut) throw new Error(t.files.cutShort);
       if (fate === "send") onSend();
     });
   }
   useEffect(() => {
     if (!take.current) return undefined;
-    const timer = setInterval(
-      () => (document.hidden || recordedMs() > LONGEST_MS ? end("keep") : redraw()),
-      200,
-    );
+    const isOver = () =>
+      document.hidden || recordedMs() > LONGEST_MS || take.current?.recording?.isCut();
+    const timer = setInterval(() => (isOver() ? end("keep") : redraw()), 200);
     return () => clearInterval(timer);
   }, [take.current]);
   useEffect(() => () => void end("keep"), []);

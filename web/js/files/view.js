@@ -8,6 +8,7 @@ import { Icon, IconButton } from "../widgets/icon.js";
 import { isolated } from "../words/text.js";
 import { isVoid, revisionOf } from "../words/versions.js";
 import { useFile, usePreview, useWasInView } from "./hooks.js";
+import { Player, useTurn } from "./player.js";
 import { fileOf, iconOf, secondsOf, sizeOf, titleOf } from "./words.js";
 
 /** In the timeline a picture is cropped to between these, and keeps its room while it loads. */
@@ -38,7 +39,9 @@ export function InheritedFile({ fate, ...props }) {
     const path = `/groups/${group.id}/messages/${message.id}/file`;
     if (mayHaveOne) api.get(path).then(setFile, () => setFile(null));
   }, [message.id, mayHaveOne]);
-  return mayHaveOne && file && html`<${FileView} file=${{ ...file, preview: "" }} ...${props} />`;
+  if (!mayHaveOne || !file) return null;
+  return html`<${FileView} file=${{ ...file, preview: "" }} ...${props} />
+    ${file.is_sharers_word && html`<p class="flags"><b class="flag">${t.handover.enclosed}</b></p>`}`;
 }
 
 /** @param {Props & { file: Named }} props */
@@ -48,8 +51,9 @@ function FileView({ group, message, file, inFull }) {
   const icon = message.after_removal ? "clip" : iconOf(file);
   const preview = usePreview(icon === "picture" ? file.preview : "");
   const path = `/groups/${group.id}/messages/${message.id}/file`;
+  const turn = useTurn(box);
   const { progress, media, error, fetch, save } = useFile(path, {
-    isOn: useWasInView(box),
+    isOn: useWasInView(box) || turn > 0,
     isMedia: icon !== "clip",
   });
   const picture = icon === "picture" && (media?.ratio ? media : preview);
@@ -59,9 +63,9 @@ function FileView({ group, message, file, inFull }) {
   const isPlayable = icon === "mic" && media?.isSound;
   const hasRow = inFull || error || !(isPlayable || (media && picture === media));
   return html`
-    <div class="file" ref=${box}>
+    <div class=${icon === "mic" ? "file sound" : "file"} ref=${box}>
       ${hasFrame && html`<div class="photo" style=${{ aspectRatio: String(inFull && picture ? picture.ratio : ratio) }}>${picture && html`<img src=${picture.url} alt=${title} />`}</div>`}
-      ${isPlayable && html`<${Player} url=${media.url} title=${title} seconds=${secondsOf(file)} />`}
+      ${isPlayable && html`<${Player} url=${media.url} title=${title} seconds=${secondsOf(file)} turn=${turn} />`}
       ${
         hasRow &&
         html`<div class="file-row">
@@ -84,46 +88,4 @@ export function noteOn({ size }, progress) {
   if (progress?.state === "fetching") return t.files.soFar(sizeOf(progress.held), sizeOf(size));
   if (progress?.state === "sought") return t.files.sought;
   return progress?.state === "no_room" ? t.files.noRoom : sizeOf(size);
-}
-
-/** @param {{ url: string, title: string, seconds: number }} props */
-function Player({ url, title, seconds }) {
-  const audio = useRef();
-  const [{ isPlaying, share }, setShown] = useState({ isPlaying: false, share: 0 });
-  useEffect(() => {
-    const element = audio.current;
-    return () => element.pause();
-  }, []);
-  /** @param {{ target: HTMLAudioElement }} event */
-  function follow({ target: { paused, ended, currentTime, duration } }) {
-    const whole = Number.isFinite(duration) ? duration : seconds;
-    setShown({ isPlaying: !paused, share: ended || !whole ? 0 : currentTime / whole });
-  }
-  function toggle() {
-    document.querySelectorAll("audio").forEach((it) => it.pause());
-    if (!isPlaying) audio.current.play().catch(() => {}); // The element tells of its own error.
-  }
-  return html`
-    <div class="file-row">
-      <audio
-        ref=${audio}
-        src=${url}
-        preload="auto"
-        onPlay=${follow}
-        onPause=${follow}
-        onTimeUpdate=${follow}
-        onError=${() => setShown({ isPlaying: false, share: null })}
-      />
-      <${IconButton}
-        icon=${isPlaying ? "pause" : "play"}
-        label=${isPlaying ? t.files.pause : t.files.play}
-        disabled=${share === null}
-        onClick=${toggle}
-      />
-      <span class="lines">
-        <b>${title}</b>
-        ${share === null ? html`<small class="wraps">${t.files.unplayable}</small>` : html`<progress aria-label=${title} value=${share} />`}
-      </span>
-    </div>
-  `;
 }

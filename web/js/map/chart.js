@@ -4,6 +4,7 @@
 import { hasOwnNode, request } from "../node/api.js";
 import { keepMap, keptMap } from "../own/map-file.js";
 import { language, t } from "../strings/index.js";
+import { arrange } from "./labels.js";
 
 /** @type {any} */
 const page = globalThis;
@@ -22,6 +23,10 @@ const ZOOMS = { street: 15, most: 19, deepest: 23 };
 /** The lines of the grid are at least this far apart, in pixels. */
 const GRID_GAP = 70;
 const GRID_STEPS = [1e-4, 1e-3, 0.01, 0.1, 1, 10].flatMap((it) => [it, 2 * it, 5 * it]);
+/** The height of a spot's label, in pixels. */
+const LABEL_ROW = 19;
+/** These kinds lie on top, and their labels are the last to give way. */
+const PRESSING = ["hazard", "casualty", "sos"];
 const VECTOR_TILES = 1;
 /** The layers that are drawn. Other makers' maps share a few of the names, but not `roads`. */
 const LAYERS = /^(boundaries|buildings|earth|landcover|landuse|places|pois|roads|water)$/;
@@ -73,6 +78,8 @@ export class Chart {
   /** @type {Map<string, any>} */
   pins = new Map();
   hasAimed = false;
+  /** Whether the user has moved it. */
+  isMoved = false;
   /** What it was last aimed at. @type {Position[]} */
   targets = [];
   /** The offline map has nothing for a wider view. */
@@ -94,7 +101,9 @@ export class Chart {
     );
     L.control.scale({ imperial: false }).addTo(this.map);
     this.grid = L.layerGroup().addTo(this.map);
-    this.map.on("moveend", () => this.drawGrid());
+    this.map.on("dragstart", () => (this.isMoved = true));
+    box.addEventListener("keydown", ({ key }) => (this.isMoved ||= key.startsWith("Arrow")));
+    this.map.on("moveend", () => (this.drawGrid(), this.arrangeLabels()));
     this.watcher = new ResizeObserver(() => this.map.invalidateSize());
     this.watcher.observe(box);
     this.drawGrid();
@@ -165,6 +174,31 @@ export class Chart {
       [element.dataset.kind, element.firstChild.textContent] = [kind, label];
     }
     gone.forEach((pin, key) => (pin.remove(), this.pins.delete(key)));
+    this.arrangeLabels();
+  }
+
+  arrangeLabels() {
+    /** @type {(pin: any) => number} */
+    const rank = (pin) => PRESSING.indexOf(pin.getElement().dataset.kind) + 1;
+    const view = this.map.getBounds();
+    const pins = [...this.pins.values()].filter((it) => view.contains(it.getLatLng()));
+    pins.sort((a, b) => rank(b) - rank(a));
+    const labels = pins.map((pin) => ({
+      ...this.map.latLngToContainerPoint(pin.getLatLng()),
+      width: pin.getElement().firstChild.offsetWidth,
+    }));
+    arrange(labels, LABEL_ROW).forEach(({ row, more }, n) => {
+      const { dataset, style } = pins[n].getElement().firstChild;
+      pins[n].setZIndexOffset(rank(pins[n]) * LABEL_ROW);
+      style.visibility = row === null ? "hidden" : "";
+      style.marginTop = `${(row ?? 0) * LABEL_ROW}px`;
+      dataset.more = more > 0 ? `+${more} ` : "";
+    });
+  }
+
+  /** The place in its middle, or null if nothing and nobody has chosen that. */
+  middle() {
+    return this.hasAimed || this.isMoved ? this.map.getCenter().wrap() : null;
   }
 
   /** @param {Position[]} positions */

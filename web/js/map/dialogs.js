@@ -1,15 +1,16 @@
 // @ts-check
 // Putting a marker on the map, taking one off, and choosing for how long to share one's location.
 
+import { FIX_TIMEOUT_MS } from "../dialogs/position.js";
 import { api } from "../node/api.js";
 import { openDialog } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useState } from "../ui.js";
+import { html, useEffect, useState } from "../ui.js";
 import { CommandDialog, NameField } from "../widgets/dialog.js";
 import { PlaceField } from "../widgets/place-field.js";
 import { useRetryKey } from "../widgets/text-field.js";
 import { placeName } from "../words/entries.js";
-import { parsePosition } from "../words/position.js";
+import { fromDegrees, parsePosition } from "../words/position.js";
 import { span, wellFormed } from "../words/text.js";
 import { givenByHand, startSharing } from "./sharing.js";
 
@@ -17,10 +18,26 @@ const HOURS = { all: [1, 4, 8, 12, 24], usual: 8 };
 
 /** @typedef {{ id: string }} Group */
 
-/** @type {(group: Group, position: object) => void} */
+/**
+ * With no position, as from a map that shows no place yet, it offers the device's own.
+ * @type {(group: Group, position: object | null) => void}
+ */
 export const openMarker = (group, position) =>
   openDialog(() => {
-    const [retry_key, [place, setPlace]] = [useRetryKey(), useState(placeName(position))];
+    const retry_key = useRetryKey();
+    const [place, setPlace] = useState(position ? placeName(position) : "");
+    const [status, setStatus] = useState(position ? "" : t.locating);
+    /** @param {GeolocationPosition} fix */
+    function offer({ coords }) {
+      const found = placeName(fromDegrees(coords.latitude, coords.longitude));
+      setPlace((/** @type {string} */ typed) => typed || found);
+      setStatus(t.map.ownPlace(found, Math.ceil(coords.accuracy)));
+    }
+    useEffect(() => {
+      const options = { enableHighAccuracy: true, timeout: FIX_TIMEOUT_MS };
+      if (!position)
+        navigator.geolocation.getCurrentPosition(offer, () => setStatus(t.noFix), options);
+    }, []);
     /** @param {Record<string, string>} fields */
     function command({ name, symbol }) {
       const [text, position] = [wellFormed(name.trim()), parsePosition(place)];
@@ -40,7 +57,8 @@ export const openMarker = (group, position) =>
           ${Object.entries(t.map.symbols).map(([value, name]) => html`<option value=${value}>${name}</option>`)}
         </select>
       </label>
-      <${PlaceField} label=${t.positionField} text=${place} setText=${setPlace} />
+      <${PlaceField} label=${t.positionField} text=${place} setText=${setPlace} required />
+      ${status && html`<p class="hint" role="status">${status}</p>`}
     <//>`;
   });
 

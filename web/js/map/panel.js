@@ -13,8 +13,9 @@ import { FileButton } from "../widgets/file-button.js";
 import { Icon, IconButton } from "../widgets/icon.js";
 import { Panel } from "../widgets/panel.js";
 import { placeName } from "../words/entries.js";
+import { isSamePlace } from "../words/here.js";
 import { mayWrite, othersIn } from "../words/network.js";
-import { faceOf, nameOf, who } from "../words/people.js";
+import { faceOf, isMe, nameOf, who } from "../words/people.js";
 import { fromDegrees } from "../words/position.js";
 import { ago, sentAt } from "../words/text.js";
 import { openMarker, openShift, openUnmark } from "./dialogs.js";
@@ -34,15 +35,31 @@ const STALE_S = 900;
 const LABEL_LENGTH = 80;
 
 /** @typedef {{ id: string }} Group */
-/** @typedef {import("./chart.js").Spot & { name: string, note: string, marker?: any }} Row */
+/** @typedef {import("./chart.js").Spot & { name: string, note: string, marker?: any, isUnsent?: boolean }} Row */
+
+/**
+ * The members, with the user at the position that they have typed if the group has yet to be told that.
+ * @type {(group: Group, members: any[]) => any[]}
+ */
+function withUnsent(group, members) {
+  const location = shareIn(group)?.location;
+  const sent = members.find((it) => isMe(it.person))?.location.position;
+  const isTyped = location && typeof location.accuracy_m !== "number";
+  if (!isTyped || isSamePlace(Object(location.position), sent)) return members;
+  const own = { person: Object(state.me).id, location, age_s: 0, isUnsent: true };
+  return [...members.filter((it) => !isMe(it.person)), own];
+}
 
 /** @type {(group: Group, map: { members: any[], markers: any[] }, waited_s: number) => Row[][]} */
 function rowsOf(group, { members, markers }, waited_s) {
-  const people = members.map(({ person, location: { position, accuracy_m }, age_s }) => {
-    const [name, age] = [who(group, person), ago((age_s + waited_s) * 1000)];
+  const people = withUnsent(group, members).map(({ person, location, age_s, isUnsent }) => {
+    const { position, accuracy_m } = location;
+    const name = who(group, person);
+    const age = isUnsent ? t.map.notSentYet : ago((age_s + waited_s) * 1000);
     const note = accuracy_m ? `${age} · ±${accuracy_m} m` : age;
     return {
       key: person,
+      isUnsent,
       position,
       name,
       note,
@@ -58,6 +75,18 @@ function rowsOf(group, { members, markers }, waited_s) {
     return { key: id, position, name, note, label: name, kind: symbol, marker };
   });
   return [people.sort((a, b) => a.name.localeCompare(b.name)), places.reverse()];
+}
+
+/** @type {(group: Group, calls: any[], waited_s: number) => Row[]} */
+function callsOf(group, calls, waited_s) {
+  return calls.flatMap(({ sos, located, is_unconfirmed }) => {
+    if (!located) return [];
+    const { position, accuracy_m } = located.location;
+    const age = ago((located.age_s + waited_s) * 1000);
+    const name = `${is_unconfirmed ? `${t.fates.unknown}: ` : ""}SOS ${nameOf(group, sos.caller)}`;
+    const note = accuracy_m ? `${age} · ±${accuracy_m} m` : age;
+    return { key: sos.id, position, name, note, label: `${name} · ${age}`, kind: "sos" };
+  });
 }
 
 /**
@@ -85,7 +114,9 @@ function useChart(box, mapsLoaded) {
         );
       return chart;
     });
-    return () => made.then((it) => it.remove());
+    // Its scripts come from the node, which may be away.
+    made.catch(() => setCredit(t.map.notLoaded));
+    return () => made.then((it) => it.remove(), Boolean);
   }, [mapsLoaded]);
   useEffect(() => void (state.route.spot && chart?.aim([state.route.spot])), [chart, state.route]);
   return { chart, credit };
@@ -108,13 +139,15 @@ export function MapPanel({ group, onPick }) {
     useChart(box, mapsLoaded),
     rowsOf(group, map ?? { members: [], markers: [] }, waited_s),
   ];
+  const calls = callsOf(group, map?.sos ?? [], waited_s);
+  const all = [...people, ...places, ...calls];
   useEffect(
-    () => chart?.show([...people, ...places, ...askedFor(places)]),
-    [chart, map, tick, state.route],
+    () => chart?.show([...all, ...askedFor([...places, ...calls])]),
+    [chart, map, tick, state.route, sharing.shares],
   );
   function mark() {
-    const { lat, lng } = chart.map.getCenter().wrap();
-    openMarker(group, fromDegrees(lat, lng));
+    const middle = chart.middle();
+    openMarker(group, middle && fromDegrees(middle.lat, middle.lng));
   }
   /** @param {File} file */
   const load = (file) =>
@@ -155,6 +188,7 @@ export function MapPanel({ group, onPick }) {
     <div class="chart">
       <div ref=${box} role="img" aria-label=${t.map.drawing} />
       <div class="zoom">
+        ${all.length > 0 && html`<button aria-label=${t.map.showAll} onClick=${() => chart?.aim(all.map((it) => it.position))}><${Icon} name="map" /></button>`}
         <button aria-label=${t.map.zoomIn} onClick=${() => chart?.map.zoomIn()}>+</button>
         <button aria-label=${t.map.zoomOut} onClick=${() => chart?.map.zoomOut()}>−</button>
       </div>
@@ -162,9 +196,9 @@ export function MapPanel({ group, onPick }) {
     <div class="stack padded">
       <p class="hint">${credit}</p>
       ${hasOwnNode && html`<${FileButton} label=${t.map.loadTiles} onFile=${load} />`}
-      ${mayWrite(group) && html`<button disabled=${!chart} onClick=${mark}><${Icon} name="pin" />${t.map.mark}</button><${Sharing} group=${group} />`}
+      ${mayWrite(group) && html`<button disabled=${!chart} onClick=${mark}><${Icon} name="pin" />${t.map.mark}</button><${Sharing} group=${group} own=${people.find((it) => isMe(it.key))} />`}
     </div>
-    ${list(t.map.members, people)} ${list(t.map.markers, places)}
+    ${list(t.sos.all, calls)} ${list(t.map.members, people)} ${list(t.map.markers, places)}
     <${Problem} error=${error} />
     <div class="buttons even padded">
       ${["gpx", "kml"].map((it) => html`<button onClick=${() => run(() => save(it))}><${Icon} name="download" />${it.toUpperCase()}</button>`)}
@@ -172,13 +206,16 @@ export function MapPanel({ group, onPick }) {
   <//>`;
 }
 
-/** @param {{ group: Group }} props */
-function Sharing({ group }) {
+/** @param {{ group: Group, own?: Row }} props */
+function Sharing({ group, own }) {
   const { run, busy, error } = useCommand();
   if (!shareIn(group))
-    return html`<button onClick=${() => openShift(group)}>${t.map.share}</button>`;
+    return html`<button onClick=${() => openShift(group)}>${t.map.share}</button>
+      ${own && html`<button disabled=${busy} onClick=${() => run(() => stopSharing(group))}>${t.map.hide}</button>`}
+      <${Problem} error=${error} />`;
   return html`
     <${SharingNote} group=${group} />
+    ${own?.isUnsent && html`<b role="status">${t.map.typedWaits}</b>`}
     <${Problem} error=${error ?? (isLocating() && sharing.hasFailed && t.map.noLocation)} />
     ${!isLocating() && html`<button onClick=${locateByBrowser}>${t.useGps}</button>`}
     <div class="buttons even">

@@ -91,5 +91,6 @@ async function look() {
 export function keepLocating() {
   let link = "";
   onChange(() => link !== (link = state.link) && look());
-  setInterval(look, LOOK_EVERY_MS);
+  // Out of sight, only a browser that has fixes to give need wake its node.
+  setInterval(() => (!document.hidden || isLocating()) && look(), LOOK_EVERY_MS);
 }

@@ -1,7 +1,7 @@
 // Calls the node's HTTP API.
 
 import { fetchOwn } from "../own/node.js";
-import { change } from "../state.js";
+import { change, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { gate } from "./gate.js";
 import { collectParcels, unlock } from "./held.js";
@@ -85,7 +85,7 @@ export function hangUp() {
 }
 
 /** The response to a call that succeeded. Throws an `ApiError` otherwise. */
-export const request = (method, path, body) => send(method, `/v1${path}`, body);
+export const request = (method, path, body, signal) => send(method, `/v1${path}`, body, signal);
 
 /** Takes over what waited in the page of an earlier link. */
 export const takeParcels = () =>
@@ -113,7 +113,16 @@ async function credential() {
   throw proven !== undefined ? new Unproven(401, t.errors.no_answer) : noAnswer();
 }
 
-async function send(method, path, body) {
+/** A signal for one call, which ends with the line or with `signal`. That has to be aborted in the end. */
+function orHangUp(signal) {
+  const either = new AbortController();
+  if (signal.aborted) either.abort();
+  line.signal.addEventListener("abort", () => either.abort(), { signal });
+  signal.addEventListener("abort", () => either.abort());
+  return either.signal;
+}
+
+async function send(method, path, body, signal) {
   const sentWith = await credential();
   const headers = { authorization: `Bearer ${sentWith}` };
   const isFile = body instanceof Blob;
@@ -123,7 +132,7 @@ async function send(method, path, body) {
     response = await (hasOwnNode ? fetchOwn : fetch)(path, {
       method,
       headers,
-      signal: line.signal,
+      signal: signal ? orHangUp(signal) : line.signal,
       body: isFile ? body : body && JSON.stringify(body),
     });
   } catch {
@@ -135,7 +144,7 @@ async function send(method, path, body) {
   if (response.status === 401) {
     pass = null;
     // The phone has been paired meanwhile, or the node has started again.
-    if ((await credential()) !== sentWith) return send(method, path, body);
+    if ((await credential()) !== sentWith) return send(method, path, body, signal);
   }
   throw new ApiError(response.status, wordsFor({ error, message }), error);
 }
@@ -144,21 +153,46 @@ async function send(method, path, body) {
 export const wordsFor = ({ error, message }) =>
   t.errors[error] ?? `${message.replace(/^./, (first) => first.toUpperCase())}.`;
 
-async function call(method, path, body) {
-  const response = await request(method, path, body);
+async function call(method, path, body, signal) {
+  const response = await request(method, path, body, signal);
   const text = await response.text().catch(() => Promise.reject(noAnswer()));
   return text ? JSON.parse(text) : null;
 }
 
+/** The retry keys that this page has made, and has yet to use. */
+const untried = new Set();
+
+/** A retry key whose first use says so. */
+export function newRetryKey() {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  untried.add(key);
+  return key;
+}
+
 export const api = {
-  get(path, query = {}) {
+  get(path, query = {}, signal = undefined) {
     const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-    return call("GET", String(search) ? `${path}?${search}` : path);
+    return call("GET", String(search) ? `${path}?${search}` : path, undefined, signal);
   },
-  post: (path, body) => call("POST", path, body),
+  post: (path, body) =>
+    call("POST", path, untried.delete(body?.retry_key) ? { ...body, first_try: true } : body),
   put: (path, body) => call("PUT", path, body),
   delete: (path) => call("DELETE", path),
 };
+
+/** The retry keys of the commands that the open dialog has given. */
+let given = { dialog: null, keys: new Map() };
+
+/** A command that the node carries out once, however often one dialog repeats it after a lost answer. */
+export function once(method, path, body) {
+  if (!state.dialog || given.dialog !== state.dialog)
+    given = { dialog: state.dialog, keys: new Map() };
+  const command = JSON.stringify([method, path, body]);
+  if (!given.keys.has(command))
+    given.keys.set(command, crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  const joint = path.includes("?") ? "&" : "?";
+  return call(method, `${path}${joint}retry_key=${given.keys.get(command)}`, body);
+}
 
 /**
  * `work`, made to run one at a time with a pause between. All calls that come meanwhile share the

@@ -30,6 +30,19 @@ export function useLooks() {
   return looks;
 }
 
+/** A button that has just slid under the thumb can't be pressed by a tap meant for the last. */
+const SETTLE_MS = 600;
+
+/** Whether a row has stood still for long enough to be answered. It moves whenever `order` changes. */
+export function useSettled(order) {
+  const [settledFor, setSettledFor] = useState(null);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettledFor(order), SETTLE_MS);
+    return () => clearTimeout(timer);
+  }, [order]);
+  return settledFor === order;
+}
+
 /** `run(work)` carries out a command and resolves to whether it worked; `error` says why not. */
 export function useCommand() {
   const [{ busy, error, unansweredAt }, setStatus] = useState({ busy: false });

@@ -181,7 +181,9 @@ async function tryToSend(item) {
     if (hasWaited && (await api.get(`/groups/${item.group}`)).is_request) throw notBack();
     await letJoinersIn(item.group);
     const waited_s = hasWaited ? Math.max(0, Math.round((Date.now() - item.at) / 1000)) : 0;
-    const { file, ...message } = { ...item.content, retry_key: item.key, waited_s };
+    // Any tab may have tried one that is stored.
+    const first_try = !hasWaited && !item.isStored;
+    const { file, ...message } = { ...item.content, retry_key: item.key, first_try, waited_s };
     if (file) await api.post(`/groups/${item.group}/files`, { ...file, size: undefined, message });
     else await api.post(`/groups/${item.group}/messages`, message);
     discard(item);

@@ -6,6 +6,7 @@ import { change } from "../state.js";
 const RESTART_MS = { first: 250, longest: 15_000 };
 /** The page before a reload has let go of the lock by then. */
 const LOCK_MS = 1000;
+const LOCK = "own node";
 const WORKER = "/js/own/worker.js";
 
 /** What the screens say about it. */
@@ -64,9 +65,16 @@ async function holdNode(script, onWorker) {
     const leave = new AbortController();
     const { signal } = leave;
     tabs.onmessage = () => leave.abort();
-    const waiting = setTimeout(() => (note({ isElsewhere: true }), onWorker(null)), LOCK_MS);
+    let isWaiting = true;
+    // On a busy phone the time can pass although the lock is free, so the browser is asked.
+    setTimeout(async () => {
+      const { pending = [] } = await navigator.locks.query();
+      if (!isWaiting || !pending.some(({ name }) => name === LOCK)) return;
+      note({ isElsewhere: true });
+      onWorker(null);
+    }, LOCK_MS);
     async function keepRunning() {
-      clearTimeout(waiting);
+      isWaiting = false;
       note({ isElsewhere: false });
       for (let failures = 0; !signal.aborted; failures++) {
         await runWorker(script, failures > 0, signal, onWorker);
@@ -80,10 +88,10 @@ async function holdNode(script, onWorker) {
       }
       note({ isElsewhere: true });
     }
-    await navigator.locks.request("own node", { signal }, keepRunning).catch((error) => {
+    await navigator.locks.request(LOCK, { signal }, keepRunning).catch((error) => {
       if (!signal.aborted) throw error;
     });
-    clearTimeout(waiting);
+    isWaiting = false;
   }
 }
 

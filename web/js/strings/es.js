@@ -47,6 +47,9 @@ export default {
   notAPairingCode: "Ese no es el segundo código de este equipo Tidewater.",
   pair: "Vincular este teléfono",
   noGroups: "Aún no hay grupos",
+  awaitsConfirmation: "Tus grupos están en camino",
+  awaitsConfirmationNote:
+    "Este dispositivo sustituye al que perdiste. Cada grupo llega cuando uno de sus miembros lo confirma, así que pídeles que abran la aplicación.",
   noGroupsNote:
     "Para entrar en un grupo, muestra tu tarjeta a uno de sus miembros. O crea el tuyo.",
   showMyCard: "Mostrar mi tarjeta",
@@ -69,15 +72,15 @@ export default {
     failedNote:
       "Necesita espacio libre, una ventana que no sea privada y, en un iPhone, iOS 17 o posterior. Lo sigue intentando. No borres los datos de este sitio: ahí están tus claves.",
     gate: {
-      away: "No hay ningún equipo de campamento al alcance, así que lo que escribas espera en este teléfono. Conéctate al wifi de un campamento.",
-      full: "El equipo de este campamento no admite más teléfonos, así que lo que escribas espera aquí. Reintentando…",
+      away: "No hay ningún buzón de campamento al alcance, así que lo que escribas espera en este teléfono. Conéctate al wifi de un campamento.",
+      full: "El buzón de este campamento no admite más teléfonos, así que lo que escribas espera aquí. Reintentando…",
     },
     eviction: "El navegador puede borrar los datos de Tidewater.",
     evictionAdvice: {
       why: "Tus claves y mensajes están en este navegador, que no se ha comprometido a conservarlos. Puede borrarlos si falta espacio, o tras una semana sin uso.",
       install:
         "En Android, elige «Instalar» o «Añadir a pantalla de inicio» en el menú del navegador, y permite las notificaciones. En un iPhone, usa solo la aplicación de la pantalla de inicio. Tiene su propio almacenamiento, así que inscríbete ahí.",
-      lost: "Si se borran, avisa a un responsable: cuenta como un equipo perdido.",
+      lost: "Haz una copia de seguridad, en Mi tarjeta. Sin ella, un teléfono borrado cuenta como perdido: avisa a un responsable.",
     },
   },
 
@@ -148,6 +151,9 @@ export default {
     takeDown: "Retirar",
     label: "Lo que todos deben saber",
     pin: "Fijar",
+    expires: (time) => `En este grupo el resumen se borra tras ${time}, como cualquier mensaje.`,
+    erased: "El resumen se ha borrado",
+    erasedNote: "Se acabó su plazo.",
     joinersRead: "Quien se una más tarde también lo leerá.",
   },
   handover: {
@@ -234,6 +240,7 @@ export default {
     notTiles: "Eso no es un archivo PMTiles completo. Pide uno a tu técnico.",
     notDrawn: "La aplicación no puede dibujar ese mapa. Acepta imágenes, o vectores de Protomaps.",
     onlyClose: "El mapa sin conexión solo se ve al acercar.",
+    notLoaded: "No se pudo cargar el dibujo. Recarga la página cuando esté conectada.",
     badTiles: "No se puede leer el mapa sin conexión de este equipo.",
     members: "Miembros",
     markers: "Marcas",
@@ -245,6 +252,13 @@ export default {
     takeOff: "Quitar del mapa",
     takenOff: "Quitado del mapa",
     show: "Ver en el mapa",
+    showAll: "Mostrar todo en el mapa",
+    hide: "Quitarme del mapa",
+    shareInstead: "Aparecer en el mapa del grupo",
+    typedWaits: "La posición que escribiste aún no se ha enviado. Saldrá sola.",
+    notSentYet: "aún sin enviar",
+    ownPlace: (place, metres) =>
+      `Este dispositivo está en ${place}, con un margen de ${number(metres)} m.`,
     showMessage: "Ver su mensaje",
     share: "Compartir dónde estoy",
     howLong: "Durante cuánto tiempo",
@@ -285,7 +299,8 @@ export default {
     withdrawn: "Ya no es válido.",
     doubted: "Eso vino de un dispositivo que fue expulsado. Pregunta a su dueño.",
     rivalled: "Su remitente aún debe decir cuál vale, con una corrección más.",
-    unknown: "Pudo cambiar mientras no estabas en el grupo: pregunta a un miembro.",
+    unknown:
+      "Pudo cambiar mientras no estabas en el grupo, o por alguien sin derecho a ello: pregunta a un miembro.",
   },
   correct: "Corregir",
   withdraw: "Retirar",
@@ -314,6 +329,7 @@ export default {
   reached: (n, of) => `Ha llegado a ${number(n)} de ${number(of)}`,
   asking: "Se pregunta a los demás mientras esto esté abierto.",
   roll: {
+    deleted: "Lo borró con el grupo, y no puede verlo",
     withoutFile: "Tiene el mensaje, pero quizá no su archivo",
     missing: "Puede que no lo tenga",
     awaited: "Lo tiene, aún sin enterado",
@@ -322,6 +338,7 @@ export default {
     reached: "Está en su equipo",
     leftOut: "Entró tarde para leerlo",
     gone: "Ya no es miembro, y no ha dado el enterado",
+    doubted: "Dio el enterado desde un equipo ya perdido o no fiable: pregúntele",
   },
   waitingMark: (why) => `En espera: ${why}`,
   onlyHere: "Solo está en este equipo.",
@@ -392,6 +409,7 @@ export default {
   latest: "Lo último",
   arrivedLate: "Llegó con retraso",
   to: (names) => `Para ${names}`,
+  withCarrier: "Lo tiene un buzón o un mensajero",
   notSentToThem: (names) => `No enviado a ${names}`,
   answerWaits: (name) => `Aún no consta que tu respuesta haya llegado a ${name}`,
   notSentTo: (n) => `No enviado a ${count(n, "miembro")}`,
@@ -422,7 +440,7 @@ export default {
   keepVerb: "Aplicar a todos",
   forGood: "Para siempre",
   keepNote:
-    "Se aplica a los mensajes nuevos, en los dispositivos de todos los miembros. Quien esté fuera más tiempo no los recibirá nunca. Las exportaciones y las capturas de pantalla no se borran.",
+    "Se aplica a los mensajes nuevos, en los dispositivos de todos los miembros. Quien esté fuera más tiempo no los recibirá nunca. Un dispositivo apagado o suspendido puede guardarlos más tiempo. Las exportaciones y las capturas de pantalla no se borran.",
   erasedAfter: (time) => `Los mensajes nuevos se borran tras ${time}`,
   changedKeep: (name) => `${name} cambió cuánto se guardan los mensajes.`,
   erasedFromNowOn: (time) => `Desde ahora, los mensajes nuevos se borran tras ${time}.`,
@@ -435,6 +453,8 @@ export default {
   faults: {
     readOnly:
       "Este equipo no tiene espacio. Puedes leer lo que ya llegó, pero no se envía ni se recibe nada hasta que liberes espacio.",
+    tooManyGroups:
+      "Este equipo tiene demasiados grupos que nunca has abierto, así que no llegan los nuevos. Abre o elimina algunos.",
     stoppedGroup:
       "Un grupo está detenido en este equipo por un fallo de Tidewater, así que no recibes sus mensajes. Avisa a tu técnico.",
     twoDevices:
@@ -487,6 +507,7 @@ export default {
     starter_lost_seat: "te quitó alguien que no la había visto",
     group_full: "otros llenaron antes el grupo",
     already_done: "ya estaba hecha",
+    superseded: "después se pidió lo contrario desde este dispositivo",
     not_an_admin: "ahora solo pueden hacerlo quienes administran",
     removed_for_cause: "otro miembro había quitado a esa persona por no ser de confianza",
   },
@@ -519,12 +540,21 @@ export default {
   inDoubt:
     "Este equipo ha perdido datos, o se ha restaurado de una copia. Antes de enviar, pregunta a cada miembro qué se ha perdido.",
   unheardInDoubt: (names) =>
-    `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien y este equipo lo haya olvidado. Si sigues sin esperar, esa persona podría leer lo que envíes. Revisa antes los miembros.`,
+    `Este equipo ha perdido datos, así que tus mensajes esperan una respuesta de ${names}. Quizá sepan que se quitó a alguien, o tengan un mensaje, y este equipo lo haya olvidado. Si sigues sin esperar, esa persona o alguien que entró después podría leer lo que envíes. Revisa antes los miembros.`,
   phoneStartedAlone:
     "Ningún miembro ha respondido desde que se abrió la app en este teléfono, así que tus mensajes esperan. Quizá hayan quitado a alguien entretanto.",
   startedAlone:
     "Ningún miembro ha respondido desde que arrancó este equipo, así que tus mensajes esperan. Saldrán solos en cuanto alguno responda, así que sigue solo para enviarlos por correo. Si se restauró de una copia, quizá haya olvidado que se quitó a alguien. Revisa antes los miembros.",
   readers: (names) => `Lo que envíes lo puede leer: ${names}.`,
+  answerHeld: "Tu respuesta a una orden no ha salido de este dispositivo.",
+  answerHeldIn: (group) => `Tu respuesta a una orden en ${group} no ha salido de este dispositivo.`,
+  openToGoOn: "Ábrelo para seguir",
+  doubles: {
+    earlier: "Los mensajes de cuando no había alcance están aparte.",
+    read: "Leerlos",
+    goesOn: "Estos son de cuando no había alcance entre ustedes.",
+    goOn: "Seguir la conversación",
+  },
   passOver: "Seguir sin esperar",
   passOverEverywhere: "Seguir en todos los grupos",
   twoFaced: (name) =>
@@ -595,6 +625,116 @@ export default {
   // Writing.
   message: "Mensaje",
   urgentMessage: "Mensaje urgente",
+  sos: {
+    hold: "Mantén pulsado 2 segundos para pedir ayuda",
+    keepHolding: "Sigue pulsando para pedir ayuda",
+    ask: "¿Pedir ayuda?",
+    askNote:
+      "Les suena a todos en todos tus grupos, y sigue en sus pantallas hasta que alguien lo cierre. Después va tu posición, y quien entre más tarde recibe ambos.",
+    holdNote: "Para enviarlo sin preguntas, mantén pulsado SOS 2 segundos.",
+    send: "Enviar SOS",
+    sending: "Enviando tu SOS…",
+    notSent: "Tu SOS no se ha enviado",
+    trying: "Esta página sigue intentándolo. Usa una radio si puedes.",
+    stopTrying: "Dejar de intentarlo",
+    yours: "Tu SOS",
+    lapsed: "Puede que nadie oiga tu SOS",
+    lapsedNote: "No se envió, ha caducado o ya no estás en sus grupos. Usa una radio si puedes.",
+    again: "Enviar otra vez",
+    from: (name) => `SOS de ${name}`,
+    all: "Llamadas de auxilio",
+    more: (n) => `${number(n)} SOS más`,
+    noPosition: "Aún sin posición",
+    noFix: "Este dispositivo no te localiza. Toca para escribir dónde estás.",
+    held: "No ha salido de este dispositivo. Toca para ver por qué.",
+    heldIn: (group) => `Aún no se ha enviado a ${group}`,
+    reachedNobody: "Aún no ha llegado a nadie.",
+    withCarrier: "Aún no ha llegado a nadie. Lo tiene un buzón o un mensajero.",
+    reached: (names) => `Ha llegado a ${names}. Aún sin respuesta.`,
+    nobodyResponds: "Aún no acude nadie.",
+    responding: (names) => `En camino: ${names}`,
+    unconfirmed: "Puede que se cerrara mientras estabas fuera del grupo.",
+    sentTo: (time, groups) => `Enviado (${time}, según el reloj de quien llama) a ${groups}.`,
+    passedOn: (name) => `Lo tienes por ${name}, y no por quien llama.`,
+    respond: "Voy en camino",
+    write: "Escribir al grupo",
+    safe: "Estoy a salvo",
+    close: "Cerrar SOS",
+    closeQuestion: "¿Cerrar este SOS?",
+    closeNote: (name) =>
+      `Termina para todos, y para siempre. Hazlo solo si ${name} ya no necesita ayuda.`,
+    closeOwnNote: "Termina para todos, y tu posición deja de enviarse.",
+    isClosed: "Se ha cerrado.",
+    steps: {
+      raise: "SOS: necesito ayuda",
+      locate: "SOS: mi posición",
+      respond: "SOS: voy en camino",
+      close: "SOS cerrado",
+      close_elsewhere: "SOS cerrado en otro grupo",
+    },
+  },
+  allWarnings: "Todos los avisos",
+  menu: "Ayuda y herramientas",
+  help: {
+    title: "Cómo funciona",
+    tips: {
+      sos: {
+        what: "Pedir ayuda",
+        how: "Mantén pulsado SOS 2 segundos. Deja la aplicación abierta, y mira a quién ha llegado.",
+      },
+      write: {
+        what: "Escribir",
+        how: "Toca un grupo, escribe y envía. Escribe @ para nombrar a alguien.",
+      },
+      urgent: { what: "Que les suene a todos", how: "Toca Urgente antes de enviar." },
+      order: { what: "Responder a una orden", how: "Toca Enterado, o No puedo y di por qué." },
+      files: {
+        what: "Enviar una foto o tu voz",
+        how: "Toca el clip, o mantén pulsado el micrófono.",
+      },
+      mistake: { what: "Arreglar un error", how: "Toca tu mensaje, y corrígelo o retíralo." },
+      saved: {
+        what: "¿Ha llegado?",
+        how: "«Guardado» significa que lo tienen tres dispositivos, y no que alguien lo haya leído. Tócalo para ver quién lo tiene.",
+      },
+      reach: {
+        what: "¿Sin cobertura?",
+        how: "Sigue escribiendo. Sale cuando vuelvas cerca de un buzón o de un colega, y recibes lo que te perdiste.",
+      },
+      ring: {
+        what: "¿Sonará?",
+        how: "Un teléfono bloqueado puede no sonar. Mira Mi tarjeta, y lleva una radio.",
+      },
+      lost: {
+        what: "¿Has perdido el teléfono?",
+        how: "Avisa enseguida a un responsable, y di cuándo lo tuviste por última vez.",
+      },
+    },
+  },
+  backup: {
+    make: "Hacer una copia de seguridad",
+    note: "Con este archivo y su frase de paso puedes volver a ser tú en otro teléfono, o si este se borra. Tus grupos y mensajes vuelven entonces desde los miembros.",
+    passphrase: "Frase de paso",
+    again: "La misma otra vez",
+    differ: "Las dos frases no coinciden.",
+    save: "Guardar la copia",
+    made: "Tu copia está hecha",
+    madeNote: (name) =>
+      `Está entre tus descargas, como ${name}. Sácala de este teléfono, y guarda aparte su frase de paso. Sin ella nadie puede abrirla.`,
+    noPapers: "No conoce a ninguno de tus colegas. Haz otra cuando estés en tus grupos.",
+    restore: "Restaurar una copia",
+    restoreNote:
+      "Hazlo solo si tu teléfono anterior se ha roto o borrado. Si lo has perdido o te lo han robado, avisa a un responsable, porque quien lo tenga seguiría siendo tú.",
+    choose: "Elegir la copia",
+    restoreVerb: "Restaurar",
+  },
+  alarmKinds: {
+    sos: "Llamada de auxilio",
+    urgent: "Mensaje urgente",
+    order: "Orden",
+    private: "Mensaje privado",
+    mention: "Te han mencionado",
+  },
   send: "Enviar",
   mention: "Mencionar a alguien",
   replyingTo: (name) => `Respondiendo a ${name}`,
@@ -643,9 +783,11 @@ export default {
 
   // Positions.
   sharePosition: "Compartir mi posición",
-  sharePositionNote: "Solo va con tu próximo mensaje.",
+  sharePositionNote: "Solo va con tu próximo mensaje, y no te pone en el mapa.",
   attach: "Adjuntar",
   yourPosition: "Tu posición",
+  positionFrom: (age) => `Posición de ${age}`,
+  positionFromEarlier: "Posición de un momento anterior",
   setMyPosition: "Indicar mi posición",
   whereAreYou: "¿Dónde estás?",
   whereAreYouNote:
@@ -778,6 +920,9 @@ export default {
   lostDevice: "Equipo perdido",
   lostDeviceNote:
     "Este equipo se ha dado por perdido. Otra persona puede haber escrito sus últimos mensajes.",
+  shutOutTitle: "Este equipo está excluido",
+  shutOutNote:
+    "No muestra mensajes, y un SOS suyo no llega a nadie. Si necesitas ayuda, usa una radio.",
   thisDeviceIsLost:
     "Este equipo se ha dado por perdido, y ya nadie se comunica con él. Llévalo a un responsable.",
   tellAnOfficer:
@@ -789,6 +934,15 @@ export default {
   reportedLost: (name, officer) =>
     `El equipo de ${name} se ha perdido, según ${officer}. Queda excluido, con quienes haya añadido desde entonces.`,
   someoneWaits: "Alguien espera para entrar",
+  changed: {
+    preview: "Un equipo perdido cambió los ajustes de este grupo",
+    by: (name) => `El equipo perdido de ${name} cambió este grupo. Pregúntale si fue cosa suya.`,
+    keep: (time) => `Antes, los mensajes se borraban tras ${time}.`,
+    admins: (names) => `Antes administraban: ${names}.`,
+    open: "Antes nadie administraba.",
+    leave: "Dejarlo así",
+    putBack: "Restablecer",
+  },
   wronged: (names) => `Un equipo perdido quitó a ${names}.`,
   askToBeBroughtBack:
     "Pide a un miembro que te readmita. Si no queda ninguno, pide permiso a un responsable para hacerlo tú.",
@@ -847,7 +1001,7 @@ export default {
   alarms: "Cuándo sonará",
   lockedPhone: "Un teléfono bloqueado puede no sonar. No cuentes con ello.",
   lockedPhoneNote:
-    "Los mensajes urgentes y las órdenes suenan mientras esta aplicación está en pantalla, si ya la has tocado y hay volumen. Detrás de otra, o con la pantalla apagada, el teléfono pronto la suspende, y sin internet nada puede despertarla. No se pierde nada: estarán arriba cuando vuelvas.",
+    "Las llamadas de auxilio, los mensajes urgentes y las órdenes suenan cada 10 segundos hasta que los toques. Los mensajes privados y las menciones suenan una vez. Eso funciona mientras esta aplicación está en pantalla, si ya la has tocado y hay volumen. Detrás de otra, o con la pantalla apagada, el teléfono pronto la suspende, y sin internet nada puede despertarla. No se pierde nada: estarán arriba cuando vuelvas.",
   stayAwake: "Mantener la pantalla encendida",
   stayAwakeNote:
     "Para que suene mientras esta aplicación esté abierta. Gasta más batería. En la pantalla de inicio de un iPhone necesita iOS 18.4.",
@@ -870,7 +1024,8 @@ export default {
   renameTitle: "Cambiar el nombre para todos",
   admins: {
     label: "Administra el grupo",
-    hint: "En este grupo solo añaden y quitan quienes administran.",
+    hint: "En este grupo solo quienes administran añaden, quitan y cambian el nombre y el resumen.",
+    briefHint: "Solo quienes administran este grupo cambian el resumen.",
     are: (names) => `Ahora solo añaden y quitan quienes administran: ${names}.`,
     none: "Ahora cualquier miembro puede añadir y quitar.",
     noLonger: "Ya no administras este grupo.",
@@ -963,17 +1118,20 @@ export default {
     shrunk: "reducida, sin datos de lugar, hora ni cámara",
     asItIs: "tal cual, con los datos ocultos que tenga",
     useOriginal: "Usar la original",
-    tooLarge: (name, size) =>
-      `${name} es demasiado grande: ${size}. No pases de 10 MB por archivo.`,
+    tooLarge: (name, size) => `${name} es demasiado grande: ${size}. El máximo es de 10,4 MB.`,
     tooMany: (most) => `Pueden ir como máximo ${most} archivos a la vez.`,
     unreadable: "No se puede leer ese archivo. Elígelo de nuevo.",
     talk: "Mantén pulsado para hablar",
     finish: "Terminar la nota de voz",
     recording: "Grabando",
     whileHeld: "Suelta para enviar. Desliza para cancelar.",
+    cutShort:
+      "Se perdió el micrófono, quizá por una llamada. La nota acaba ahí, y no se ha enviado.",
+    storing: "Enviando…",
     noMicrophone:
       "No se puede usar el micrófono. Permítelo para esta página en los ajustes del navegador.",
     play: "Reproducir",
+    wind: "Punto de la nota",
     pause: "Pausa",
     unplayable: "Este navegador no puede reproducirla. Abre el mensaje para descargarla.",
     fetch: "Traer",
@@ -983,24 +1141,169 @@ export default {
     noRoom: "Este equipo no tiene espacio para él. Consulta a tu técnico.",
   },
 
+  setup: {
+    title: "Preparar este buzón",
+    first: "El primer buzón",
+    firstNote:
+      "Dale tu lista de personas tal como la llevas: .xlsx, .ods o CSV. No se crea nada hasta el último paso.",
+    chooseSheet: "Elegir la hoja de cálculo",
+    further: "El buzón de otro campamento",
+    furtherNote: "El primer buzón ha creado un archivo para este, cuyo nombre termina en .box.",
+    chooseBoxFile: "Elegir el archivo de este buzón",
+    joinNote:
+      "Después, borra el archivo: dos buzones nunca deben usar el mismo. Este buzón recibe sus grupos cuando esté al alcance del primero.",
+    tooLarge: "Ese archivo es demasiado grande. Guarda solo la lista de personas y elige esa.",
+    codePage: "¿Qué letras usa?",
+    codePages: () => ["Europa occidental", "Europa central", "Cirílico", "Turco", "Árabe"],
+    step: (n, all) => `Paso ${n} de ${all}`,
+    back: "Atrás",
+    next: "Siguiente",
+    columns: "¿Qué hay en cada columna?",
+    columnsNote: "Son suposiciones. Cada equipo y cada campamento será un grupo.",
+    heading: "Columna",
+    samples: "Contiene",
+    purpose: "Leerla como",
+    column: (letter) => `Columna ${letter}`,
+    unread: "No se usa",
+    purposes: {
+      name: "Nombre",
+      last_name: "Apellidos",
+      call_sign: "Indicativo",
+      team: "Equipo",
+      camp: "Campamento",
+      lead: "Líder",
+      role: "Función",
+    },
+    needsNames: "Indica qué columna tiene los nombres.",
+    noCamps: "Ninguna columna se lee como Campamento, así que habrá un solo buzón.",
+    noLeads:
+      "Nadie está marcado como líder, así que solo los buzones estarán a cargo de los grupos.",
+    whoLeads: "¿Qué palabras señalan a un líder?",
+    leadsNote:
+      "Solo los líderes de un grupo y los buzones pueden añadir o quitar personas, o cambiar su resumen.",
+    sheet: "Hoja",
+    headingRow: "Fila de los encabezados, o 0 si no hay",
+    people: "Revisa personas y grupos",
+    summary: (people, leads, groups) =>
+      `Personas: ${people}. Líderes: ${leads}. Grupos: ${groups}.`,
+    everyone: "Todos",
+    command: "Líderes",
+    withEveryone: "Un grupo para todos",
+    withCommand: "Un grupo para los líderes",
+    teamsByCamp: "Cada campamento tiene sus equipos",
+    wrongRows: (n) => `Filas que hay que cambiar u omitir antes: ${n}`,
+    toSettle: "Por resolver",
+    row: (n) => `Fila ${n}`,
+    sameNames: "Nombres en varias filas",
+    leftOut: "Omitidas",
+    everybody: "Personas",
+    omissions: {
+      hidden: "Oculta en la hoja de cálculo",
+      struck_out: "Tachada",
+      title: "Parece un título o una suma",
+      nameless: "No tiene nombre",
+      by_choice: "La has omitido",
+    },
+    lead: "Líder",
+    repeats: (row) => `La misma persona que en la fila ${row}`,
+    samePerson: "Es la misma persona",
+    leavingOutLoses: (teams) =>
+      `Esta persona tiene otra fila. Si omites esta, pierde lo que solo ella le da: ${teams}`,
+    noGroup: "Sin grupo",
+    change: (row) => `Cambiar la fila ${row}`,
+    theirTeams: "Equipos, separados por comas",
+    leaveOut: "Omitirla",
+    takeIn: "Usar esto",
+    organisation: "Tu organización",
+    itsName: "Su nombre",
+    thisCamp: "Este buzón es para",
+    hasBox: (camp) => `${camp} también tendrá buzón`,
+    boxOf: (camp) => (camp ? `Buzón ${camp}` : "Buzón"),
+    passphrase: "Frase de contraseña",
+    again: "Otra vez la misma",
+    passphraseNote:
+      "Unas palabras, que protegen los archivos del paso siguiente. Anótalas: nadie puede restablecerlas.",
+    differ: "Las dos frases no coinciden.",
+    make: "Crear la organización",
+    making: "Creándola…",
+    keys: "Guarda esto fuera del buzón",
+    keysNote:
+      "Guarda cada archivo y muévelo a una memoria USB, sin dejar copia en Descargas. Luego compruébalo allí. El buzón no guarda copia ni puede volver a crearlos.",
+    key: "La clave de la organización",
+    keyNote:
+      "Hace falta para nombrar responsables o excluir un buzón robado. Guárdala bien, con una copia en otra memoria.",
+    fileFor: (name) => `El archivo para ${name}`,
+    fileNote: "Dáselo a ese buzón, en esta misma página.",
+    save: "Guardar",
+    check: "Comprobar el archivo guardado",
+    checked: "Guardado y completo",
+    otherFile: "No es ninguno de estos archivos, o está dañado. Guárdalo de nuevo.",
+    finish: "Terminar",
+    errors: {
+      bad_workbook:
+        "No se puede leer como hoja de cálculo. Quizá tenga contraseña. Guárdala de nuevo como .xlsx, .ods o CSV.",
+      bad_code_page:
+        "No es una hoja de cálculo, o es un CSV antiguo. En ese caso, indica qué letras usa y revisa los nombres.",
+      no_box_file: "No es el archivo de un buzón, o está incompleto.",
+      wrong_passphrase: "No es la frase que se eligió en el primer buzón.",
+      other_files:
+        "El buzón ha creado otros archivos después de estos. Vuelve atrás, crea la organización de nuevo y borra estos.",
+    },
+  },
+  android: {
+    willItRing: "¿Sonará?",
+    mayNotRing: "Puede que este teléfono no suene. Ver por qué",
+    needs: {
+      notifications: "Notificaciones",
+      battery: "Funcionar todo el tiempo",
+      volume: "Volumen de la alarma",
+      wifi: "Wi-Fi",
+      position: "Posición",
+      camera: "Cámara",
+      microphone: "Micrófono",
+    },
+    isSet: "En orden",
+    mend: {
+      notifications: "Permítelas para ver quién llama",
+      battery: "Permítelo, o el teléfono desconectará Tidewater en tu bolsillo",
+      volume: "Súbelo y deja pasar las alarmas en No molestar",
+      wifi: "Conéctate al de tu equipo y quédate en él aunque no tenga internet",
+      position: "Permítela para decir dónde estás",
+      camera: "Permítela para códigos y fotos",
+      microphone: "Permítelo para notas de voz",
+    },
+    tryAlarm: "Probar la alarma",
+    trial: {
+      waiting: "Bloquea el teléfono ahora y déjalo. Debería sonar en poco más de un minuto.",
+      rang: "Sonó a tiempo estando bloqueado. Si no oíste nada, revisa el volumen. Cierra esto para pararla.",
+      unlocked: "Sonó, pero el teléfono no estaba bloqueado. Prueba otra vez y bloquéalo.",
+      late: "No sonó a tiempo. En los ajustes de batería, deja que Tidewater funcione sin límites.",
+    },
+    experimental:
+      "Esta aplicación es experimental. Antes de confiar en ella, deja el teléfono bloqueado una hora y pide que te envíen un mensaje urgente.",
+    shareApp: "Pasar esta aplicación a otro teléfono",
+  },
   desk: {
     title: "Mesa de inscripción",
     scanNote:
-      "En la mesa de inscripción, escanea su segundo código. O empieza por tu cuenta, y pide a un miembro que te añada.",
-    notItsCode: "Ese no es el segundo código de la mesa de este equipo.",
-    outOfReach: "La mesa no responde. Conéctate a su wifi e inténtalo de nuevo.",
+      "Escanea el segundo código del cartel del campamento, o de la pantalla del buzón. O empieza por tu cuenta, y pide a un miembro que te añada.",
+    notItsCode: "Ese no es el segundo código del buzón de este equipo.",
+    outOfReach: "El buzón no responde. Conéctate a su wifi e inténtalo de nuevo.",
     notKept:
-      "Este navegador aún no ha guardado la aplicación. Usa una ventana que no sea privada e inténtalo de nuevo.",
+      "Este navegador no ha guardado la aplicación. Instala el certificado del primer código, márcalo como de confianza y vuelve a cargar esta página. La ventana no debe ser privada.",
     areYou: (name) => `¿Eres ${name}?`,
     joins: (name) => `Este teléfono se une a ${name} para siempre.`,
     groups: (names) => `Grupos: ${names}`,
     left: (names) => `La mesa no puede añadir a estos, así que debe hacerlo un miembro: ${names}`,
+    later: (names) => `Estos llegarán después. No tienes que hacer nada: ${names}`,
+    onceConfirmed: (names) =>
+      `Cada uno de estos llega cuando uno de sus miembros confirma este teléfono, así que pídeles que abran la aplicación: ${names}`,
     installFirst:
       "Primero toca Compartir y «Añadir a pantalla de inicio». Abre Tidewater desde allí y vuelve a escanear este código.",
     enrolMe: "Inscribir este teléfono",
     tryAgain: "Reintentar",
     done: "Inscripción hecha",
-    compare: "La mesa debe mostrar lo mismo:",
+    compare: "El buzón debe mostrar lo mismo:",
     doesNotRing:
       "Ten Tidewater en tu pantalla de inicio. Solo recibe mensajes mientras está abierto: un teléfono bloqueado no suena.",
     forPhones: "Personas que solo tienen teléfono",
@@ -1019,17 +1322,29 @@ export default {
     renewNote:
       "Después, da primero la clave nueva al equipo de cada campamento. Luego, que cada teléfono instale el certificado nuevo, quite el anterior y abra aquí la aplicación. Los teléfonos lo conservan todo.",
     enrolPhone: "Inscribir un teléfono",
-    loadRoster: "Cargar la lista del personal",
+    loadRoster: "Cargar el phones.csv del kit",
     byHand: "Introducir a alguien a mano",
+    noGroupTicked:
+      "No hay ningún grupo marcado. Sin grupos, no podrá hablar con nadie ni tendrá botón de SOS.",
     toEnrol: "Por inscribir",
     replaces: (name) => `Sustituye al equipo perdido de ${name}`,
     nameTaken:
-      "Ya hay un equipo con este nombre. Si se ha perdido, avisa primero de ello. Para otra persona, elige otro nombre.",
+      "Ya hay un equipo con este nombre. Si se ha perdido, avisa de ello y vuelve a elegir a esa persona. Para otra persona, elige otro nombre.",
+    reportLost: "Dar ese equipo por perdido",
+    isLost: (name) =>
+      `El equipo de ${name} se ha perdido. Como sustituto, este teléfono recibe sus grupos y su historial, cuando un miembro de cada uno lo confirme.`,
+    ranOut: "Han pasado los diez minutos, y ese código ya no sirve.",
+    newCode: "Mostrar un código nuevo",
+    onlyAGate:
+      "Este equipo solo tiene la clave de un campamento, así que la mesa es otro. Renueva aquí solo si se han perdido todas las mesas.",
+    fromCopy:
+      "La clave de esta mesa viene de una copia. Si se ha renovado alguna mesa desde que se hizo, ya no vale, y esta mesa debe seguir cerrada.",
+    notRenewed: "No se renovó ninguna",
     again: "Inscribir de todos modos",
     link: "Lo mismo como enlace",
     firstCode: "El primer código",
     firstNote:
-      "Escanea esto con el teléfono e instala el certificado. En los ajustes del teléfono, su huella SHA-256 debe ser la de abajo. Si no lo es, quítalo.",
+      "Escanea esto con el teléfono e instala el certificado. En los ajustes del teléfono, su huella SHA-256 debe ser la de arriba. Si no lo es, quítalo.",
     isTheSame: "Es la misma",
     secondCode: "El segundo código",
     secondNote:
@@ -1037,6 +1352,54 @@ export default {
     phoneShows:
       "Inscripción hecha. Si su teléfono no muestra lo mismo, da este equipo por perdido:",
     next: "Inscribir al siguiente",
+  },
+
+  orders: {
+    title: "Órdenes abiertas",
+    none: "Ninguna orden espera tu respuesta, ni respuestas que tú supervises.",
+    all: "Todas las órdenes abiertas",
+    waitsForYou: "Espera tu respuesta",
+    askedNow:
+      "Se pregunta ahora al equipo de cada miembro. Quien esté fuera de alcance puede haber respondido ya al remitente.",
+    callItOff: "Anularla",
+    callOffNote:
+      "Se avisa en tu nombre a sus destinatarios y a su remitente, y se les pide que lo confirmen.",
+  },
+
+  poster: {
+    fullName: "Tu nombre y apellidos",
+    ask: "Pedir unirme",
+    showOfficer: "Enseña esto al responsable",
+    keepOpen: "Deja esta página abierta. Tus grupos aparecerán cuando el responsable te apruebe.",
+    changeName: "Cambiar el nombre",
+    youAre: (name) => `Te has unido como ${name}. Si no eres tú, avisa al responsable.`,
+    title: "El cartel para voluntarios",
+    note: "Los voluntarios lo escanean y escriben su nombre. Nadie entra hasta que lo apruebes.",
+    takeRequests: "Aceptar solicitudes",
+    onRoster: (n) => `Personas en la lista: ${n}`,
+    print: "Imprimir el cartel",
+    closedGroups: (names) =>
+      `Este buzón aún no puede añadir a estos: ${names}. Pide a un administrador que lo añada allí y lo haga administrador. Quien apruebes antes recibirá el grupo entonces.`,
+    waiting: "En espera",
+    nobodyWaits: "Nadie espera. Quien lo pida con el cartel aparecerá aquí.",
+    someWait: (n) => `Esperan para unirse: ${n}.`,
+    seeWho: "Ver quién",
+    addMore: "Añadir personas a la lista",
+    addMoreNote:
+      "Quien no esté en ella puede pedirlo igualmente: introdúcelo a mano. Para muchos, haz un kit con «tidewater provision».",
+    mayBe: (name) => `Puede ser ${name}`,
+    notListed: "No se parece a ningún nombre de la lista",
+    compare: "Asegúrate de quién es, y de que el teléfono que tiene en la mano muestra:",
+    hasRival: "Otro teléfono lo pide con un nombre parecido. Solo las cifras los distinguen.",
+    approveAs: (name) => `Aprobar como ${name}`,
+    someoneElse: "Otra persona",
+    roster: "La lista",
+    back: "Volver",
+    turnAway: "Rechazar",
+    turnAllAway: "Rechazar a todos",
+    approved: (name) => `Solicitud aprobada: ${name}.`,
+    replaced: (name) =>
+      `Solicitud aprobada: ${name}. Se pide a sus grupos que confirmen el teléfono nuevo, que entonces recibe su historial.`,
   },
 
   mail: {
@@ -1093,6 +1456,7 @@ export default {
     bad_handover:
       "No se compartió nada. Los mensajes anteriores van a 100 miembros a la vez como mucho, y a nadie que espere entrar o haya sido expulsado por desconfianza.",
     handover_too_long: "Esas horas tienen demasiados mensajes. Elige menos.",
+    too_many_times_to_keep: "Esas horas tienen demasiados plazos distintos. Elige menos.",
     nothing_to_share: "No les falta ningún mensaje de esas horas.",
     not_caught_up:
       "No se compartió nada, porque tus mensajes aún esperan. Cuando salgan, abre a esa persona entre los miembros y comparte desde ahí.",
@@ -1107,11 +1471,26 @@ export default {
     no_answer: "Tidewater no responde en este equipo. Arráncalo e inténtalo de nuevo.",
     out_of_reach:
       "Tu equipo Tidewater está fuera de alcance. Conéctate a su wifi e inténtalo de nuevo.",
-    bad_desk_code: "Este código ha caducado o es de otra mesa. Pide uno nuevo en la mesa.",
-    desk_code_taken: "Otro teléfono ha usado este código. Avisa a la mesa de inmediato.",
+    bad_backup: "Este archivo no es una copia de seguridad, o está dañado.",
+    bad_passphrase: "Esa frase de paso no sirve.",
+    identity_in_use:
+      "Este teléfono tiene sus propios grupos, que se perderían. Restaura en uno nuevo.",
+    bad_desk_code: "Este código ha caducado o es de otro buzón. Pide uno nuevo al responsable.",
+    desk_code_taken: "Otro teléfono ha usado este código. Avisa al responsable de inmediato.",
     phone_has_owner:
       "Este teléfono ya tiene otro nombre. Si es tuyo, los nombres deben coincidir. Si ha cambiado de manos, dalo por perdido y borra antes los datos de este sitio.",
+    not_yours_to_call_off: "Solo pueden anularla su remitente, un administrador o su relevo.",
+    no_poster: "Este buzón no acepta solicitudes ahora. Pregunta al responsable.",
+    too_many_requests:
+      "Hay demasiados teléfonos pidiendo entrar. Avisa al responsable e inténtalo de nuevo en diez minutos.",
+    ticket_taken: "No se ha podido enviar. Pídelo de nuevo.",
+    turned_away:
+      "El responsable ha rechazado esta solicitud. Habla con él antes de volver a pedirlo.",
+    unknown_request:
+      "Ningún teléfono en espera muestra estas cifras. Que abra de nuevo la aplicación.",
     bad_gate_key: "Este archivo no es una clave de puerta. Guárdala de nuevo en la mesa.",
+    other_gate_key: "Esta clave es de la mesa de otro equipo. Carga la de la vuestra.",
+    desk_closed: "La mesa está cerrada. Actívala primero.",
     no_gate_key: "Carga primero una clave de la mesa.",
     bad_code: "Este código ya se usó o ha caducado. Ejecuta «tidewater pair» de nuevo.",
     bad_period:

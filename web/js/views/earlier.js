@@ -1,7 +1,9 @@
 // @ts-check
 // Urgent messages and orders from before this device lost its data, or replaced another. The user may
 // have dealt with them or never have seen them, so they are set apart, and wait for one tap together.
+// After a lost disk, those that nothing shows to be read ring until then.
 
+import { silence } from "../alerts.js";
 import { api } from "../node/api.js";
 import { acceptedGroups, closeDialog, go, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
@@ -47,6 +49,7 @@ function EarlierList() {
     allEarlier().then((all) => isCurrent && setEntries(all), Boolean);
     return () => (isCurrent = false);
   }, [countEarlier(), state.erasures, state.link]);
+  useEffect(() => entries.forEach((/** @type {Entry} */ it) => silence(messageOf(it).id)));
   // One may have come since the list was drawn.
   async function dismiss() {
     for (const entry of entries)

@@ -1,23 +1,24 @@
 // My groups, with what is unread in each; and below them, without a sound, strangers' requests.
 
 import { isHeldUp } from "../conversation/banners.js";
-import { openLog } from "../dialogs/log.js";
+import { listedPartOf, partsOf } from "../conversation/doubles.js";
+import { MenuRow } from "../dialogs/menu.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup } from "../dialogs/names.js";
-import { MailRow } from "../mail/dialog.js";
+import { OrdersRow } from "../dialogs/orders.js";
 import { draftOf } from "../node/drafts.js";
 import { NOT_THEIRS, stalledIn } from "../node/outbox.js";
+import { SosButton } from "../sos/button.js";
 import { acceptedGroups, go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
 import { Avatar } from "../widgets/avatar.js";
 import { Badge } from "../widgets/badge.js";
-import { Icon, IconButton } from "../widgets/icon.js";
+import { IconButton } from "../widgets/icon.js";
 import { gist, messageOf, preview } from "../words/entries.js";
 import { deliveryMark, hasSeat } from "../words/network.js";
 import { faceOf, nameOf, partnerIn, titleOf } from "../words/people.js";
 import { isolated } from "../words/text.js";
-import { HealthRow } from "./health.js";
 import { inviterOf } from "./request.js";
 import { FirstSteps } from "./welcome.js";
 
@@ -49,16 +50,20 @@ export function GroupList() {
         />
         <${IconButton} icon="card" label=${t.myCard} onClick=${openMyCard} />
         <${IconButton} icon="add" label=${t.newGroup} onClick=${openNewGroup} />
+        <${SosButton} />
       </div>
       ${
         state.groups.length === 0
           ? html`<div class="splash"><${FirstSteps} /></div>
-              <${MailRow} />`
+              <${MenuRow} />`
           : html`<div class="scroll">
-              ${rows(acceptedGroups().sort(byAttention))}
-              ${acceptedGroups().length > 0 && html`<button class="row" onClick=${openLog}><${Icon} name="log" />${t.log.title}</button>`}
-              ${acceptedGroups().some(hasSeat) && html`<${HealthRow} />`}
-              <${MailRow} />
+              ${rows(
+                acceptedGroups()
+                  .filter((it) => listedPartOf(it).id === it.id)
+                  .sort(byAttention),
+              )}
+              ${acceptedGroups().some(hasSeat) && html`<${OrdersRow} />`}
+              <${MenuRow} />
               ${
                 requests.length > 0 &&
                 html`<h2 class="section">${t.requests}</h2>
@@ -77,6 +82,7 @@ function secondLine(group) {
   const waiting =
     group.replacements.length + group.waiting_list.length + group.waiting_singly.length;
   if (group.other_side) return t.otherSide.preview;
+  if (group.changed_by_lost) return t.changed.preview;
   if (group.may_bring_back || waiting > 0) return t.someoneWaits;
   if (!hasSeat(group)) return t.notAMember;
   const { last, unread } = conversationOf(group);
@@ -94,7 +100,7 @@ function GroupRow({ group }) {
     <li>
       <button
         class="row"
-        aria-current=${group.id === state.route.group}
+        aria-current=${partsOf(group).some(({ id }) => id === state.route.group)}
         onClick=${() => go({ group: group.id })}
       >
         <${Avatar} ...${faceOf(group)} isGroup=${!partnerIn(group)} />

@@ -3,7 +3,7 @@
 
 import { api } from "../node/api.js";
 import { useAnswer } from "../node/hooks.js";
-import { go, state } from "../state.js";
+import { closeDialog, go, state } from "../state.js";
 import { locale, t } from "../strings/index.js";
 import { html, useEffect, useState } from "../ui.js";
 import { Problem } from "../widgets/dialog.js";
@@ -35,7 +35,10 @@ const GRAVE = ["other_wire", "two_devices", "silent", "never_seen"];
 
 /** @param {{ group?: { id: string } }} props */
 export const HealthRow = ({ group }) =>
-  html`<button class="row" onClick=${() => go({ group: group?.id, panel: "health" })}>
+  html`<button
+    class="row"
+    onClick=${() => (closeDialog(), go({ group: group?.id, panel: "health" }))}
+  >
     <${Icon} name="pulse" />${t.health.title}
   </button>`;
 

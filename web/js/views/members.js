@@ -56,7 +56,7 @@ export function MembersPanel({ group }) {
       <ul class="actions">
         ${isOpen && mayAdd && action("add", t.addPeople, openInvite)}
         ${seated && action("brief", t.brief.title, openBrief)}
-        ${isOpen && action("pencil", t.rename, openRename)}
+        ${isOpen && mayManage(group) && action("pencil", t.rename, openRename)}
         ${seated && mayManage(group) && action("clock", t.keepTitle, openKeep)}
         ${admins && action("people", ...admins)} ${action("download", t.exportTitle, openExport)}
         ${seated ? action("leave", t.leaveGroup, openLeave) : action("bin", t.deleteGroup, openDelete)}

@@ -1,11 +1,13 @@
 // Urgent messages and orders, which stay above every screen until each has had its own tap.
 
+import { silence } from "../alerts.js";
+import { ReplacedLine } from "../dialogs/handover.js";
 import { openMessage } from "../dialogs/message.js";
 import { settle } from "../node/commands.js";
-import { useCommand } from "../node/hooks.js";
+import { useCommand, useSettled } from "../node/hooks.js";
 import { acceptedGroups, closeDialog, go, groupById, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { classes, html, useEffect, useState } from "../ui.js";
+import { classes, html } from "../ui.js";
 import { Dialog, Problem } from "../widgets/dialog.js";
 import { Icon } from "../widgets/icon.js";
 import { gistOf, messageOf, placeName } from "../words/entries.js";
@@ -13,8 +15,6 @@ import { nameOf, titleOf } from "../words/people.js";
 import { sentAt } from "../words/text.js";
 import { lead } from "../words/versions.js";
 
-/** A message that has just slid under the thumb can't be answered by a tap meant for the last. */
-const SETTLE_MS = 600;
 /** A longer text may not fit the bar, and is not to be answered half read. */
 const LONGEST_IN_BAR = 100;
 
@@ -31,7 +31,12 @@ export function PinnedBar({ except = () => false }) {
   const first = pinnedEntries().find((entry) => !except(entry));
   if (!first) return null;
   const more = conversations().reduce((sum, each) => sum + each.pinned_count, -1);
-  return html`<${Pinned} key=${first.arrival} entry=${first} more=${more} />`;
+  return html`<${Pinned}
+    key=${first.arrival}
+    entry=${first}
+    more=${more}
+    order=${state.sos.length}
+  />`;
 }
 
 function PinnedList() {
@@ -48,11 +53,7 @@ function PinnedList() {
 
 function Pinned({ entry, more, order }) {
   const { run, busy, error } = useCommand();
-  const [settledFor, setSettledFor] = useState(null);
-  useEffect(() => {
-    const timer = setTimeout(() => setSettledFor(order), SETTLE_MS);
-    return () => clearTimeout(timer);
-  }, [order]);
+  const isSettled = useSettled(order);
 
   const group = groupById(entry.group);
   const { id, sender, content, sent_at_unix_s } = messageOf(entry);
@@ -60,6 +61,7 @@ function Pinned({ entry, more, order }) {
   const heading = isOrder ? (content.urgent ? t.urgentOrderIn : t.orderIn) : t.urgentIn;
   const isLong = content.text.length > LONGEST_IN_BAR;
   function show() {
+    silence(id);
     closeDialog();
     go({ group: group.id, message: id });
     if (!isOrder) run(() => settle(entry));
@@ -78,7 +80,7 @@ function Pinned({ entry, more, order }) {
             ><i>${nameOf(group, sender)}</i>:
             ${lead(messageOf(entry), entry.fate)}${gistOf(messageOf(entry))}</span
           >
-          ${entry.replaces && html`<s>${gistOf(entry.replaces)}</s>`}
+          <${ReplacedLine} entry=${entry} />
           ${entry.what.ahead && html`<b class="wraps">${t.gapTitle}</b>`}
           ${entry.what.late && html`<b class="wraps">${t.arrivedLate}</b>`}
           ${content.text && content.position && html`<span>${placeName(content.position)}</span>`}
@@ -86,7 +88,7 @@ function Pinned({ entry, more, order }) {
       </button>
       <div class="buttons">
         ${more > 0 && html`<button class="more" onClick=${() => openDialog(PinnedList)}>${t.morePinned(more)}</button>`}
-        <button class="answer" disabled=${busy || settledFor !== order} onClick=${answer}>
+        <button class="answer" disabled=${busy || !isSettled} onClick=${answer}>
           ${isLong ? t.readAll : isOrder ? t.acknowledge : t.seen}
         </button>
       </div>

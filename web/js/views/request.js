@@ -4,6 +4,7 @@ import { openBlock } from "../dialogs/blocked.js";
 import { openPerson } from "../dialogs/person.js";
 import { api } from "../node/api.js";
 import { useCommand } from "../node/hooks.js";
+import { SosButton } from "../sos/button.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -27,6 +28,7 @@ export function Request({ group }) {
       <div class="bar">
         <${BackButton} />
         <h1>${t.request}</h1>
+        <${SosButton} />
       </div>
       <div class="scroll">
         <div class="stack padded">

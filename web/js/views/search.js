@@ -32,11 +32,16 @@ export function SearchPanel({ group, onPick }) {
   const [found, setFound] = useState({});
   /** How many results are wanted. The node reads only so far in one call, so it may take many. */
   const [wanted, setWanted] = useState(PAGE);
+  const terms = { text, only, group: !everywhere && group.id, ...placeIn(text) };
+  /** One more than is shown says whether there are more. */
+  async function searchShared(count) {
+    const all = await api.get("/app/search/shared", { ...terms, most_shared: count + 1 });
+    return { shared: all.slice(0, count), hasMoreShared: all.length > count };
+  }
   async function search(before) {
-    const terms = { text, only, group: !everywhere && group.id, ...placeIn(text) };
     const next = await api.get("/app/search", { ...terms, before });
     // What was handed over is older than all the rest.
-    return { ...next, shared: next.more ? [] : await api.get("/app/search/shared", terms) };
+    return { ...next, ...(!next.more && (await searchShared(wanted))) };
   }
 
   /** Shows what a search gives after `earlier`, unless the search has changed meanwhile. */
@@ -65,7 +70,7 @@ export function SearchPanel({ group, onPick }) {
     state.amendments,
     state.link,
   ]);
-  const { entries, shared = [], more, error } = found;
+  const { entries, shared = [], more, hasMoreShared, error } = found;
   useEffect(() => setWanted(PAGE), [text, only, everywhere]);
   const isReading = more && !error && entries.length < wanted;
   useEffect(() => {
@@ -74,7 +79,33 @@ export function SearchPanel({ group, onPick }) {
     return ask({}, TYPING_PAUSE_MS);
   }, [query, found, wanted]);
 
+  // What has come since goes on top, and the rest stays where it is.
+  const newest = Math.max(...Object.values(state.conversations).map((it) => it.last?.arrival ?? 0));
+  useEffect(() => {
+    if (found.query !== query) return;
+    const add = (latest) =>
+      setFound((now) => {
+        if (now.query !== query) return now;
+        const fresh = latest.entries.filter((it) => it.arrival > (now.entries?.[0]?.arrival ?? 0));
+        if (fresh.length === 0) return now;
+        const isJoined = fresh.length < latest.entries.length || !latest.more;
+        return isJoined
+          ? { ...now, entries: [...fresh, ...(now.entries ?? [])] }
+          : { ...latest, query };
+      });
+    api.get("/app/search", terms).then(add, () => {});
+  }, [newest, found.query]);
+
   function showMore() {
+    if (!more) {
+      setWanted(shared.length + PAGE);
+      const show = (fields) =>
+        setFound((now) => (now.query === query ? { ...now, ...fields } : now));
+      return searchShared(shared.length + PAGE).then(
+        (it) => show({ ...it, error: null }),
+        (error) => show({ error: error.message }),
+      );
+    }
     setWanted(entries.length + PAGE);
     setFound({ ...found, error: null });
   }
@@ -115,13 +146,13 @@ export function SearchPanel({ group, onPick }) {
         </div>
         <${Problem} error=${error} />
         <p class="hint" role="status">
-          ${isReading ? t.searching : entries && t.found(entries.length + shared.length, more)}
+          ${isReading ? t.searching : entries && t.found(entries.length + shared.length, more || hasMoreShared)}
         </p>
       </div>
       <ul>
         ${entries?.map(result)}${shared.map(sharedResult)}
       </ul>
-      ${more && !isReading && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
+      ${(more || hasMoreShared) && !isReading && html`<div class="stack padded"><button onClick=${showMore}>${t.showOlder}</button></div>`}
     <//>
   `;
 }

@@ -15,6 +15,7 @@ import { span } from "../words/text.js";
  * @property {boolean} is_on_two_devices
  * @property {Named[]} on_two_devices
  * @property {string[]} [stopped_groups]
+ * @property {boolean} [has_too_many_groups]
  */
 
 /** Any more would fill a phone's screen while a large team upgrades. */
@@ -32,8 +33,7 @@ export function roughly(seconds) {
 }
 
 export function Warnings() {
-  const { warnings, disk } =
-    /** @type {{ warnings: Faults | null, disk: { is_read_only: boolean } | null }} */ (state);
+  const { warnings } = /** @type {{ warnings: Faults | null }} */ (state);
   if (!warnings) return null;
   /** @param {boolean} isNewer */
   const running = (isNewer) =>
@@ -42,8 +42,8 @@ export function Warnings() {
   const ahead = warnings.clock_ahead_s;
   const faults = t.faults;
   return [
-    disk?.is_read_only && faults.readOnly,
     warnings.stopped_groups && faults.stoppedGroup,
+    warnings.has_too_many_groups && faults.tooManyGroups,
     warnings.is_on_two_devices && faults.twoDevices,
     twice.length > 0 && faults.theirTwoDevices(namesOf(twice)),
     newer.length > 0 && faults.newer(namesOf(newer)),

@@ -1,6 +1,8 @@
 // The screens before there is anything to read.
 
+import { android } from "../android/bridge.js";
 import { ScanAtDesk } from "../desk/enrol.js";
+import { RestoreButton } from "../dialogs/backup.js";
 import { openMyCard } from "../dialogs/my-card.js";
 import { openNewGroup, setMyName } from "../dialogs/names.js";
 import { hasOwnNode, onPhone } from "../node/api.js";
@@ -8,6 +10,7 @@ import { unsavedTexts } from "../node/drafts.js";
 import { parcels } from "../node/held.js";
 import { useCommand } from "../node/hooks.js";
 import { hasTicket } from "../node/pass.js";
+import { SosButton } from "../sos/button.js";
 import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html } from "../ui.js";
@@ -25,13 +28,14 @@ export function Welcome() {
     <main class="splash">
       <${Logo} />
       <h1>${t.welcome}</h1>
-      ${hasOwnNode && html`<${ScanAtDesk} />`}
+      ${(hasOwnNode || android) && html`<${ScanAtDesk} />`}
       <p>${t.welcomeNote}</p>
       <form class="stack" onSubmit=${submit}>
         <${NameField} label=${t.yourName} placeholder=${t.nameExample} />
         <${Problem} error=${error} />
         <button class="primary" disabled=${busy}>${t.start}</button>
       </form>
+      <${RestoreButton} />
     </main>
   `;
 }
@@ -65,18 +69,34 @@ export const Unreached = () => html`
       html`
         <p>${onPhone ? t.outOfReach : t.stopped}</p>
         ${onPhone && html`<p>${t.outOfReachNote}</p>`}
+        <${SosButton} />
         ${state.outbox.length > 0 && html`<b>${t.unsentHere(state.outbox.length)}</b>`}
       `
     }
   </main>
 `;
 
+/** Whoever holds it may be a thief, so it shows nothing of the groups. Its data stays, in case the report is overturned. */
+export const Lost = () => html`
+  <main class="splash" role="alert">
+    <${Logo} />
+    <h1>${t.shutOutTitle}</h1>
+    <p>${t.thisDeviceIsLost}</p>
+    <p>${t.shutOutNote}</p>
+  </main>
+`;
+
+const isReplacement = () =>
+  state.organisation?.lost.some(({ replacements }) => replacements.includes(state.me.id));
+
 export const FirstSteps = () => html`
-  <h2>${t.noGroups}</h2>
-  <p>${t.noGroupsNote}</p>
+  <h2>${isReplacement() ? t.awaitsConfirmation : t.noGroups}</h2>
+  <p>${isReplacement() ? t.awaitsConfirmationNote : t.noGroupsNote}</p>
   <div class="stack">
     <button class="primary" onClick=${openMyCard}>${t.showMyCard}</button>
     <button onClick=${openNewGroup}>${t.startGroup}</button>
+    ${android && !isReplacement() && html`<${ScanAtDesk} />`}
+    <${RestoreButton} />
   </div>
 `;
 

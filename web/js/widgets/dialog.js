@@ -1,6 +1,8 @@
 // Dialogs, on the browser's own element: it traps the focus, closes on Escape and gives the focus back.
 
 import { useCommand } from "../node/hooks.js";
+import { SosBar } from "../sos/bar.js";
+import { HoldNote, SosButton } from "../sos/button.js";
 import { change, closeDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, useLayoutEffect, useRef } from "../ui.js";
@@ -8,7 +10,7 @@ import { PinnedBar } from "../views/pinned.js";
 import { IconButton } from "./icon.js";
 
 /** A dialog covers the page, so it has the pinned messages, but for those that it `shows` itself. */
-export function Dialog({ title, shows, children }) {
+export function Dialog({ title, shows, showsSos, children }) {
   const dialog = useRef();
   useLayoutEffect(() => {
     const element = dialog.current;
@@ -32,10 +34,12 @@ export function Dialog({ title, shows, children }) {
         <div class="dialog-head">
           <h2 id="dialog-title">${title}</h2>
           <${IconButton} icon="close" label=${t.close} onClick=${closeDialog} />
-          <div role="alert"><${PinnedBar} except=${shows} /></div>
+          <${SosButton} />
+          <div role="alert"><${SosBar} except=${showsSos} /><${PinnedBar} except=${shows} /></div>
         </div>
         ${children}
       </div>
+      <${HoldNote} />
     </dialog>
   `;
 }
@@ -48,7 +52,16 @@ export const Problem = ({ error }) =>
   error && html`<p class="problem" role="alert" ref=${reveal}>${error}</p>`;
 
 /** A dialog that ends in one command. It stays open, with the reason, if the command fails. It calls `onEnd` once that is done, or cancelled. */
-export function CommandDialog({ title, verb, danger, disabled, command, onEnd, children }) {
+export function CommandDialog({
+  title,
+  verb,
+  danger,
+  disabled,
+  command,
+  onEnd,
+  children,
+  ...rest
+}) {
   const { run, busy, error } = useCommand();
   async function submit(event) {
     event.preventDefault();
@@ -59,7 +72,7 @@ export function CommandDialog({ title, verb, danger, disabled, command, onEnd, c
     if (state.dialog === self) closeDialog();
   }
   return html`
-    <${Dialog} title=${title}>
+    <${Dialog} title=${title} ...${rest}>
       <form class="stack" onSubmit=${submit}>
         ${children}
         <${Problem} error=${error} />

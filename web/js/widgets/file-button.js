@@ -14,7 +14,7 @@ export function FileButton({ label, disabled, onFile }) {
     if (file) onFile(file);
   }
   return html`
-    <button disabled=${disabled} onClick=${() => picker.current.click()}>
+    <button type="button" disabled=${disabled} onClick=${() => picker.current.click()}>
       <${Icon} name="up" />${label}
     </button>
     <input ref=${picker} type="file" hidden onChange=${take} />

@@ -1,5 +1,6 @@
 // The frame of whatever opens beside a conversation, or over it on a small screen.
 
+import { SosButton } from "../sos/button.js";
 import { go, state } from "../state.js";
 import { t } from "../strings/index.js";
 import { html, isComposing, useLayoutEffect, useRef } from "../ui.js";
@@ -27,6 +28,7 @@ export function Panel({ title, children }) {
       <div class="bar">
         <h2 tabindex="-1">${title}</h2>
         <${UnreadElsewhere} />
+        <${SosButton} />
         <${IconButton}
           icon="close"
           label=${state.route.group ? t.backToConversation : t.close}

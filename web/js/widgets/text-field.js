@@ -1,12 +1,12 @@
 // @ts-check
 // What the dialogs that send a message share.
 
+import { newRetryKey } from "../node/api.js";
 import { groupById, onChange } from "../state.js";
 import { html, useState } from "../ui.js";
 
 /** A second tap after a lost answer must not send it twice. */
-export const useRetryKey = () =>
-  useState(() => crypto.getRandomValues(new Uint32Array(4)).join("-"))[0];
+export const useRetryKey = () => useState(newRetryKey)[0];
 
 /** @type {Map<string, { group: string, start: string, text: string }>} */
 const unfinished = new Map();

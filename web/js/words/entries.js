@@ -15,9 +15,10 @@ const GIST_LENGTH = 160;
 /** The message that an entry holds, or undefined if it is a notice. */
 export const messageOf = ({ what }) => what.shown ?? what.ahead ?? what.late ?? what.accepted;
 
-/** Whether a message asks the user for acknowledgement. A thief with a removed device can't. */
+/** Whether a message asks the user for acknowledgement. A thief with a removed device can't, and none asks a box. */
 export const asksMe = (group, { sender, after_removal, content: { acknowledge, mentions } }) =>
   Boolean(acknowledge) &&
+  !/^\s*box\s*$/i.test(state.organisation?.verified?.role) &&
   !isMine(group, sender) &&
   !after_removal &&
   (acknowledge === "everyone" || mentions.some((id) => isMine(group, id)));

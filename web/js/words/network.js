@@ -1,5 +1,6 @@
 // The network in plain words. Each sentence says only what the node knows.
 
+import { state } from "../state.js";
 import { t } from "../strings/index.js";
 import { isMe, listOf, nameOf, partnerIn } from "./people.js";
 import { headcount, lastHeard } from "./reach.js";

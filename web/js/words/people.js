@@ -46,7 +46,8 @@ export const labelOf = ({ id, name }, tag = tagOf(id)) =>
 export const unnamed = new Map();
 
 export function nameOf(group, id) {
-  const person = personIn(group, id) ?? state.longGone[id];
+  const name = group?.unheard_names?.[id];
+  const person = personIn(group, id) ?? state.longGone[id] ?? (name ? { id, name } : undefined);
   if (!person && group) {
     if (!unnamed.has(group.id)) unnamed.set(group.id, new Map());
     if (!unnamed.get(group.id).has(id)) unnamed.get(group.id).set(id, false);

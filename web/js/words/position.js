@@ -16,10 +16,11 @@ export const fromDegrees = (lat, lon) => ({
 
 /** One angle: degrees, then perhaps minutes, then perhaps seconds. Only the last has a fraction. */
 const ANGLE = String.raw`(-?\d{1,3}(?:[°\s]+\d+(?:['\s]+\d+(?:\.\d+)?['"\s]*|(?:\.\d+)?\s*(?:'\s*)?)|(?:\.\d+)?[°\s]*))`;
-/** The letters go after each angle, or before each, or there are none. Spanish has O for west. */
+/** The letters go after each angle, or before each, or after the longitude alone, or there are none. Spanish has O for west. */
 const PAIRS = [
   String.raw`^${ANGLE}(?<ns>[NS])[,;\s]*${ANGLE}(?<ew>[EWO])$`,
   String.raw`^(?<ns>[NS])\s*${ANGLE}[,;\s]*(?<ew>[EWO])\s*${ANGLE}$`,
+  String.raw`^(-?\d\d?\.\d+)°?[,;\s]+(\d{1,3}\.\d+)[°\s]*(?<ew>[EWO])$`,
   String.raw`^(?!-?\d+(?:[°'\s]+\d+)*,\S)${ANGLE}[;,]\s*${ANGLE}$`,
   // Both need a fraction, since "29 45.6" is one angle.
   String.raw`^(-?\d{1,3}\.\d+)°?\s+(-?\d{1,3}\.\d+)°?$`,
@@ -82,14 +83,16 @@ const WRAPPED = [
   /^GEO:(-?[\d.]+),(-?[\d.]+)(?:,-?[\d.]+)?(?:;CRS=WGS84)?(?:;U=[\d.]+)?(?:\?Z=[\d.]+)?$/,
   /^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$/,
   /^(-?\d\d?[° ]+\d\d?\.\d+)'? +(-?\d{1,3}[° ]+\d\d?\.\d+)'?$/,
+  /^(-?\d\d?° ?\d\d?' ?\d\d?(?:\.\d+)?)" *(-?\d{1,3}° ?\d\d?' ?\d\d?(?:\.\d+)?)"$/,
 ];
+const SWAPPED = /^([^A-Z]+[EWO])[,; ]*([^A-Z]+[NS])$/;
 const DASHED = /^\d\d?(-\d\d){1,2}(\.\d+)? ?[NS][,; ]*\d{1,3}(-\d\d){1,2}(\.\d+)? ?[EWO]$/;
 
 /** The same position in a notation that `readAngles` knows. */
 function reworded(text) {
   const [, lat, lon] = WRAPPED.map((it) => it.exec(text)).find(Boolean) ?? [];
   if (lat) return `${lat}; ${lon}`;
-  return DASHED.test(text) ? text.replaceAll("-", " ") : text;
+  return DASHED.test(text) ? text.replaceAll("-", " ") : text.replace(SWAPPED, "$2 $1");
 }
 
 /** Reads a position in any of the notations, or in degrees, minutes and seconds. Null if it is none. */

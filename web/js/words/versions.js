@@ -7,8 +7,9 @@ import { t } from "../strings/index.js";
  * @typedef {object} Message
  * @property {string} id
  * @property {{ text: string, position: unknown, acknowledge: string | null }} content
- * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: object, unmark?: object, forwarded?: object, handover?: Handover }[]} [extensions]
+ * @property {{ revise?: { is_withdrawn: boolean }, answer?: { can: boolean }, pin?: object, marker?: { symbol: "place" | "hazard" | "casualty" | "supply" }, unmark?: object, call_off?: object, sos?: { step: SosStep }, forwarded?: object, handover?: Handover }[]} [extensions]
  */
+/** @typedef {"raise" | "locate" | "respond" | "close" | "close_elsewhere"} SosStep */
 /** @typedef {{ to: string[], since_unix_s: number, messages: number }} Handover */
 /** @typedef {{ state: "corrected" | "withdrawn" | "doubted" | "rivalled" | "unknown", current: string[] }} Fate */
 
@@ -24,6 +25,15 @@ export const pinOf = ({ extensions }) => extensions?.find((it) => it.pin)?.pin;
 /** @param {Message} message */
 export const handoverOf = ({ extensions }) => extensions?.find((it) => it.handover)?.handover;
 
+/** @param {Message} message */
+export const sosOf = ({ extensions }) => extensions?.find((it) => it.sos)?.sos;
+
+/** @param {Message} message */
+export const callsOff = ({ extensions }) => extensions?.some((it) => it.call_off);
+
+/** @param {Message} message */
+export const isCancellation = (message) => callsOff(message) || revisionOf(message)?.is_withdrawn;
+
 /** @param {Fate | null} fate */
 export const isVoid = (fate) => fate?.state === "corrected" || fate?.state === "withdrawn";
 
@@ -33,11 +43,17 @@ export const isVoid = (fate) => fate?.state === "corrected" || fate?.state === "
  */
 export function changeOf(message) {
   const [revision, answer] = [revisionOf(message), answerOf(message)];
+  const sos = sosOf(message);
+  if (sos) return t.sos.steps[sos.step];
   if (answer) return answer.can ? t.changes.able : t.changes.unable;
+  if (callsOff(message)) return t.changes.cancellation;
   if (handoverOf(message)) return t.handover.title;
   if (pinOf(message)) return message.content.text ? t.brief.pinned : t.brief.takenDown;
   if (message.extensions?.some((it) => it.unmark)) return t.map.takenOff;
-  if (!revision && message.extensions?.some((it) => it.marker)) return t.map.marker;
+  const symbol = message.extensions?.find((it) => it.marker)?.marker?.symbol;
+  const marker = symbol && `${t.map.marker}: ${t.map.symbols[symbol]}`;
+  if (marker && !revision?.is_withdrawn)
+    return revision ? `${t.changes.correction}. ${marker}` : marker;
   if (!revision && message.extensions?.some((it) => it.forwarded)) return t.forward.mark;
   if (!revision?.is_withdrawn) return revision && t.changes.correction;
   return message.content.acknowledge ? t.changes.cancellation : t.changes.withdrawal;

@@ -19,8 +19,14 @@ export async function team(t, desk) {
   await desk.api("PUT", "/desk", ANY_PORT);
   let port = await portOf(desk);
   const sockets = [];
+  let calls = 0;
   const wifi = createServer((phone) => {
-    const box = connect(port, "127.0.0.1");
+    // A gate takes only a few phones from one address.
+    const box = connect({
+      port,
+      host: "127.0.0.1",
+      localAddress: `127.0.1.${1 + (calls++ % 250)}`,
+    });
     sockets.push(phone, box);
     phone.on("error", () => box.destroy()).pipe(box);
     box.on("error", () => phone.destroy()).pipe(phone);

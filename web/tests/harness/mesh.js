@@ -5,12 +5,18 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** Long enough for a busy laptop. No test asserts how fast anything is. */
-export const PATIENCE_MS = 45_000;
+/** Long enough for a machine that is starved. No test asserts how fast anything is. */
+export const PATIENCE_MS = 180_000;
+
+/** For what would also come about by itself, at a poll a minute later. */
+export const BEFORE_A_POLL_MS = 45_000;
+
+/** For what the node itself puts off, by half a minute at a time. */
+export const LONG_PATIENCE_MS = 420_000;
 
 /** Resolves to the first truthy result of `check`. */
-export async function until(what, check) {
-  for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(50)) {
+export async function until(what, check, patienceMs = PATIENCE_MS) {
+  for (const end = Date.now() + patienceMs; Date.now() < end; await sleep(50)) {
     const result = await check();
     if (result) return result;
   }

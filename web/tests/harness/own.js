@@ -18,6 +18,9 @@ export async function camp(t) {
     api: (...call) =>
       scene.ana.page.evaluate(async (call) => {
         const { request, sleep } = await import("/js/node/api.js");
+        const { state } = await import("/js/state.js");
+        // After a reload, the page before may still hold the lock. A person too waits for the first screen.
+        for (let tries = 0; !state.me && tries < 900; tries++) await sleep(50);
         const ask = () =>
           request(...call).catch((error) =>
             error.status === 429 ? sleep(20).then(ask) : Promise.reject(error),

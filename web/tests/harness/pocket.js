@@ -10,7 +10,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { chromium, firefox } from "playwright-core";
-import { PHONE, Responder } from "./responder.js";
+import { PHONE, Responder, tellScreens } from "./responder.js";
 
 export const ANY_PORT = ["--address", "127.0.0.1:0"];
 
@@ -90,6 +90,7 @@ export async function phoneContext(t, certificate, options) {
   const context = await LAUNCH[t.browser ?? "Chromium"](home, settings);
   const faults = [];
   t.after(async () => {
+    if (!t.passed) await tellScreens(t, [context]);
     await context.close();
     rmSync(home, { recursive: true, maxRetries: 5 });
     assert.deepEqual(faults, []);

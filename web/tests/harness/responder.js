@@ -1,15 +1,29 @@
 // A person at the app. They find things as people and screen readers do: by words and roles.
 
+import { LANGUAGES } from "../../js/strings/index.js";
 import { INSIDE } from "./inside.js";
 import { PATIENCE_MS, until } from "./mesh.js";
 
 export const PHONE = { width: 360, height: 720 };
 export const DESKTOP = { width: 1280, height: 800 };
 
+/** What is reached through the menu below the groups. */
+const IN_MENU = Object.values(LANGUAGES).flatMap(({ help, log, health, mail }) =>
+  [help, log, health, mail].map(({ title }) => title),
+);
+
 /** Matches these words, whatever invisible marks of direction lie among them. */
 export function phrase(text) {
   const escaped = text.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
   return new RegExp(escaped.replace(/\\\.|'/g, "\u2069?$&").replaceAll(" ", "[\\s\u2068\u2069]+"));
+}
+
+/** Adds what each open page says to the report of a test that has failed. */
+export async function tellScreens(t, contexts) {
+  for (const page of contexts.flatMap((context) => context.pages())) {
+    const said = await page.innerText("body", { timeout: 5000 }).catch(String);
+    console.log(`After "${t.name}", a page says: ${said.replace(/\s+/g, " ").slice(0, 1500)}`);
+  }
 }
 
 export class Responder {
@@ -23,8 +37,8 @@ export class Responder {
     context.setDefaultTimeout(PATIENCE_MS);
     const page = await context.newPage();
     // Firefox reports a gate that is out of reach as an error of the page.
-    page.on("pageerror", ({ stack }) => {
-      if (!(hasGate && / connection to .*wss?:/.test(stack))) faults.push(stack);
+    page.on("pageerror", ({ stack, message }) => {
+      if (!(hasGate && / connection to .*wss?:/.test(stack))) faults.push(stack || message);
     });
     page.on("dialog", (dialog) => faults.push(`a script opened: ${dialog.message()}`));
     page.on(
@@ -59,7 +73,10 @@ export class Responder {
   stopsSeeing = (words) => this.text(words).waitFor({ state: "detached" });
 
   async press(...names) {
-    for (const name of names) await this.button(name).click();
+    for (const name of names) {
+      if (IN_MENU.includes(name)) await this.page.locator(".groups .menu").click();
+      await this.button(name).click();
+    }
   }
 
   /** Presses a dialog's last button, and waits for its command to go through. */

@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { chromium, firefox } from "playwright-core";
 import { INSIDE, fill } from "./inside.js";
 import { Mesh, Node, until } from "./mesh.js";
-import { Responder } from "./responder.js";
+import { Responder, tellScreens } from "./responder.js";
 
 // Playwright drives a stock Firefox by WebDriver BiDi. From 1.65 it needs a command that Debian's lacks.
 const LAUNCH = {
@@ -33,10 +33,11 @@ export function testInEachBrowser(name, body) {
 }
 
 /** Starts a browser that ends with `t`, and returns the way to open a node's app in it. */
-async function browse(t, prepare) {
+export async function browse(t, prepare) {
   const browser = await LAUNCH[t.browser ?? "Chromium"]();
   const faults = [];
   t.after(async () => {
+    if (!t.passed) await tellScreens(t, browser.contexts());
     await browser.close();
     assert.deepEqual(faults, []);
   });
@@ -74,8 +75,8 @@ export async function beside(t, count) {
   for (let index = 0; index < count; index++) {
     const data = join(folder, String(index));
     /** Starts its node, and gives what that publishes. */
-    async function launch(api = "127.0.0.1:0") {
-      const ports = ["--listen", "127.0.0.1:0", "--api", api];
+    async function launch(api = "127.0.0.1:0", ...flags) {
+      const ports = ["--listen", "127.0.0.1:0", "--api", api, ...flags];
       run("tidewater", "node", "--data", data, ...ports, "--no-discovery", "--log", "error");
       await until("a node has started", () => existsSync(join(data, "api.json")));
       return JSON.parse(readFileSync(join(data, "api.json")));

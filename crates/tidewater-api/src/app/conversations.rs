@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use tidewater_core::{
     GroupId, MessageId, Node, Now,
-    api::{Content, DeliveryState, Group, Happening, SeatState},
+    api::{Content, Delivery, DeliveryState, Group, Happening, SeatState},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -135,12 +135,18 @@ async fn entries(
         index.page(group, message.or(middle.around).or(new).unwrap_or(Place::END))
     });
     let mut page = page.await?;
-    // Who holds a message that is not yet saved can change without an event.
+    // Who holds a message that is not yet saved can change without an event, and its mark has to agree with its roll call.
     let with_holders = api.node.inquire(move |node, now| {
-        let deliveries = page.entries.iter_mut().filter_map(|entry| entry.delivery.as_mut());
-        for delivery in deliveries.filter(|delivery| delivery.state == DeliveryState::Sent) {
+        for entry in &mut page.entries {
+            let is_sent = |it: &&mut Delivery| it.state == DeliveryState::Sent;
+            let Some(delivery) = entry.delivery.as_mut().filter(is_sent) else { continue };
+            let is_final = !delivery.holders.is_empty();
             if let Ok(latest) = node.delivery(group, delivery.id) {
                 *delivery = latest;
+            }
+            if !is_final && delivery.state == DeliveryState::Sent {
+                delivery.holders = node.note_reached(now, group, delivery.id).unwrap_or_default();
+                entry.is_with_carrier = node.is_with_carrier(group, delivery.id);
             }
         }
         let orders = page.entries.iter_mut().rev().filter_map(|entry| match &entry.what {
@@ -239,8 +245,7 @@ async fn mark_read(
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = Done)))]
 async fn dismiss(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<Done> {
-    api.indexed(move |index| index.dismiss(group, id)).await?;
-    Ok(Json(Done {}))
+    api.tap(move |index| index.dismiss(group, id)).await
 }
 
 /// Unpins all that is from before this device lost its data, or replaced another.
@@ -277,14 +282,15 @@ async fn search(api: Api, Query(search): Query<Search>) -> Reply<Found> {
     Ok(Json(api.indexed(move |index| index.search(&scope, &search)).await?))
 }
 
-/// The same among the messages that were handed over to the user: the last 50 of each group.
+/// The same among the messages that were handed over to the user: the last `most_shared` of each group.
 #[utoipa::path(get, path = "/v1/app/search/shared", tag = "app", params(Search),
     responses((status = OK, body = [SharedMessage])))]
 async fn search_shared(api: Api, Query(search): Query<Search>) -> Reply<Vec<SharedMessage>> {
     let (scope, mut all) = (scope(&api, &search).await?, Vec::new());
     let is_wanted = search.matcher(&scope);
     for &group in scope.groups.iter().filter(|&&it| search.group.is_none_or(|only| only == it)) {
-        let handed = shared::find_unlogged(&api, group, MOST_SHARED, is_wanted.clone()).await?;
+        let most = search.most_shared.map_or(MOST_SHARED, usize::from);
+        let handed = shared::find_unlogged(&api, group, most, is_wanted.clone()).await?;
         all.extend(handed.into_iter().rev());
     }
     Ok(Json(all))

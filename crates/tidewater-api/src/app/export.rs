@@ -6,8 +6,8 @@ use axum::{body::Body, http::header, response::IntoResponse};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
-    GroupId, MessageId,
-    api::{Event, Happening, Pick, Sieve},
+    GroupId, MessageId, PersonId,
+    api::{Event, Happening, Message, Pick, Sieve},
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const ENTRIES_PER_CHUNK: usize = 1000;
+/// A note that refers to another message quotes so much of it.
+const CITED_CHARS: usize = 60;
 
 pub(super) fn routes() -> Routes {
     Routes::new().with(route!(export))
@@ -57,6 +59,8 @@ struct Export {
     people: People,
     /// When the messages that were offered ahead arrived. Their entries have later events.
     offered: HashMap<MessageId, Option<u64>>,
+    /// The sender and the [`citation`] of each message that was handed over.
+    handed: HashMap<MessageId, (PersonId, String)>,
 }
 
 /// A whole conversation in causal order, unencrypted. As text or CSV, what was handed over comes first.
@@ -70,9 +74,11 @@ async fn export(
 ) -> Result<impl IntoResponse, Problem> {
     let all = api.node.read(groups::all).await?;
     let people = People::of_each(&api, &[id], &all).await?.remove(&id).unwrap_or_default();
-    let export = Arc::new(Export { format, people, offered: offered(&api, id).await? });
-    let handed = shared::find(&api, id, usize::MAX, |_| true).await?;
-    let earlier = export.write_shared(shared::unlogged(&api, id, handed).await?);
+    let quotes = shared::find(&api, id, usize::MAX, |_| true).await?;
+    let handed = quotes.iter().map(|it| &it.quote.message);
+    let handed = handed.map(|it| (it.id, (it.sender, citation(it)))).collect();
+    let export = Arc::new(Export { format, people, offered: offered(&api, id).await?, handed });
+    let earlier = export.write_shared(shared::unlogged(&api, id, quotes).await?);
     let chunks = stream::try_unfold(Place::START, move |after| {
         let (api, export) = (api.clone(), export.clone());
         async move {
@@ -122,15 +128,26 @@ struct JsonMessage {
 }
 
 impl Export {
+    /// Notes what a message answers and what it replaces. Where the conversation lacks one, a handover may have it.
+    fn link(&self, answers: &mut Answers, message: &Message, earlier: [Option<&Message>; 2]) {
+        let mut citations = HashMap::new();
+        let mut sender_of = |id: Option<MessageId>, here: Option<&Message>| {
+            let here = here.map(|it| (it.sender, citation(it)));
+            let (sender, citation) = here.or_else(|| self.handed.get(&id?).cloned())?;
+            citations.insert(id?, citation);
+            Some(sender)
+        };
+        answers.replies_to = sender_of(message.content.reply_to, earlier[0]);
+        answers.revises = sender_of(message.revision().map(|it| it.of), earlier[1]);
+        answers.citations = Some(citations);
+    }
+
     fn write_shared(&self, all: Vec<SharedMessage>) -> String {
         let style = Style { people: &self.people, language: Language::En, time: &utc };
         let (mut text, mut sheet) = (String::new(), Sheet::empty());
-        let senders: HashMap<_, _> =
-            all.iter().map(|it| (it.quote.message.id, it.quote.message.sender)).collect();
         for SharedMessage { group, quote, .. } in all {
             let mut answers = Answers::default();
-            answers.replies_to =
-                quote.message.content.reply_to.and_then(|it| senders.get(&it).copied());
+            self.link(&mut answers, &quote.message, [None, None]);
             let event =
                 Event { cursor: 0, group, what: Happening::Shown(quote.message), at_unix_s: None };
             let Some(mut line) = style.line(&event, &answers) else { continue };
@@ -155,9 +172,9 @@ impl Export {
             let line = id.and_then(|id| {
                 entry.at_unix_s = self.offered.get(&id).copied().unwrap_or(entry.at_unix_s);
                 let mut answers = answers.remove(&id).unwrap_or_default();
-                answers.replies_to = entry.quoted.as_ref().map(|it| it.sender);
+                let earlier = [entry.quoted.as_ref(), entry.replaces.as_ref()];
+                self.link(&mut answers, entry.what.message()?, earlier);
                 answers.fate.clone_from(&entry.fate);
-                answers.revises = entry.replaces.as_ref().map(|it| it.sender);
                 answers.state = entry.delivery.as_ref().map(|it| it.state);
                 let Entry { group, at_unix_s, .. } = entry;
                 style.line(
@@ -178,6 +195,19 @@ impl Export {
             }
         }
         text + &sheet.finish()
+    }
+}
+
+/// A message by what its row shows: its time, and the start of its text.
+fn citation(message: &Message) -> String {
+    let time = utc(message.sent_at_unix_s).unwrap_or_else(|| "unknown time".into());
+    // A bracket would end the note, and what follows could pass for another.
+    let plain = message.content.text.replace(|it| breaks_layout(it) || "[]“”".contains(it), " ");
+    let mut start = String::from_iter(plain.trim().chars().take(CITED_CHARS));
+    start.extend((start.len() < plain.trim().len()).then_some('…'));
+    match start.is_empty() || message.after_removal {
+        true => format!("the message of {time}"),
+        false => format!("“{}” of {time}", isolated(&start)),
     }
 }
 
@@ -217,8 +247,6 @@ fn time(line: &Line) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_core::{PersonId, api::Message};
-
     use super::*;
     use crate::app::index::tests::{Fixture, GROUP, message};
 

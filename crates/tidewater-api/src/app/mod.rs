@@ -16,8 +16,9 @@ pub mod tending;
 use std::sync::mpsc;
 
 use index::Index;
+pub(crate) use index::{Entry, MOST_ALARMS, Pin};
 
-use crate::{Context, Problem, Routes};
+use crate::{Context, Json, Problem, Reply, Routes, groups::Done};
 
 /// Something to do with the index.
 pub type IndexWork = Box<dyn Fn(&mut Index) -> rusqlite::Result<()> + Send>;
@@ -28,7 +29,7 @@ pub(crate) fn routes() -> Routes {
 
 impl Context {
     /// What `work` makes of an index that has every event which the node had when this was called.
-    async fn indexed<T: Send + 'static>(
+    pub(crate) async fn indexed<T: Send + 'static>(
         &self,
         work: impl Fn(&mut Index) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, Problem> {
@@ -36,5 +37,15 @@ impl Context {
         let work = move |index: &mut Index| work(index).map(|answer| drop(reply.send(answer)));
         self.host.with_index(Box::new(work)).await?;
         Ok(answers.try_iter().last().expect("the work was done"))
+    }
+
+    /// Changes the index in a way that may end an alarm.
+    pub(crate) async fn tap(
+        &self,
+        change: impl Fn(&mut Index) -> rusqlite::Result<()> + Send + 'static,
+    ) -> Reply<Done> {
+        self.indexed(change).await?;
+        self.node.note_command();
+        Ok(Json(Done {}))
     }
 }

@@ -1,6 +1,6 @@
 //! What a message does, beside what it says. Its text alone can mean the opposite.
 
-use tidewater_core::api::{Message, Symbol};
+use tidewater_core::api::{Message, SosStep, Symbol};
 
 use super::Language;
 
@@ -21,6 +21,8 @@ pub enum Act {
     Marks(Symbol),
     /// It takes a marker off.
     Unmarks,
+    /// It is a step of a call for help.
+    Sos(SosStep),
 }
 
 impl Act {
@@ -28,12 +30,13 @@ impl Act {
     pub fn all(message: &Message) -> impl Iterator<Item = Act> + use<> {
         let acts = [
             message.answer().map(|it| if it.can { Act::Able } else { Act::Unable }),
-            message.revision().filter(|it| it.is_withdrawn).map(|_| Act::Withdraws),
+            message.is_cancellation().then_some(Act::Withdraws),
             message
                 .pin()
                 .map(|_| if message.content.text.is_empty() { Act::Unpins } else { Act::Pins }),
             message.marker().map(|(symbol, _)| Act::Marks(symbol)),
             message.unmarks().map(|_| Act::Unmarks),
+            message.sos().map(|it| Act::Sos(it.step)),
         ];
         acts.into_iter().flatten()
     }
@@ -52,6 +55,11 @@ impl Act {
             Act::Marks(Symbol::Casualty) => words.casualty_marker,
             Act::Marks(Symbol::Supply) => words.supply_marker,
             Act::Unmarks => words.unmarks,
+            Act::Sos(SosStep::Raise | SosStep::Copy) => words.sos_raised,
+            Act::Sos(SosStep::Locate) => words.sos_located,
+            Act::Sos(SosStep::Respond) => words.sos_answered,
+            Act::Sos(SosStep::Close | SosStep::CopyClosed) => words.sos_closed,
+            Act::Sos(SosStep::CloseElsewhere) => words.sos_closed_elsewhere,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! One message or notice, in words.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, Node, Now, PersonId,
@@ -74,7 +76,10 @@ pub struct Answers {
     pub revises: Option<PersonId>,
     /// What its sender has made of it.
     pub fate: Option<Fate>,
+    /// For a file whose rows have no IDs: how to refer to each message that it may name.
+    pub citations: Option<HashMap<MessageId, String>>,
     acknowledgers: Vec<Acknowledger>,
+    doubted: Vec<Acknowledger>,
     unable: Vec<PersonId>,
     /// Those who have yet to acknowledge it. Only its sender knows.
     awaited: Option<Vec<PersonId>>,
@@ -91,8 +96,14 @@ impl Answers {
         let lists =
             roll.map(|it| (Some(sorted([it.awaited, it.gone].concat())), sorted(it.unable)));
         let (awaited, unable) = lists.unwrap_or_default();
+        let doubted = node.doubted_acknowledgers(group, id);
         let state = node.delivery(group, id).ok().map(|it| it.state);
-        Answers { state, acknowledgers, unable, awaited, ..Answers::default() }
+        Answers { state, acknowledgers, doubted, unable, awaited, ..Answers::default() }
+    }
+
+    /// Another message, as a note refers to it.
+    fn cite(&self, id: MessageId) -> Option<String> {
+        self.citations.as_ref().map_or(Some(format!("{id:?}")), |it| it.get(&id).cloned())
     }
 }
 
@@ -120,11 +131,7 @@ impl Style<'_> {
             return Some(Line { text: self.notice(event)?, ..line });
         };
         let Message { sender, content, .. } = Some(message).filter(|it| !it.is_silent())?;
-        let acknowledged = |&Acknowledger { person, at_unix_s }| Acknowledged {
-            person,
-            name: self.name(person, Some(message.sent_at_unix_s)),
-            at_unix_s,
-        };
+        let acknowledged = |it| self.acknowledged(it, message);
         let partner = self.people.partners.get(sender);
         let to = match &content.mentions[..] {
             _ if partner.is_some() => {
@@ -148,6 +155,11 @@ impl Style<'_> {
         })
     }
 
+    fn acknowledged(&self, by: &Acknowledger, order: &Message) -> Acknowledged {
+        let &Acknowledger { person, at_unix_s } = by;
+        Acknowledged { person, name: self.name(person, Some(order.sent_at_unix_s)), at_unix_s }
+    }
+
     fn notes(&self, event: &Event, message: &Message, answers: &Answers) -> Vec<String> {
         let (words, content) = (self.language.words(), &message.content);
         let is_for_everyone = content.acknowledge == Some(Addressees::Everyone)
@@ -160,10 +172,11 @@ impl Style<'_> {
         let has_unknown = message.extensions.iter().any(|it| matches!(it, Extension::Unknown(_)));
         let is_void = answers.fate.as_ref().is_some_and(Fate::is_void);
         // The notes on versions tell of a withdrawal, and name its original.
-        let acts = Act::all(message).map(|it| (it != Act::Withdraws, it.words(self.language)));
+        let is_noted = |it| it == Act::Withdraws && message.revision().is_some();
+        let acts = Act::all(message).map(|it| (!is_noted(it), it.words(self.language)));
         let plain = [
             (message.is_forwarded(), words.forwarded),
-            (content.urgent, words.urgent),
+            (content.urgent && message.sos().is_none(), words.urgent),
             (content.acknowledge.is_some() && !is_done && !is_void, words.to_be_acknowledged),
             (is_for_everyone, words.order_for_everyone),
             (matches!(event.what, Happening::Ahead(_)), words.ahead),
@@ -178,6 +191,10 @@ impl Style<'_> {
         };
         let sent = message.sent_at_unix_s;
         let far = event.at_unix_s.filter(|&it| is_remarkable(it, message) && !has_returned);
+        let describe = |it| self.acknowledged(it, message).describe(self.language, self.time);
+        let doubted = Vec::from_iter(answers.doubted.iter().map(describe)).join(", ");
+        let mut silent = answers.awaited.clone().unwrap_or_default();
+        silent.retain(|&person| answers.doubted.iter().all(|it| it.person != person));
         let filled = [
             message.attachment().map(|it| fill(words.file, &[&isolated(&it.name)])),
             message.handover().map(|it| {
@@ -186,8 +203,11 @@ impl Style<'_> {
             }),
             about(words.mentions, if is_for_everyone { &content.mentions } else { &[] }),
             about(words.were_unable, &answers.unable),
-            about(words.awaited, answers.awaited.as_deref().unwrap_or_default()),
-            content.reply_to.map(|id| fill(words.reply_to, &[&format!("{id:?}")])),
+            (!doubted.is_empty()).then(|| fill(words.doubted_acknowledgement, &[&doubted])),
+            about(words.awaited, &silent),
+            content.reply_to.map(|id| {
+                fill(words.reply_to, &[answers.cite(id).as_deref().unwrap_or(words.absent)])
+            }),
             far.and_then(|arrived| {
                 let sentence =
                     if arrived > sent { words.arrived_later } else { words.arrived_sooner };
@@ -204,7 +224,7 @@ impl Style<'_> {
         let earlier = message.revision().map(|it| {
             // Nobody corrects another's message, so one that says so is not made to look as if it did.
             let is_own = answers.revises == Some(message.sender);
-            let original = if is_own { format!("{:?}", it.of) } else { words.not_here.to_owned() };
+            let original = answers.cite(it.of).filter(|_| is_own).unwrap_or(words.not_here.into());
             fill(if it.is_withdrawn { words.withdraws } else { words.corrects }, &[&original])
         });
         let later = answers.fate.as_ref().map(|Fate { state, current }| {
@@ -215,7 +235,7 @@ impl Style<'_> {
                 FateState::Rivalled => words.rivalled,
                 FateState::Unknown => words.fate_unknown,
             };
-            let ids = Vec::from_iter(current.iter().map(|id| format!("{id:?}"))).join(", ");
+            let ids = Vec::from_iter(current.iter().filter_map(|&id| answers.cite(id))).join(", ");
             if ids.is_empty() { word.to_owned() } else { fill(words.see, &[word, &ids]) }
         });
         later.into_iter().chain(earlier)

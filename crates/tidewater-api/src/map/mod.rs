@@ -25,7 +25,18 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/groups/{group}/map", tag = "map",
     params(("group" = GroupId, Path)), responses((status = OK, body = GroupMap)))]
 async fn map(api: Api, Path(group): Path<GroupId>) -> Reply<GroupMap> {
-    Ok(Json(api.node.read(move |node, now| node.map(now, group)).await?))
+    Ok(Json(whole_map(&api, group).await?))
+}
+
+/// A page of markers in each turn of the node, so that any number hold up nothing else.
+async fn whole_map(api: &Api, group: GroupId) -> Result<GroupMap, Problem> {
+    let (mut map, mut next) = api.node.read(move |node, now| node.start_of_map(now, group)).await?;
+    while let Some(from) = next {
+        let more =
+            move |node: &Node, _| node.continue_map(group, &mut map, &from).map(|it| (map, it));
+        (map, next) = api.node.read(more).await?;
+    }
+    Ok(map)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -45,8 +56,8 @@ async fn export_map(
     Path(id): Path<GroupId>,
     Query(Wanted { format }): Query<Wanted>,
 ) -> Result<impl IntoResponse, Problem> {
-    let read = move |node: &Node, now| Ok((node.map(now, id)?, node.group(now, id)?, now));
-    let (map, group, now) = api.node.read(read).await?;
+    let map = whole_map(&api, id).await?;
+    let (group, now) = api.node.read(move |node, now| Ok((node.group(now, id)?, now))).await?;
     let headers =
         [(header::CONTENT_TYPE, "application/xml"), (header::CONTENT_DISPOSITION, "attachment")];
     Ok((headers, format.write(&Spot::all(&map, &group, now.unix_s))))
@@ -68,7 +79,7 @@ pub struct LocationShare {
     pub group: GroupId,
     /// For how many seconds more.
     pub left_s: u64,
-    /// The latest that any client has given for it since the node started.
+    /// The latest that any client has given for it. The group's map has the one that was last sent.
     pub location: Option<Location>,
 }
 
@@ -111,5 +122,9 @@ async fn location_shares(api: Api) -> Reply<Vec<LocationShare>> {
 #[utoipa::path(put, path = "/v1/location", tag = "map", responses((status = OK, body = Vec<LocationShare>)))]
 async fn locate(api: Api, Json(location): Json<Location>) -> Reply<Vec<LocationShare>> {
     let locate = move |node: &mut Node, now| node.locate(now, location).map(|()| shares(node, now));
-    Ok(Json(api.node.inquire(locate).await?))
+    // A browser gives the next in a moment. One that is typed comes once, and has to outlast a restart.
+    Ok(Json(match location.accuracy_m {
+        Some(_) => api.node.inquire(locate).await?,
+        None => api.node.command(locate).await?,
+    }))
 }

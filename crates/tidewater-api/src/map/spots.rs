@@ -5,7 +5,7 @@ use std::{collections::HashSet, io};
 use jiff::Timestamp;
 use quick_xml::events::{BytesDecl, BytesText, Event};
 use serde::Deserialize;
-use tidewater_core::api::{Group, GroupMap, Located, MarkedPlace, Position, Symbol};
+use tidewater_core::api::{Group, GroupMap, Located, MarkedPlace, OpenSos, Position, Symbol};
 use utoipa::ToSchema;
 
 use crate::names::unfenced;
@@ -66,13 +66,14 @@ impl Format {
 }
 
 impl Spot {
-    /// The members first.
+    /// The members, the markers, and then each SOS that has a position.
     pub fn all(map: &GroupMap, group: &Group, now_unix_s: u64) -> Vec<Spot> {
         let member = |&Located { person, location, age_s }: &Located| Spot {
             id: person.to_string(),
             name: group
                 .members
                 .iter()
+                .chain(&group.former)
                 .find(|it| it.id == person)
                 .map(|it| label(&it.name))
                 .unwrap_or_default(),
@@ -95,7 +96,14 @@ impl Spot {
             accuracy_m: None,
             unix_s: it.sent_at_unix_s.min(now_unix_s),
         };
-        map.members.iter().map(member).chain(map.markers.iter().map(marker)).collect()
+        let call = |it: &OpenSos| {
+            let caller = member(it.located.as_ref()?);
+            let doubt = if it.is_unconfirmed { "(MAY NO LONGER HOLD) " } else { "" };
+            let (id, name) = (format!("sos-{}", it.sos.id), format!("{doubt}SOS {}", caller.name));
+            Some(Spot { id, name, symbol: Some(Symbol::Casualty), ..caller })
+        };
+        let marked = map.markers.iter().map(marker).chain(map.sos.iter().filter_map(call));
+        map.members.iter().map(member).chain(marked).collect()
     }
 
     /// In a word.

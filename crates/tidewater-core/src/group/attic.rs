@@ -15,7 +15,7 @@ use crate::{
     ids::GroupId,
     messages::log,
     records::{Key, Table},
-    room::{Footing, Load},
+    room::{ConsentLevel, Load},
 };
 
 /// The groups that are put away.
@@ -83,7 +83,7 @@ impl Attic {
 
 impl Row {
     /// What it still takes.
-    fn share(&self) -> (Footing, Load) {
-        (Footing::Request, Load { written: self.load.written, ..Load::default() })
+    fn share(&self) -> (ConsentLevel, Load) {
+        (ConsentLevel::Request, Load { written: self.load.written, ..Load::default() })
     }
 }

@@ -1,15 +1,23 @@
 //! What a new seat is given of the past.
 //!
-//! A user shares [quotes](crate::messages::quotes). Nodes pass on [pins] and word of what is [outdated] by
-//! themselves, as messages with no text. Any holder may, so they take turns, as for a commit.
+//! A user shares [quotes](crate::messages::quotes). Nodes pass on [pins], each [sos], and word of what is [outdated] by
+//! themselves, as messages with no text. Any holder may, so they take turns, as for a commit. Admins put back
+//! a [brief] that a thief has replaced in the same turns.
 
 use std::collections::BTreeSet;
 
-use super::{Group, common::Common, files::handovers, orders, post};
+use super::{
+    Group,
+    common::Common,
+    files::{bequests, handovers},
+    left_pins::LeftPins,
+    orders, post,
+    seats::{brief, commands},
+};
 use crate::{
     api::{
-        Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, PinCopy,
-        Quoted, SpareKey, Version,
+        Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, Part,
+        PinCopy, Quoted, Sos, SpareKey, Version,
     },
     context::Context,
     epochs::{
@@ -19,10 +27,14 @@ use crate::{
     },
     files::catalogue::Entry,
     ids::{MessageId, PersonId},
-    ledger::{LedgerDigest, update::Cause},
-    messages::{Origin, afterwords, markers, outdated, pins, quotes::Quote},
+    ledger::{
+        LedgerDigest,
+        settings::{PinHash, Setting},
+        update::Cause,
+    },
+    messages::{Origin, markers, marks, outdated, pins, quotes::Quote, sos, sources},
     records::{Key, Table},
-    room::Footing,
+    room::ConsentLevel,
     seam::GroupView,
     sync::Want,
     time::Instant,
@@ -32,20 +44,25 @@ use crate::{
 /// This node's turn to pass something on.
 #[derive(Default)]
 pub struct Turn {
-    /// The head, the ledger and how far back that went, when it last looked.
-    seen: Option<(Option<EpochTag>, LedgerDigest, u32)>,
+    /// The head, the ledger, how far back that went, and the user's consent, when it last looked.
+    seen: Option<(Option<EpochTag>, LedgerDigest, u32, ConsentLevel)>,
+    pub left_pins: LeftPins,
     due_at: Option<Instant>,
     /// Pins that are ahead of the ledger, each with someone whom the user has invited since it came.
     guests: BTreeSet<(MessageId, PersonId)>,
-    /// Whether the user has invited someone back, or to a group with a brief, who has yet to be looked into.
-    has_invited: bool,
+    /// Whether what is owed waits for no turn: the user has invited someone back, or to a group with a brief or an SOS, or
+    /// a handover's key may be on this disk alone.
+    is_pressing: bool,
 }
 
 enum Owed {
     /// Marks, and those who will then have had them all.
     Word(Vec<MessageId>, Vec<PersonId>),
     Pin(PinCopy),
+    Brief(Vec<PinHash>),
+    Sos(Sos),
     Key(SpareKey),
+    SharersKey(SpareKey),
 }
 
 impl Turn {
@@ -56,37 +73,56 @@ impl Turn {
     /// The user has invited someone, and so means them to have the brief.
     pub fn on_invited(&mut self, cx: &Context, common: &Common, guest: PersonId) {
         let pins = pins::ahead_of_the_ledger(common.present(cx));
-        self.has_invited |= common.present(cx).is_back(guest)
-            || cx.records.has_any(&Key::of(Table::Pin, common.id));
+        self.is_pressing |= common.present(cx).is_back(guest)
+            || cx.records.has_any(&Key::of(Table::Pin, common.id))
+            || sos::is_any_open(&cx.records, common.id);
         self.guests.retain(|it| pins.contains(&it.0));
         self.guests.extend(pins.into_iter().map(|pin| (pin, guest)));
     }
 
+    /// Someone who is out says what it owes straight to a member. That may be lost, so it is said at each hello.
+    pub fn on_hello(&mut self, cx: &mut Context, common: &Common, peer: PersonId) {
+        bequests::on_hello(cx, common, peer);
+        self.left_pins.is_due = true;
+    }
+
+    pub fn on_left_pin(&mut self, cx: &Context, common: &Common, peer: PersonId, part: Part) {
+        self.left_pins.take(cx, common, peer, part).inspect(|()| self.seen = None);
+    }
+
     /// Puts what is owed in the outbox, unless another holder has been quicker.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
-        // A returner is in doubt until it has word, and a new shift may remove all who have the brief. So an
-        // inviter does not wait for a turn.
-        if self.has_invited && is_abreast(common, is_listening) {
-            self.has_invited = false;
+        self.take_turn(cx, common, is_listening);
+        self.left_pins.give(cx, common, is_listening);
+        // A returner is in doubt until it has word, and a new shift may remove all who have the brief.
+        if self.is_pressing && is_caught_up(common, is_listening) {
+            self.is_pressing = common.mail.afterwords.datings.is_any_open();
             let owed = self.owed(cx, common);
             pass_on(cx, common, owed);
         }
+    }
+
+    fn take_turn(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
         let (head, book) = (common.keys.head.tag(), &common.keys.book);
-        let seen = Some((head, book.digest(), book.origin()));
+        let seen = Some((head, book.digest(), book.origin(), common.quota.consent_level()));
         let has_news = std::mem::take(&mut common.mail.inbox.has_extended)
             | (std::mem::replace(&mut self.seen, seen) != seen);
         let is_due = self.due_at.is_some_and(|at| at <= cx.now);
         if !(has_news || is_due) {
             return;
         }
+        self.left_pins.is_due |= has_news;
+        cx.has_sos_news |= has_news && sos::has_any(&cx.records, common.id);
         let owed = self.owed(cx, common);
+        self.is_pressing |= owed.iter().any(|it| matches!(it, Owed::SharersKey(_)));
         if owed.is_empty() {
             self.due_at = None;
         } else if is_due {
             // To write would accept a request.
-            let is_touched = common.quota.footing() == Footing::Touched;
+            let is_touched = common.quota.consent_level() == ConsentLevel::Touched;
             self.due_at = is_touched.then_some(cx.now + tuning::PASSING_TURN);
-            if is_abreast(common, is_listening) && !common.mesh.wants().any(|it| common.seats(it.0))
+            if is_caught_up(common, is_listening)
+                && !common.mesh.wants().any(|it| common.seats(it.0))
             {
                 pass_on(cx, common, owed);
             }
@@ -100,15 +136,17 @@ impl Turn {
     /// The user is about to leave, and there may be no other holder. So this node does not wait for its turn.
     pub fn take_last(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) {
         let owed = self.owed(cx, common);
-        if !owed.is_empty() && is_abreast(common, is_listening) {
+        if !owed.is_empty() && is_caught_up(common, is_listening) {
             pass_on(cx, common, owed);
             post::release_or_hold(cx, common, is_listening);
         }
     }
 
-    fn owed(&self, cx: &mut Context, common: &Common) -> Vec<Owed> {
+    fn owed(&mut self, cx: &mut Context, common: &Common) -> Vec<Owed> {
+        let left = self.left_pins.owed(cx, common);
         let head = common.keys.head.epoch().filter(|_| common.clears(cx.me));
-        let Some(head) = head.filter(|_| common.present(cx).is_in_use()) else { return Vec::new() };
+        let is_in_use = || !left.is_empty() || common.present(cx).is_in_use();
+        let Some(head) = head.filter(|_| is_in_use()) else { return Vec::new() };
         let is_member =
             |&it: &PersonId| common.clears(it) && common.present(cx).is_of_seat(it, head);
         let members = Vec::from_iter(head.roster.iter().copied().filter(is_member));
@@ -130,38 +168,52 @@ impl Turn {
         let is_meant = |&to: &PersonId| ahead.iter().all(|&pin| self.guests.contains(&(pin, to)));
         copies.retain(|(_, to)| to.iter().all(is_meant));
         let copies = copies.into_iter().map(|it| it.0);
-        let pins = pins::owed_end(records, common.id, &members).into_iter().chain(copies);
+        let pins = pins::owed_end(present, &members).into_iter().chain(copies).chain(left);
         let is_fit = |it| members.binary_search(&it).is_ok() && !is_barred(cx, common, it);
-        has_word
-            .then_some(Owed::Word(marks, returners))
-            .into_iter()
+        let calls = sos::owed(present, &members).into_iter().take(tuning::SOS_AT_ONCE);
+        calls
+            .map(Owed::Sos)
+            .chain(has_word.then_some(Owed::Word(marks, returners)))
             .chain(pins.map(Owed::Pin))
+            .chain(brief::to_put_back(cx, common).map(Owed::Brief))
             .chain(handovers::spare_key_owed(cx, common, is_fit).map(Owed::Key))
+            .chain(handovers::sharers_key_owed(cx, common.id, is_fit).map(Owed::SharersKey))
             .collect()
     }
 }
 
 /// Whether a message would go to all members at once. A node that is catching up may lack what has replaced it.
-/// But someone who is out may never answer. While a removal is being dated, what its thief wrote still counts.
-fn is_abreast(common: &Common, is_listening: bool) -> bool {
+/// But someone who is out may never answer.
+fn is_caught_up(common: &Common, is_listening: bool) -> bool {
     let lists = |&it: &PersonId| common.keys.head.epoch().is_some_and(|head| head.roster.lists(it));
     post::wait_reason(common, is_listening).is_none()
         && common.keys.book.seats().standing().iter().all(lists)
         && !common.mail.outbox.is_waiting()
-        && !common.mail.afterwords.datings.is_any_open()
         && !common.mesh.wants().any(|it| common.seats(it.0) && matches!(it.1, Want::Messages(_)))
-        && common.quota.footing() == Footing::Touched
+        && common.quota.consent_level() == ConsentLevel::Touched
 }
 
-fn pass_on(cx: &mut Context, common: &mut Common, owed: Vec<Owed>) {
+/// While a removal is being dated, what its thief wrote still counts. So only what the ledger vouches for goes then.
+fn pass_on(cx: &mut Context, common: &mut Common, mut owed: Vec<Owed>) {
     let Some(head) = common.keys.head.epoch().cloned() else { return };
+    owed.retain(|it| {
+        !common.mail.afterwords.datings.is_any_open()
+            || matches!(it, Owed::Pin(PinCopy { source: Some(it), .. })
+                if sources::is_covered(&cx.records, &common.keys.book, it))
+    });
     for owed in owed {
+        let content = if let Owed::Sos(it) = &owed { it.content() } else { Content::default() };
         let extension = match owed {
+            Owed::Sos(copy) => Extension::Sos(copy),
             Owed::Word(marks, returners) => Extension::Outdated(word(cx, common, marks, returners)),
-            Owed::Key(spare) => Extension::SpareKey(spare),
+            Owed::Key(spare) | Owed::SharersKey(spare) => Extension::SpareKey(spare),
             Owed::Pin(copy) => Extension::PinCopy(copy),
+            Owed::Brief(pins) => {
+                _ = commands::set(cx, common, Setting::Brief(pins));
+                continue;
+            }
         };
-        if post::accept(cx, common, (Content::default(), vec![extension.part()]), None).is_ok()
+        if post::accept(cx, common, (content, vec![extension.part()]), None).is_ok()
             && let Extension::Outdated(word) = &extension
         {
             outdated::on_sending(&mut cx.records, common.id, word, &head.roster);
@@ -195,9 +247,9 @@ impl Group {
         self.common.present(cx).fate(version)
     }
 
-    /// Whether a message of this epoch is unmarked now.
-    pub fn counts(&self, cx: &Context, epoch: &Epoch, quote: &Quote) -> bool {
-        afterwords::counts(&cx.records, &self.common.keys.book, cx.me, (&epoch.roster, quote))
+    /// Whether a message that has been given is unmarked now.
+    pub fn counts(&self, cx: &Context, quote: &Quote) -> bool {
+        !marks::has(&cx.records, self.id(), quote.author, quote.sealed.envelope.number)
     }
 
     pub fn is_void(&self, cx: &Context, message: &Message) -> bool {

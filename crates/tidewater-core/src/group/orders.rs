@@ -46,8 +46,9 @@ pub fn own_word(cx: &Context, common: &Common, order: MessageId) -> Option<Word>
 /// The sender of an order that asks the user, and still holds.
 pub fn asking(cx: &Context, common: &Common, order: MessageId) -> Result<PersonId, Error> {
     let subject = roll_call::subject(&cx.records, common.id, order);
-    let subject = subject.filter(|it| it.asks(&common.keys.keyring.heirs, cx.me));
-    let sender = subject.and_then(|it| it.sender).ok_or(Error::NotAsked)?;
+    let subject = subject.filter(|it| it.asks(&common.keys.keyring.successor_keys, cx.me));
+    let sender = subject.and_then(|it| it.sender).filter(|_| !cx.is_box(cx.own.profile()));
+    let sender = sender.ok_or(Error::NotAsked)?;
     let original = versions::original(&cx.records, common.id, order).unwrap_or(order);
     let fate = common.present(cx).fate(Version { group: common.id, sender, original, id: order });
     fate.is_none_or(|it| !it.is_void()).then_some(sender).ok_or(Error::Superseded)
@@ -58,8 +59,12 @@ pub fn answer_to(order: MessageId, sender: PersonId, text: String) -> Content {
     Content { text, reply_to: Some(order), mentions: vec![sender], ..Content::default() }
 }
 
-/// The user acknowledges an order, to its sender alone.
-pub fn acknowledge(cx: &mut Context, common: &mut Common, order: MessageId) -> Result<(), Error> {
+/// The user acknowledges an order, to its sender alone, whom it gives.
+pub fn acknowledge(
+    cx: &mut Context,
+    common: &mut Common,
+    order: MessageId,
+) -> Result<PersonId, Error> {
     let sender = asking(cx, common, order)?;
     if own_word(cx, common, order).is_none() {
         common.mail.roll_calls.debts.on_unsaid(&mut cx.records, sender, order);
@@ -67,7 +72,7 @@ pub fn acknowledge(cx: &mut Context, common: &mut Common, order: MessageId) -> R
     let word = date(cx, common, true);
     drop_pending(cx, common, |it| it.order == order);
     give(cx, common, (order, word), Told::Nothing);
-    Ok(())
+    Ok(sender)
 }
 
 /// The user has written a message that answers an order. An acknowledgement counts at once, like a tap,
@@ -90,7 +95,7 @@ pub fn follow_pending(cx: &mut Context, common: &mut Common, is_listening: bool)
     for it in common.mail.roll_calls.pending.all() {
         let state = common.mail.outbox.delivery(&cx.records, it.message).map(|it| it.state);
         let has_returned = common.mail.roll_calls.epoch_of(&cx.records, it.message).is_some();
-        let is_offered = unsent::find(&cx.records, common.id, unsent::tag(it.message)).is_some();
+        let is_offered = unsent::is_offered(&cx.records, common.id, it.message);
         // If the order's sender holds a message that this one repeats, that is about to come back.
         let sender = roll_call::subject(&cx.records, common.id, it.order).and_then(|it| it.sender);
         let has_given_all =
@@ -156,7 +161,7 @@ fn drop_pending(cx: &mut Context, common: &mut Common, mut goes: impl FnMut(&Wri
 }
 
 /// Whether an order's sender may be told this word. Not while the user has written the opposite.
-fn may_say(common: &Common, order: MessageId, word: Word) -> bool {
+pub fn may_say(common: &Common, order: MessageId, word: Word) -> bool {
     common.mail.roll_calls.pending.answer_to(order).is_none_or(|can| can == word.can)
 }
 
@@ -212,14 +217,14 @@ pub fn review(cx: &mut Context, common: &mut Common, pushes: &Pushes, is_listeni
 }
 
 /// A thief may have answered in the name of someone whom this node did not know to be out for cause.
-fn undo_answers_of_the_expelled(cx: &mut Context, Common { id, keys, mail, .. }: &mut Common) {
+fn undo_answers_of_the_expelled(cx: &mut Context, Common { id, mail, .. }: &mut Common) {
     for (removal, person, until) in std::mem::take(&mut mail.afterwords.expulsions) {
         // A revocation can be dated anew, so it is held against the answers as they are read.
-        if cx.loss_of(person).is_some() {
+        if cx.organisation.lost_at(person).is_some() {
             continue;
         }
         let records = &mut cx.records;
-        let undone = answers::undo_after(records, (&keys.book, cx.me), (removal, person), until);
+        let undone = answers::undo_after(records, *id, (removal, person), until);
         let is_own = |&order: &MessageId| {
             roll_call::subject(records, *id, order).is_some_and(|it| it.sender.is_none())
         };
@@ -252,7 +257,13 @@ pub fn on_words(cx: &mut Context, common: &mut Common, peer: PersonId, theirs: W
         (false, _) => {}
     }
     for (order, word) in theirs.words.into_iter().take(tuning::WORDS_PER_FRAME) {
-        let Some(row) = row_between(cx, common, peer, order) else { continue };
+        let Some(row) = row_between(cx, common, peer, order) else {
+            match theirs.is_reply {
+                true => super::oversight::on_reply(cx, common, peer, (order, word)),
+                false => reply.words.extend(super::oversight::answer(cx, common, peer, order)),
+            }
+            continue;
+        };
         let debts = &mut common.mail.roll_calls.debts;
         // A disk that has lost nothing takes nobody's word for what its own user has said.
         if let Some(word) = word.filter(|_| row.by == peer || life(cx).is_some()) {
@@ -314,6 +325,13 @@ pub fn acknowledge_by_message(cx: &mut Context, common: &mut Common, sender: Per
     }
 }
 
+/// Whether an answer of the user's has left this node in no form that a box could carry, and is not known to have arrived.
+pub fn has_unsent_answer(cx: &Context, Common { mail, .. }: &Common) -> bool {
+    let debts = &mail.roll_calls.debts;
+    debts.creditors().any(|it| !debts.unsaid(&cx.records, it).is_empty())
+        || mail.outbox.extended_drafts(&cx.records).iter().any(|it| it.answer().is_some())
+}
+
 /// A word needs a link, and a message goes by any way. Slowness alone is no reason for one, or a
 /// jam would be answered with a message from every member.
 fn acknowledge_to_the_absent(cx: &mut Context, common: &mut Common, pushes: &Pushes) {
@@ -355,7 +373,8 @@ fn date(cx: &mut Context, Common { mail, .. }: &mut Common, can: bool) -> Word {
 /// Has the user's answer said to an order's sender, whom it gives, if that order is here and asks them.
 fn owe(cx: &mut Context, common: &mut Common, order: MessageId) -> Option<PersonId> {
     let subject = roll_call::subject(&cx.records, common.id, order)?;
-    let sender = subject.sender.filter(|_| subject.asks(&common.keys.keyring.heirs, cx.me))?;
+    let sender =
+        subject.sender.filter(|_| subject.asks(&common.keys.keyring.successor_keys, cx.me))?;
     common.mail.roll_calls.debts.owe(&mut cx.records, cx.now, sender, order);
     Some(sender)
 }
@@ -385,7 +404,11 @@ fn insist(cx: &mut Context, common: &mut Common, of: MessageId, can: bool) {
 fn row_between(cx: &Context, common: &Common, peer: PersonId, order: MessageId) -> Option<Row> {
     let subject = roll_call::subject(&cx.records, common.id, order)?;
     let by = subject.sender.map_or(Some(peer), |sender| (sender == peer).then_some(cx.me))?;
-    subject.asks(&common.keys.keyring.heirs, by).then_some(Row { group: common.id, order, by })
+    subject.asks(&common.keys.keyring.successor_keys, by).then_some(Row {
+        group: common.id,
+        order,
+        by,
+    })
 }
 
 /// Has something sent once all that has been written is synced.

@@ -16,12 +16,12 @@ use crate::{
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
         Ledger, Offer,
-        book::Book,
+        book::LedgerStore,
         update::{Action, SignedUpdate},
     },
     rations::{Rations, Source},
     records::{Key, Records, Table},
-    room::{Footing, Load},
+    room::{ConsentLevel, Load},
     time::Instant,
     tuning,
 };
@@ -53,7 +53,7 @@ fn written_key(group: GroupId) -> Key {
 /// One group's quota.
 pub struct Quota {
     group: GroupId,
-    footing: Footing,
+    consent_level: ConsentLevel,
     /// The generation of the last seat in which the user has done something.
     accepted_seat: Option<u32>,
     /// That of the last whose inviter has been a colleague while this node had it.
@@ -71,16 +71,26 @@ pub struct Quota {
 impl Quota {
     pub fn load(group: GroupId, records: &Records) -> Quota {
         let accepted_seat = records.get(&touched_key(group));
-        let footing = if accepted_seat.is_some() { Footing::Touched } else { Footing::Request };
+        let consent_level =
+            if accepted_seat.is_some() { ConsentLevel::Touched } else { ConsentLevel::Request };
         let written = records.get(&written_key(group)).unwrap_or_default();
         let [updates, chores] =
             [tuning::UPDATE_RATION, tuning::CHORE_RATION].map(|it| Rations::new(it.per_s));
         let (vouched_seat, is_unasked) = (records.get(&vouched_key(group)), false);
-        Quota { group, footing, accepted_seat, vouched_seat, written, updates, is_unasked, chores }
+        Quota {
+            group,
+            consent_level,
+            accepted_seat,
+            vouched_seat,
+            written,
+            updates,
+            is_unasked,
+            chores,
+        }
     }
 
-    pub fn footing(&self) -> Footing {
-        self.footing
+    pub fn consent_level(&self) -> ConsentLevel {
+        self.consent_level
     }
 
     pub fn accepted_seat(&self) -> Option<u32> {
@@ -89,7 +99,7 @@ impl Quota {
 
     /// The user has done something in the group, in a seat of this generation.
     pub fn touch(&mut self, records: &mut Records, generation: u32) {
-        self.footing = Footing::Touched;
+        self.consent_level = ConsentLevel::Touched;
         if self.accepted_seat < Some(generation) {
             self.accepted_seat = Some(generation);
             records.put(&touched_key(self.group), &generation);
@@ -109,8 +119,9 @@ impl Quota {
 
     /// Says whether a colleague is behind the group.
     pub fn set_invited(&mut self, is_invited: bool) {
-        if self.footing != Footing::Touched {
-            self.footing = if is_invited { Footing::Invited } else { Footing::Request };
+        if self.consent_level != ConsentLevel::Touched {
+            self.consent_level =
+                if is_invited { ConsentLevel::Invited } else { ConsentLevel::Request };
         }
     }
 
@@ -119,7 +130,7 @@ impl Quota {
     }
 
     pub fn on_written(&mut self, records: &mut Records, bytes: u64) {
-        if self.footing == Footing::Request {
+        if self.consent_level == ConsentLevel::Request {
             let steps = self.written.0 / tuning::WRITTEN_STEP;
             self.written.0 += bytes;
             if self.written.0 / tuning::WRITTEN_STEP > steps {
@@ -130,7 +141,9 @@ impl Quota {
 
     /// It has taken a message, and so may be needed after it is declined.
     pub fn on_message(&mut self, records: &mut Records) {
-        if self.footing == Footing::Request && !std::mem::replace(&mut self.written.1, true) {
+        if self.consent_level == ConsentLevel::Request
+            && !std::mem::replace(&mut self.written.1, true)
+        {
             records.put(&written_key(self.group), &self.written);
         }
     }
@@ -161,9 +174,9 @@ impl Quota {
     }
 
     /// What the group is short of.
-    pub fn shortage(&self, cx: &Context, book: &Book) -> Option<Shortage> {
+    pub fn shortage(&self, cx: &Context, book: &LedgerStore) -> Option<Shortage> {
         let is_full = book.weight() >= tuning::FULL_LEDGER
-            || cx.rooms.of(self.footing).is_some_and(|room| room.is_full());
+            || cx.rooms.of(self.consent_level).is_some_and(|room| room.is_full());
         (self.is_short_of_disk(cx).then_some(Shortage::Disk))
             .or(self.has_spent_share(cx, 0).then_some(Shortage::Requests))
             .or(is_full.then_some(Shortage::Ledger))
@@ -176,7 +189,7 @@ impl Quota {
 
     /// Whether this node may add a join or a name. It stops well before others would refuse them,
     /// so that they always have room for what honest members have written, and for a removal.
-    pub fn check_own_update(&self, cx: &Context, book: &Book) -> Result<(), Error> {
+    pub fn check_own_update(&self, cx: &Context, book: &LedgerStore) -> Result<(), Error> {
         if book.weight() >= tuning::FULL_LEDGER {
             Err(Error::LedgerFull)
         } else if self.updates.owed(cx.now, cx.me) > tuning::UPDATE_RATION.at_once / 2 {
@@ -187,7 +200,7 @@ impl Quota {
     }
 
     /// What the pages of others' ledgers may weigh while they wait for the last.
-    pub fn room_to_gather(&self, cx: &Context, book: &Book) -> u64 {
+    pub fn room_to_gather(&self, cx: &Context, book: &LedgerStore) -> u64 {
         let own = book.gathering().weight();
         self.load_of_room(cx).map_or(MOST_WEIGHT, |load| {
             (tuning::MOST_UNTOUCHED_GATHERED + own).saturating_sub(load.gathered)
@@ -195,7 +208,7 @@ impl Quota {
     }
 
     /// What the ledger may weigh once it has been unfolded.
-    pub fn room_to_unfold(&self, cx: &Context, book: &Book) -> u64 {
+    pub fn room_to_unfold(&self, cx: &Context, book: &LedgerStore) -> u64 {
         let most = tuning::MOST_UNTOUCHED_WEIGHT + tuning::ROOM_FOR_REMOVALS + book.weight();
         let left = self.load_of_room(cx).map(|load| most.saturating_sub(load.ledgers));
         left.unwrap_or(MOST_WEIGHT).min(MOST_WEIGHT)
@@ -205,7 +218,7 @@ impl Quota {
     pub fn refuses(&self, page: &Offer) -> bool {
         let bytes =
             page.start.as_ref().map_or(0, |it| it.summary.len().saturating_add(it.offset as usize));
-        self.footing != Footing::Touched && bytes > tuning::MOST_UNTOUCHED_SUMMARY_BYTES
+        self.consent_level != ConsentLevel::Touched && bytes > tuning::MOST_UNTOUCHED_SUMMARY_BYTES
     }
 
     /// Whether there is room for a whole other ledger in place of this one.
@@ -214,7 +227,13 @@ impl Quota {
     }
 
     /// The offer without the updates that there is no room or ration for.
-    pub fn trim(&mut self, cx: &Context, book: &Book, source: Source, offer: &Offer) -> Offer {
+    pub fn trim(
+        &mut self,
+        cx: &Context,
+        book: &LedgerStore,
+        source: Source,
+        offer: &Offer,
+    ) -> Offer {
         let seats = book.seats();
         let removes = |update: &SignedUpdate| match update.action {
             Action::Remove { person, generation, .. } => {
@@ -276,7 +295,7 @@ impl Quota {
     }
 
     pub fn is_short_of_disk(&self, cx: &Context) -> bool {
-        let is_touched = self.footing == Footing::Touched;
+        let is_touched = self.consent_level == ConsentLevel::Touched;
         cx.records.spare_bytes() <= if is_touched { 0 } else { tuning::KEPT_FROM_UNTOUCHED }
     }
 
@@ -285,7 +304,7 @@ impl Quota {
     fn has_spent_share(&self, cx: &Context, more: u64) -> bool {
         let share =
             tuning::MOST_REQUEST_BYTES.min(cx.records.spare_bytes() / tuning::REQUEST_SHARE);
-        self.footing == Footing::Request
+        self.consent_level == ConsentLevel::Request
             && self.load_of_room(cx).is_some_and(|load| load.written >= share + more)
     }
 
@@ -296,13 +315,13 @@ impl Quota {
     }
 
     fn load_of_room(&self, cx: &Context) -> Option<Load> {
-        cx.rooms.of(self.footing).map(|room| room.load)
+        cx.rooms.of(self.consent_level).map(|room| room.load)
     }
 }
 
 /// For each of these updates, whether another member's among them comes after it. That member has then
 /// taken it, within a ration of its own.
-fn built_on_by_others(book: &Book, updates: &[SignedUpdate]) -> Vec<bool> {
+fn built_on_by_others(book: &LedgerStore, updates: &[SignedUpdate]) -> Vec<bool> {
     // Two of the members who have built on each, of whom one at least is not its author.
     let mut builders = BTreeMap::<UpdateId, Vec<PersonId>>::new();
     let is_built_on = |update: &SignedUpdate| {

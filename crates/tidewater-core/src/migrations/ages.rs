@@ -34,19 +34,19 @@ pub fn begin(records: &mut Records) {
         records.put(&Key::own(Table::Bag).and(bundle.id), &(&bundle, Age::default()));
     }
     for group in records.groups_in(Table::Told) {
-        let [vintage, passed_over, giver] =
+        let [setting_age, passed_over, bootstrap_peer] =
             ["vintage", "passed over", "giver"].map(|name| Key::of(Table::Told, group).and(name));
-        if let Some(dates) = records.get::<[([u8; 4], u64); 3]>(&vintage) {
-            records.put(&vintage, &dates.map(|(choice, _)| (choice, Age::default())));
+        if let Some(dates) = records.get::<[([u8; 4], u64); 3]>(&setting_age) {
+            records.put(&setting_age, &dates.map(|(choice, _)| (choice, Age::default())));
         }
         if records.has(&passed_over) {
             records.put(&passed_over, &Age::default());
         }
         // A ledger that has long stood must not be open to contradiction again.
-        if let Some((person, at)) = records.get::<([u8; 32], u64)>(&giver) {
+        if let Some((person, at)) = records.get::<([u8; 32], u64)>(&bootstrap_peer) {
             let age_s = records.unix_s.unwrap_or(at).saturating_sub(at);
             let age: Age = -1000 * Age::from(u32::try_from(age_s).unwrap_or(u32::MAX));
-            records.put(&giver, &(person, age));
+            records.put(&bootstrap_peer, &(person, age));
         }
     }
 }

@@ -86,7 +86,7 @@ impl Node {
         let (mut line, mut next) = (BTreeSet::new(), vec![device]);
         while let Some(key) = next.pop() {
             next.extend(
-                self.cx.organisation.forebears(key).into_iter().filter(|&it| line.insert(it)),
+                self.cx.organisation.former_keys(key).into_iter().filter(|&it| line.insert(it)),
             );
         }
         self.groups.get(group).is_ok_and(|group| line.iter().any(|&it| group.knows(it)))
@@ -95,15 +95,17 @@ impl Node {
     /// Whether only its loss has kept a revoked device, and any other that replaces it, from a seat there.
     fn has_missed_seat(&self, group: GroupId, lost: PersonId, new: PersonId) -> bool {
         let (cx, Ok(group)) = (&self.cx, self.groups.get(group)) else { return false };
-        let heirs = cx.organisation.notices().filter_map(|it| match &it.order {
-            Order::Replace(heir) if it.lost == lost && heir.person != new => Some(heir.person),
+        let successor_keys = cx.organisation.notices().filter_map(|it| match &it.order {
+            Order::Replace(successor_key) if it.lost == lost && successor_key.person != new => {
+                Some(successor_key.person)
+            }
             _ => None,
         });
         // A member who has not been heard since may have seated it, and removed it again.
         cx.organisation
             .revocation(lost)
             .is_some_and(|it| group.has_heard_all_since(cx, it.heard_at))
-            && heirs.chain([lost]).all(|key| {
+            && successor_keys.chain([lost]).all(|key| {
                 !group.knows(key) && !self.groups.iter().any(|it| it.has_expelled(cx, key))
             })
     }

@@ -1,8 +1,7 @@
 //! The names and roles that this node, as an officer, has enrolled people by. No charter's register has them, so they
-//! go into the [keepsake](crate::keepsake).
+//! go into the [settings backup](crate::settings_backup).
 
 use crate::{
-    codec,
     ids::PersonId,
     records::{Key, Records, Table},
 };
@@ -24,14 +23,7 @@ pub fn all(records: &Records) -> List {
     rows.filter_map(|(name, title)| Some((PersonId(name.try_into().ok()?), title))).collect()
 }
 
-/// As many as fit in so many bytes.
-pub fn some(records: &Records, mut room: usize) -> List {
-    let fits =
-        |it: &_| room.checked_sub(codec::encode(it).len()).inspect(|&it| room = it).is_some();
-    all(records).into_iter().take_while(fits).collect()
-}
-
-/// Takes in those that a trustee has handed back. Its copy may be old, so it replaces none.
+/// Takes in those that a backup holder has handed back. Its copy may be old, so it replaces none.
 pub fn recall(records: &mut Records, list: List) {
     for (person, (name, role)) in list {
         if get(records, person).is_none() {

@@ -65,7 +65,7 @@ impl Node {
     /// Whether a file may be of a message that this node [hides](Node::hides), since the user has once deleted its group.
     pub fn may_hide_file(&self, group: GroupId, message: MessageId) -> bool {
         let is_quoted = |it: &(_, _)| matches!(it.1, crate::messages::Origin::Quoted(_));
-        self.consent.given_up(group).is_some()
+        self.has_deleted(group)
             && self.listed(group).is_ok()
             && Entry::of_message(&self.cx.records, group, message)
                 .is_none_or(|it| !it.messages.iter().any(is_quoted))

@@ -1,69 +1,75 @@
-//! Founding groups, and telling one that a roster asks for from another of its name.
+//! Founding groups: at once, or by a plan that has fixed the group's ID beforehand.
 
 use rand::RngExt;
 
 use super::{Node, checked};
 use crate::{
-    api::{Error, Founding},
+    api::Error,
     codec,
-    group::Group,
+    group::{Group, recovery::doubt},
+    identity::{Card, Profile, Signed},
     ids::GroupId,
-    ledger::update::Action,
+    ledger::update::{Action, Update},
     time::Now,
 };
 
-type Nonce = [u8; 16];
+/// A founding that lacks only its founder's signature. A group's ID is the hash of that update, so whoever has
+/// the founder's card can name the group before it is there.
+pub struct PlannedGroup(Update);
 
-const FOR_ROSTER: &str = "roster group";
-const BY_HAND: &str = "group by hand";
+impl PlannedGroup {
+    /// `founder` is a card. `nonce` is any text that no other plan has.
+    pub fn new(name: &str, founder: &str, nonce: &str) -> Result<PlannedGroup, Error> {
+        let (founder, nonce) = (Card::from_text(founder)?, codec::hash("planned group", &nonce));
+        Ok(PlannedGroup(Update::founding(founder.profile, checked(name)?, nonce)))
+    }
+
+    /// The ID that the group will have.
+    pub fn id(&self) -> GroupId {
+        GroupId(self.0.id().0)
+    }
+
+    fn founder(&self) -> &Signed<Profile> {
+        &self.0.invites()[0].profile
+    }
+}
 
 impl Node {
     /// Founds a group of one.
     pub fn create_group(&mut self, now: Now, name: &str) -> Result<GroupId, Error> {
-        self.found(now, name, |nonce| nonce)
-    }
-
-    /// The same for a roster's group whose ID its list could not know. Every member can tell it by its founding.
-    pub fn create_group_for_roster(&mut self, now: Now, name: &str) -> Result<GroupId, Error> {
-        self.found(now, name, |nonce| marked(nonce, FOR_ROSTER))
-    }
-
-    /// The same for one that its user has asked for. No list takes it for a roster's group of an earlier release.
-    pub fn create_group_by_hand(&mut self, now: Now, name: &str) -> Result<GroupId, Error> {
-        self.found(now, name, |nonce| marked(nonce, BY_HAND))
-    }
-
-    /// How each of its groups began.
-    pub fn foundings(&self) -> Vec<Founding> {
-        let describe = |group| {
-            let update = self.groups.get(group).ok()?.founding()?;
-            let Action::Found { name, nonce, .. } = &update.action else { return None };
-            let [is_for_roster, is_by_hand] =
-                [FOR_ROSTER, BY_HAND].map(|it| marked(*nonce, it) == *nonce);
-            Some(Founding {
-                group,
-                founder: update.author,
-                name: name.clone(),
-                is_for_roster,
-                is_by_hand,
-            })
-        };
-        self.groups().into_iter().filter_map(describe).collect()
-    }
-
-    fn found(&mut self, now: Now, name: &str, mark: fn(Nonce) -> Nonce) -> Result<GroupId, Error> {
         self.cx.set_time(now);
-        let (name, nonce) = (checked(name)?, mark(self.cx.rng.random()));
-        let group = Group::found(&mut self.cx, name, nonce);
+        let (name, founder) = (checked(name)?, self.cx.own.profile().clone());
+        let founding = Update::founding(founder, name, self.cx.rng.random());
+        self.found(now, founding)
+    }
+
+    /// Founds a planned group, unless this node has it. Only the disk that made the plan's card may: an empty
+    /// one, or a copy, has another card tag, and can't know whom it has removed from the group before.
+    pub fn create_planned_group(&mut self, now: Now, plan: PlannedGroup) -> Result<GroupId, Error> {
+        self.cx.set_time(now);
+        let (id, founder) = (plan.id(), plan.founder());
+        if doubt::was_deleted(&self.cx.records, id) {
+            Err(Error::NotAMember)
+        } else if self.groups.get(id).is_ok() {
+            Ok(id)
+        } else if (founder.person, founder.card) == (self.cx.me, self.cx.own.profile().card) {
+            self.found(now, plan.0)
+        } else {
+            Err(Error::NotTheFounder)
+        }
+    }
+
+    /// The name with which a group was founded.
+    pub fn first_name_of(&self, group: GroupId) -> Option<String> {
+        let update = self.groups.get(group).ok()?.founding()?;
+        let Action::Found { name, .. } = &update.action else { return None };
+        Some(name.clone())
+    }
+
+    fn found(&mut self, now: Now, founding: Update) -> Result<GroupId, Error> {
+        let group = Group::found(&mut self.cx, founding);
         let id = group.id();
         self.groups.insert(&mut self.cx, group);
         self.command(now, id, |_, _| Ok(id))
     }
-}
-
-/// The second half of a marked nonce is a hash of the first.
-fn marked(mut nonce: Nonce, kind: &'static str) -> Nonce {
-    let (drawn, mark) = nonce.split_first_chunk_mut::<8>().expect("it has 16 bytes");
-    mark.copy_from_slice(&codec::hash::<8, _>(kind, drawn));
-    nonce
 }

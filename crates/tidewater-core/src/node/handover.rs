@@ -5,14 +5,15 @@ use crate::{
     api::{
         Brief, Content, Error, Event, Extension, FateState, Handover, MAX_REPLACED, Message, Quoted,
     },
-    epochs::header::Epoch,
+    epochs::{header::Epoch, keyring},
     files::{SealedFile, bearers},
     group::files::handovers,
     ids::{GroupId, MessageId, PersonId},
     messages::{
-        log, markers, outdated,
-        quotes::{self, Quotable},
+        archive, log, markers, outdated,
+        quotes::{self, Quotable, Quote},
         roll_call,
+        twins::Place,
     },
     records::Key,
     time::Now,
@@ -37,9 +38,11 @@ impl Node {
         let ends = |it: &Message| {
             is_own && it.revision().is_some_and(|it| it.replaced().any(|id| id == message.id))
                 || it.pin().is_some_and(|it| it.replaces.contains(&message.id))
+                || it.call_off().is_some_and(|it| it.of == message.id)
         };
         self.groups.get(group).is_ok_and(|it| it.is_void(&self.cx, message))
-            || (is_own || message.pin().is_some()) && self.waiting(group).iter().any(ends)
+            || (is_own || message.pin().is_some() || message.content.acknowledge.is_some())
+                && self.waiting(group).iter().any(ends)
     }
 
     /// Whether a message is a marker that someone has taken off the map.
@@ -56,41 +59,60 @@ impl Node {
         let mut log = log::Reader::new(&self.cx.records);
         let quotable = |Event { cursor, group, what, at_unix_s }| {
             let message = what.latest_message()?.clone();
-            let holds =
-                self.fate(message.version(group)).is_none_or(|it| it.state == FateState::Rivalled);
-            (holds
-                && !self.is_void(group, &message)
-                && !self.is_taken_off(group, &message)
-                && !message.after_removal
-                && quotes::may_be_quoted(&message))
-            .then_some(())?;
             let (epoch, quote) = log.quote(cursor)?;
-            self.groups.get(group).ok()?.counts(&self.cx, &epoch, &quote).then_some(())?;
             (to.is_empty() || !self.lists_all(group, &epoch, to)).then_some(())?;
-            let (enclosed, its_readers) =
-                handovers::inherited_file(&self.cx.records, group, &message).unzip();
-            let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
-            let epoch = (epoch.tag(), (*epoch.header).clone());
-            let may_inherit = quotes::lacks_file(&message)
-                && bearers::of(&self.cx.records, message.version(group)).is_some();
-            Some(Quotable {
-                message,
-                came_at_unix_s: at_unix_s,
-                epoch,
-                quote,
-                enclosed,
-                may_inherit,
-                readers,
-            })
+            let quotable = self.quotable(group, message, (&epoch, quote))?;
+            Some(Quotable { came_at_unix_s: at_unix_s, ..quotable })
         };
         events.into_iter().filter_map(quotable).collect()
+    }
+
+    /// The message in this place, if it may be shared.
+    pub(super) fn quote_at(&self, group: GroupId, place: Place) -> Option<Quotable> {
+        let (epoch, key) = keyring::load(&self.cx.records, group, place.0)?;
+        let sealed = archive::first_to_come(&self.cx.records, group, place, Some(&key))?;
+        let (_, message) = archive::message_at(&self.cx.records, group, place)?;
+        let quote = Quote { author: message.sender, key: sealed.envelope.key(&key), sealed };
+        self.quotable(group, message, (&epoch, quote))
+    }
+
+    fn quotable(
+        &self,
+        group: GroupId,
+        message: Message,
+        (epoch, quote): (&Epoch, Quote),
+    ) -> Option<Quotable> {
+        let holds =
+            self.fate(message.version(group)).is_none_or(|it| it.state == FateState::Rivalled);
+        (holds
+            && !self.is_void(group, &message)
+            && !self.is_taken_off(group, &message)
+            && !message.after_removal
+            && quotes::may_be_quoted(&message))
+        .then_some(())?;
+        self.groups.get(group).ok()?.counts(&self.cx, &quote).then_some(())?;
+        let (enclosed, its_readers) =
+            handovers::inherited_file(&self.cx.records, group, &message).unzip();
+        let readers = epoch.roster.among(its_readers.as_ref().unwrap_or(&epoch.roster));
+        let epoch = (epoch.tag(), (*epoch.header).clone());
+        let may_inherit = quotes::lacks_file(&message)
+            && bearers::of(&self.cx.records, message.version(group)).is_some();
+        Some(Quotable {
+            message,
+            came_at_unix_s: None,
+            epoch,
+            quote,
+            enclosed,
+            may_inherit,
+            readers,
+        })
     }
 
     /// Whether the message of an event has been sealed, and is unmarked now.
     pub fn counts(&self, event: &Event) -> bool {
         let sealed = log::Reader::new(&self.cx.records).quote(event.cursor);
-        sealed.is_some_and(|(epoch, quote)| {
-            self.groups.get(event.group).is_ok_and(|it| it.counts(&self.cx, &epoch, &quote))
+        sealed.is_some_and(|(_, quote)| {
+            self.groups.get(event.group).is_ok_and(|it| it.counts(&self.cx, &quote))
         })
     }
 
@@ -182,9 +204,17 @@ impl Node {
         self.cx.records.put(&listing_key(group, id), &cursor);
     }
 
-    /// What was noted so.
+    /// What was noted so, unless that is no cursor of this disk.
     pub fn listed_until(&self, group: GroupId, id: MessageId) -> Option<u64> {
-        self.cx.records.get(&listing_key(group, id))
+        let records = &self.cx.records;
+        // Release 0.3.0 kept it in the row of a retry's date, which may have replaced it.
+        let shared = || records.get(&roll_call::subject_key(group, id).and([4]));
+        records.get(&listing_key(group, id)).or_else(shared).filter(|&it| records.has_given(it))
+    }
+
+    /// Whether this node has ever lost its disk, so that its log may have another order than its messages first came in.
+    pub fn has_lost_a_disk(&self) -> bool {
+        self.cx.lives.has_lost_one()
     }
 
     /// Says what is known of some checked messages of a handover, and lets their files be fetched.
@@ -204,5 +234,5 @@ impl Node {
 
 /// It is erased with the message's other rows.
 fn listing_key(group: GroupId, id: MessageId) -> Key {
-    roll_call::subject_key(group, id).and([4])
+    roll_call::subject_key(group, id).and("listed until")
 }

@@ -1,20 +1,33 @@
 //! Writing a node's [papers](crate::papers), and finding its way back by them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{Node, groups::Groups, organisation};
 use crate::{
     context::Context,
-    group::Group,
+    group::{Group, recovery::doubt},
+    identity::{Profile, Signed},
     ids::PersonId,
     papers::{self, Acquaintance, Papers},
     seam::{Class, Output, View},
-    time::Instant,
+    time::{Instant, Now},
     tuning,
     wire::Frame,
 };
 
 impl Node {
+    /// Whether nothing would be lost with its identity: it has no group, certificate or colleague, and carries no mail.
+    pub fn is_unused(&self, now: Now) -> bool {
+        self.groups.is_empty()
+            && self.groups.spoilt.is_empty()
+            && self.cx.own.profile().certificate.is_none()
+            && self.mail(now).bag.is_none()
+            && papers::acquaintances(&self.cx.records).is_empty()
+    }
+
     /// What to keep with the identity, for [`Config::papers`](super::Config::papers). The bytes change
     /// only with what they say. There are none while they would say less than the last.
     pub fn papers(&self) -> Option<Vec<u8>> {
@@ -26,7 +39,7 @@ impl Node {
         let mut chosen = BTreeMap::new();
         // Every group gets one member before any gets a second. The choice differs from node to node.
         for (turn, group) in
-            (0..tuning::TRUSTEES).flat_map(|turn| mine.iter().map(move |it| (turn, it)))
+            (0..tuning::BACKUP_HOLDERS).flat_map(|turn| mine.iter().map(move |it| (turn, it)))
         {
             let others =
                 group.members().iter().filter(|&&it| it != cx.me && !chosen.contains_key(&it));
@@ -67,6 +80,22 @@ pub fn take(cx: &mut Context, sealed: &[u8]) {
         cx.own.profile().organisation().inspect(|&id| _ = cx.organisation.join(id));
         cx.records.put(&papers::key(), &acquaintances);
     }
+}
+
+/// Counts the acquaintances among the members who are yet to be heard, for each of their groups that is not back. Any of
+/// them may hold the settings backup.
+pub fn await_groups(cx: &mut Context, groups: &Groups) {
+    let all = papers::acquaintances(&cx.records).into_iter().flat_map(|it| it.1);
+    for id in BTreeSet::from_iter(all) {
+        if !groups.is_on_disk(id) && !doubt::was_deleted(&cx.records, id) {
+            cx.backup_holders.note_unheard(id, papers::members_of(&cx.records, id));
+        }
+    }
+}
+
+/// The profile of one of those.
+pub fn profile_of(cx: &Context, person: PersonId) -> Option<Signed<Profile>> {
+    papers::acquaintances(&cx.records).into_iter().map(|it| it.0).find(|it| it.person == person)
 }
 
 /// The calls to those acquaintances. This node may have moved, so that nobody else can begin.

@@ -1,4 +1,4 @@
-//! Turns the marks on messages that expire into [places](PlacedMarks) for a keepsake, and back.
+//! Turns the marks on messages that expire into [places](PlacedMarks) for a settings backup, and back.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +9,13 @@ use crate::{
     codec,
     group::files::handovers::id_at,
     ids::{GroupId, MessageId},
-    keepsake::{Keepsake, Mark, Marks},
     messages::{activities, log, search, twins::Place},
     records::{Key, Records, Table},
+    settings_backup::{Mark, Marks, SettingsBackup},
     tuning,
 };
 
-/// Marks in groups whose messages expire end a copy. A text can be guessed against its ID, and a trustee's copy
+/// Marks in groups whose messages expire end a copy. A text can be guessed against its ID, and a backup holder's copy
 /// outlasts it. Its place says nothing once it is gone.
 pub type PlacedMarks = BTreeMap<GroupId, BTreeMap<Place, Mark>>;
 
@@ -26,15 +26,15 @@ pub enum Marked {
     At(Place),
 }
 
-/// The latest of some marks, as far as a copy of a keepsake has room left.
-pub fn fit(own: &Keepsake, mut all: Vec<(Mark, GroupId, Marked)>) -> (Marks, PlacedMarks) {
+/// The latest of some marks, as far as a copy of a settings backup has room left.
+pub fn fit(own: &SettingsBackup, mut all: Vec<(Mark, GroupId, Marked)>) -> (Marks, PlacedMarks) {
     let (mut marks, mut placed) = (Marks::new(), PlacedMarks::new());
     let mut bytes = codec::encode(own).len() + size_of::<u64>();
     all.sort_unstable();
     for it @ (mark, group, what) in all.into_iter().rev() {
         bytes += codec::encode(&it).len();
         match what {
-            _ if bytes > tuning::MOST_KEEPSAKE_BYTES => break,
+            _ if bytes > tuning::MOST_SETTINGS_BACKUP_BYTES => break,
             Marked::Entry(entry) => marks.entry(group).or_default().insert(entry, mark),
             Marked::At(place) => placed.entry(group).or_default().insert(place, mark),
         };
@@ -42,7 +42,7 @@ pub fn fit(own: &Keepsake, mut all: Vec<(Mark, GroupId, Marked)>) -> (Marks, Pla
     (marks, placed)
 }
 
-/// Keeps those that a trustee has handed back. Their messages may have yet to come.
+/// Keeps those that a backup holder has handed back. Their messages may have yet to come.
 pub fn keep(records: &mut Records, placed: PlacedMarks) {
     for (group, marks) in placed {
         let mut all = returned(records, group);

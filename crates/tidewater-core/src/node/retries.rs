@@ -37,6 +37,15 @@ impl Node {
         tag.is_some_and(|it| roll_call::is_used(&self.cx.records, group, it))
     }
 
+    /// Runs a request, and says whether it `is_first`: no earlier one has had its retry key. After a lost disk a message
+    /// then need not wait for the node's own earlier ones to come back.
+    pub fn trying<T>(&mut self, is_first: bool, request: impl FnOnce(&mut Node) -> T) -> T {
+        self.cx.is_first_try = is_first;
+        let answer = request(self);
+        self.cx.is_first_try = false;
+        answer
+    }
+
     /// Has `send` date its message so much earlier. That changes neither its order nor its age.
     pub fn backdated<T>(&mut self, waited_s: u32, send: impl FnOnce(&mut Node) -> T) -> T {
         self.cx.waited_s = waited_s;

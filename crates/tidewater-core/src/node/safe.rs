@@ -1,4 +1,4 @@
-//! The [keepsakes](crate::keepsake) that this node keeps for its colleagues.
+//! The [settings backups](crate::settings_backup) that this node keeps for its colleagues.
 //!
 //! An owner who has lost its disk does not know whom to ask. But its hellos show that it is in another
 //! life, and it is then handed its copy, ever more slowly, until it says that it has it.
@@ -9,13 +9,16 @@ use crate::{
     codec::Bytes,
     context::Context,
     ids::PersonId,
-    keepsake::{Deposit, Life, MOST_HEARD_BYTES},
     records::{Key, Records, Table},
     seam::{Class, Output, Reach, View},
+    settings_backup::{Deposit, Life, MOST_HEARD_BYTES},
     time::Instant,
     tuning,
     wire::Frame,
 };
+
+/// The lengths of a copy's last lists.
+const MOST_LENGTHS_BYTES: usize = 8;
 
 /// All of them.
 pub struct Safe {
@@ -25,9 +28,13 @@ pub struct Safe {
     owed: BTreeMap<PersonId, (Instant, Duration)>,
 }
 
-/// Says something of a keepsake, behind all else.
+/// Says something of a settings backup, behind all else.
 pub fn say(cx: &mut Context, peer: PersonId, deposit: Deposit) {
-    cx.emit(Output::SayNow(peer, Class::Backlog, &Frame::Keepsake(cx.lives.mark.life(), deposit)));
+    cx.emit(Output::SayNow(
+        peer,
+        Class::Backlog,
+        &Frame::SettingsBackup(cx.lives.mark.life(), deposit),
+    ));
 }
 
 impl Safe {
@@ -44,14 +51,15 @@ impl Safe {
         is_colleague: impl Fn(PersonId) -> bool,
     ) -> bool {
         let is_full = |it: &Safe| {
-            it.owners.len() >= tuning::MOST_KEEPSAKES && !it.owners.contains_key(&owner)
+            it.owners.len() >= tuning::MOST_SETTINGS_BACKUPS && !it.owners.contains_key(&owner)
         };
-        // Each copy also names its trustee.
-        let most_bytes = tuning::MOST_KEEPSAKE_BYTES
+        // Each copy also names its backup holder.
+        let most_bytes = tuning::MOST_SETTINGS_BACKUP_BYTES
             + size_of::<PersonId>()
             + crate::identity::SEAL_BYTES
             + MOST_HEARD_BYTES
-            + super::lone_removals::MOST_BYTES;
+            + tuning::MOST_TAILS_BYTES
+            + MOST_LENGTHS_BYTES;
         if copy.len() > most_bytes
             || records.spare_bytes() == 0
             || records.is_backed_up()
@@ -79,7 +87,7 @@ impl Safe {
     /// A peer has shown which life it is in.
     pub fn on_life(&mut self, peer: PersonId, life: Life) {
         if self.owners.get(&peer).is_some_and(|&it| it != life) {
-            self.owed.entry(peer).or_insert((Instant::default(), tuning::KEEPSAKE_WAITS.0));
+            self.owed.entry(peer).or_insert((Instant::default(), tuning::SETTINGS_BACKUP_WAITS.0));
         }
     }
 
@@ -94,7 +102,8 @@ impl Safe {
     pub fn poll(&mut self, cx: &mut Context) {
         for (&owner, (due_at, wait)) in &mut self.owed {
             if *due_at <= cx.now && cx.view().reach(owner) != Reach::Down {
-                (*due_at, *wait) = (cx.now + *wait, (2 * *wait).min(tuning::KEEPSAKE_WAITS.1));
+                (*due_at, *wait) =
+                    (cx.now + *wait, (2 * *wait).min(tuning::SETTINGS_BACKUP_WAITS.1));
                 cx.records
                     .get(&copy_key(owner))
                     .into_iter()
@@ -111,9 +120,9 @@ impl Safe {
 }
 
 fn owners_key() -> Key {
-    Key::own(Table::Keepsake).and("owners")
+    Key::own(Table::SettingsBackup).and("owners")
 }
 
 fn copy_key(owner: PersonId) -> Key {
-    Key::own(Table::Keepsake).and("copy").and(owner.0)
+    Key::own(Table::SettingsBackup).and("copy").and(owner.0)
 }

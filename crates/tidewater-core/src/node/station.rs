@@ -27,7 +27,14 @@ impl Node {
 
     /// Who has acknowledged one of this node's messages and when, or whether its user has another's.
     pub fn acknowledgers(&self, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
-        answers::acknowledgers(&self.cx.records, group, id, |it| self.cx.loss_of(it))
+        answers::acknowledgers(&self.cx.records, group, id, |it| self.cx.organisation.lost_at(it))
+    }
+
+    /// Whose acknowledgement of it has come, and is not counted because their device may have been in other hands.
+    pub fn doubted_acknowledgers(&self, group: GroupId, id: MessageId) -> Vec<Acknowledger> {
+        answers::doubted_acknowledgers(&self.cx.records, group, id, |it| {
+            self.cx.organisation.lost_at(it)
+        })
     }
 
     /// Those who have had several names in a group.
@@ -42,7 +49,7 @@ impl Node {
             activities::take(&mut self.cx.records, (group, entry), last);
         }
         activities::set(&mut self.cx.records, (group, entry), is_marked);
-        self.keepsakes.send_soon(self.cx.now);
+        self.settings_backups.send_soon(self.cx.now);
         Ok(())
     }
 

@@ -36,7 +36,11 @@ fn only_a_sync_that_nothing_but_a_showing_waits_for_may_be_light() {
     let mut events = std::iter::from_fn(|| node.poll_event());
     let shown = api::Happening::Shown(events.find_map(|it| it.what.message().cloned()).unwrap());
     node.cx.records.emit(group, shown.clone());
-    assert!(sync(&mut node));
+    assert!(node.sync_can_await_a_client() && sync(&mut node));
+    let mut urgent = shown.message().unwrap().clone();
+    urgent.content.urgent = true;
+    node.cx.records.emit(group, api::Happening::Shown(urgent));
+    assert!(!node.sync_can_await_a_client() && sync(&mut node), "an alarm is not put off");
     node.cx.records.emit(group, shown);
     node.cx.records.sync_soon();
     assert!(!sync(&mut node), "a message and its receipt");

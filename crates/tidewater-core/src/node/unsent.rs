@@ -26,12 +26,12 @@ impl Node {
         id: MessageId,
     ) -> Result<MessageId, Error> {
         self.listed(group)?;
-        let (records, tag) = (&self.cx.records, unsent::tag(id));
+        let (records, tag) = (&self.cx.records, unsent::tag(&self.cx.records, group, id));
         let Some(mut draft) = unsent::find(records, group, tag).and_then(|row| self.draft(row))
         else {
             return self.successor(group, id).ok_or(Error::UnknownMessage);
         };
-        let is_unsent = |it| unsent::find(records, group, unsent::tag(it)).is_some();
+        let is_unsent = |it| unsent::is_offered(records, group, it);
         if named_by(&mut draft.extensions).into_iter().any(|it| is_unsent(*it)) {
             return Err(Error::OriginalUnsent);
         }
@@ -40,7 +40,7 @@ impl Node {
         draft.content.reply_to.iter_mut().for_each(follow);
         named_by(&mut draft.extensions).into_iter().for_each(follow);
         let sent = self.send_tagged(now, group, draft.content, &draft.extensions, Some(tag))?;
-        unsent::discard(&mut self.cx.records, group, tag);
+        unsent::on_sent_anew(&mut self.cx.records, group, tag, sent);
         Ok(sent)
     }
 
@@ -52,14 +52,15 @@ impl Node {
         {
             return Err(Error::NotUnsent);
         }
-        unsent::discard(&mut self.cx.records, group, unsent::tag(id));
+        let tag = unsent::tag(&self.cx.records, group, id);
+        unsent::discard(&mut self.cx.records, group, tag);
         self.groups.with(&mut self.cx, group, |it, cx| it.on_discarded(cx, id));
         Ok(())
     }
 
     /// The ID of the message that a draft was sent anew as.
     pub fn successor(&self, group: GroupId, id: MessageId) -> Option<MessageId> {
-        let key = roll_call::retry_key(group, unsent::tag(id));
+        let key = roll_call::retry_key(group, unsent::tag(&self.cx.records, group, id));
         codec::decode(&self.cx.records.get::<([u8; 16], Vec<u8>)>(&key)?.1)
     }
 
@@ -88,6 +89,7 @@ fn named_by(extensions: &mut [Extension]) -> Vec<&mut MessageId> {
             Extension::Revise(it) => named.extend(it.replaces.iter_mut().chain([&mut it.of])),
             Extension::Pin(it) => named.extend(&mut it.replaces),
             Extension::Unmark(it) => named.push(&mut it.of),
+            Extension::CallOff(it) => named.push(&mut it.of),
             _ => {}
         }
     }

@@ -44,6 +44,7 @@ impl Node {
         let (mut warnings, mut clocks) = (Warnings::default(), Vec::new());
         warnings.is_on_two_devices = symptoms.is_on_two_devices(now.instant, self.cx.me);
         warnings.stopped_groups.extend(&self.groups.spoilt);
+        warnings.has_too_many_groups = self.groups.is_full(&self.cx);
         let is_fellow = self.fellows();
         let named = |id| api::Named { id, name: self.name_of(id).unwrap_or_default() };
         for id in symptoms.people().filter(is_fellow) {

@@ -34,7 +34,7 @@ impl Withheld {
         if self.0.is_empty() && !consent.may_hide() {
             return;
         }
-        for group in groups.iter().filter(|it| !it.is_prospect()) {
+        for group in groups.iter().filter(|it| !it.is_pending_group()) {
             let id = group.id();
             if consent.hides(group) == self.0.contains_key(&id) {
                 continue;

@@ -291,20 +291,20 @@ fn a_summary_at_which_a_viewer_doubts_nobody_changes_nothing_for_it() {
         before.view_as(me);
         let Some(&author) = before.seats().standing().first() else { continue };
         let (summary, is_clean) = (before.summary(), before.seats().doubts_none_but(None));
-        let waist = sign(&rules, &mut before, author, Action::Summary(summary.hash()));
-        let mut given = Ledger::resume(before.group(), &waist, summary.clone()).unwrap();
+        let checkpoint = sign(&rules, &mut before, author, Action::Summary(summary.hash()));
+        let mut given = Ledger::resume(before.group(), &checkpoint, summary.clone()).unwrap();
         let trusted = Summary { unfounded: Default::default(), ..summary };
-        let mut folded = Ledger::resume(before.group(), &waist, trusted).unwrap();
+        let mut folded = Ledger::resume(before.group(), &checkpoint, trusted).unwrap();
         let whole = churn(&rules, &before, CAUSES[seed % 2], rng);
         folded.view_as(me);
-        folded.insert_all(whole.beyond(&[waist.id()]));
+        folded.insert_all(whole.beyond(&[checkpoint.id()]));
         assert_eq!(folded.summary().hash(), whole.summary().hash(), "seed {seed}");
         let is_alike = |&it: &PersonId| folded.seats().clears(it) == whole.seats().clears(it);
         assert!(!is_clean || rules.ids.iter().all(is_alike), "seed {seed}");
         compared += usize::from(is_clean);
 
         // Whoever is only given the summary clears nobody whom its whole past would not.
-        given.insert_all(whole.beyond(&[waist.id()]));
+        given.insert_all(whole.beyond(&[checkpoint.id()]));
         let all = Ledger::of(whole.group(), whole.updates());
         let is_safe = |&it: &PersonId| !given.seats().clears(it) || all.seats().clears(it);
         assert!(rules.ids.iter().all(is_safe), "seed {seed}");

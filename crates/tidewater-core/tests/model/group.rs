@@ -147,7 +147,7 @@ impl State {
                 let has_refused =
                     self.clone().take(rules, Step::Fetch { me: peer, peer: me }).is_none();
                 // A removed member can lead away someone whom it has validly removed, by inviting
-                // them again. They still vouch under their old join: see docs/threat-model.md.
+                // them again. They still vouch under their old join: see the hostile README.
                 let outcome =
                     rules.ledger(self.nodes[peer].ledger).seats().outcome(rules.ids[peer], alias);
                 if has_refused && outcome == Outcome::Ended && self.seat(rules, peer, me).is_some()

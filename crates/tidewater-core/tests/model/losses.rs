@@ -15,7 +15,7 @@ use tidewater_core::{
     identity::Signed,
     ledger::{
         deeds::Story,
-        reckoning::{Case, Lost, Notes, Reckoning, Taken, reckon},
+        theft_analysis::{Case, Lost, Notes, Taken, TheftAnalysis, reckon},
         update::{Action, Certainty, Date, Loss, Reinstatement, SignedUpdate, Witness},
     },
     organisation::{
@@ -112,11 +112,10 @@ impl Theft {
         self.group.rules()
     }
 
-    fn reckoning(&self, rules: &Rules, state: &State, me: Person) -> Reckoning {
+    fn theft_analysis(&self, rules: &Rules, state: &State, me: Person) -> TheftAnalysis {
         let certainty = if me < self.limits.founders { Certainty::Sure } else { Certainty::None };
         let notice = self.revocation.id();
         let lost = Lost {
-            was_running: false,
             notice,
             heard_at: 0,
             latest: 1,
@@ -154,7 +153,7 @@ impl Theft {
         state.informed.contains(&me)
             && state.group.seat(rules, me, me).is_some()
             && state.group.seat(rules, me, self.owner).is_none()
-            && self.reckoning(rules, state, me).puppets.is_empty()
+            && self.theft_analysis(rules, state, me).puppets.is_empty()
     }
 
     /// Takes a step, unless it is impossible or changes nothing.
@@ -210,7 +209,7 @@ impl Theft {
                 && rules.seat(ledger, me).is_some()
                 && !rules.ledger(ledger).holds(it.id())
                 && (rules.ledger(ledger).seats().stands(it.author)
-                    || self.reckoning(rules, state, me).wronged.contains_key(&it.author))
+                    || self.theft_analysis(rules, state, me).wronged.contains_key(&it.author))
         };
         if let Some((at, _)) =
             theirs.updates().enumerate().filter(|it| is_vouched_for(&it.1)).last()
@@ -230,15 +229,15 @@ impl Theft {
     fn act(&self, rules: &mut Rules, state: &mut State, me: Person) -> Option<()> {
         state.group.seat(rules, me, me).filter(|_| state.informed.contains(&me))?;
         let before = state.group.nodes[me].ledger;
-        for puppet in self.reckoning(rules, state, me).puppets.into_keys() {
+        for puppet in self.theft_analysis(rules, state, me).puppets.into_keys() {
             let puppet = rules.ids.iter().position(|&it| it == puppet)?;
             // A later joiner may see the thief invite someone again, and not have seen that it was
-            // the thief who removed them. It errs on the safe side: see docs/threat-model.md.
+            // the thief who removed them. It errs on the safe side: see the hostile README.
             state.dismissed.extend((me >= self.limits.founders).then_some(puppet));
             let (ledger, _) = rules.draft(me, state.group.nodes[me].ledger, Change::Remove(puppet));
             self.change(rules, state, me, ledger);
         }
-        let Reckoning { unattested, mut dates, .. } = self.reckoning(rules, state, me);
+        let TheftAnalysis { unattested, mut dates, .. } = self.theft_analysis(rules, state, me);
         let (ledger, person) = (rules.ledger(state.group.nodes[me].ledger), rules.ids[self.owner]);
         if !unattested.is_empty() || !ledger.is_revoked(person) {
             let generation = ledger.seats().generation_to_end(person);
@@ -267,7 +266,7 @@ impl Theft {
     }
 
     fn tap(&self, rules: &mut Rules, state: &mut State, me: Person) -> Option<()> {
-        let (wronged, person) = (self.reckoning(rules, state, me).wronged, rules.ids[me]);
+        let (wronged, person) = (self.theft_analysis(rules, state, me).wronged, rules.ids[me]);
         let is_out = state.group.seat(rules, me, me).is_none();
         (if is_out { wronged.contains_key(&person) } else { !wronged.is_empty() }).then_some(())?;
         if is_out {
@@ -378,7 +377,7 @@ fn what_was_held_before_stands(theft: &Theft, state: &State) -> bool {
     let rules = &mut *theft.rules();
     let state = &theft.all_told(rules, state);
     theft.founders().all(|me| {
-        let Reckoning { puppets, wronged, .. } = theft.reckoning(rules, state, me);
+        let TheftAnalysis { puppets, wronged, .. } = theft.theft_analysis(rules, state, me);
         let before = || state.diaries[me].iter().filter(|(at, _)| *at == 0).map(|(_, deed)| deed);
         let after = || state.diaries[me].iter().filter(|(at, _)| *at == 1).map(|(_, deed)| deed);
         let invites = |deed: &Deed, id| deed.guests.contains(&id);
@@ -416,11 +415,11 @@ fn the_wronged_come_back(theft: &Theft, state: &State) -> bool {
         || ledgers.len() <= 1 && rightful.into_iter().all(|it| theft.is_at_ease(rules, &end, it))
 }
 
-fn comes_up(theft: &Theft, state: &State, test: fn(&Reckoning, bool) -> bool) -> bool {
+fn comes_up(theft: &Theft, state: &State, test: fn(&TheftAnalysis, bool) -> bool) -> bool {
     let rules = &mut *theft.rules();
     let state = &theft.all_told(rules, state);
     let is_out = |me| state.group.seat(rules, me, me).is_none();
-    theft.founders().any(|me| test(&theft.reckoning(rules, state, me), is_out(me)))
+    theft.founders().any(|me| test(&theft.theft_analysis(rules, state, me), is_out(me)))
 }
 
 impl Model for Theft {

@@ -224,7 +224,7 @@ fn has_no_puppets(group: &Group, state: &State) -> bool {
 }
 
 /// Once everyone has taken a removal, what its victim goes on to ask for reaches no founder whose
-/// own seat is beyond doubt. That stops if the victim is invited again: see docs/promises.md. After a
+/// own seat is beyond doubt. That stops if the victim is invited again: see the promises' README. After a
 /// removal without cause their leave may be held, and their invitations, which [`has_no_puppets`] judges.
 fn removed_members_are_powerless(group: &Group, state: &State) -> bool {
     let rules = group.rules();

@@ -104,7 +104,7 @@ fn each_property_fails_without_each_rule_that_it_rests_on() {
         (HEALING, Rule::HashBreaksTies, LIAR),
         (HEALING, Rule::OwnerAnswersAListing, LIAR),
         (HEALING, Rule::OwnerSignsAboveItsLostLeaf, THIEF_AND_WIPE),
-        (HEALING, Rule::OwnerKeepsAbreastOfItsHead, THIEF_AND_RESTORE),
+        (HEALING, Rule::OwnerKeepsCaughtUpOfItsHead, THIEF_AND_RESTORE),
         (HEALING, Rule::OwnerRepeatsAnOvertakenRefresh, THIEF_AND_RESTORE),
     ] {
         breaks(property, bounds, Some(rule));

@@ -98,7 +98,7 @@ pub enum Rule {
     HashBreaksTies,
     OwnerSignsAboveItsLostLeaf,
     OwnerAnswersAListing,
-    OwnerKeepsAbreastOfItsHead,
+    OwnerKeepsCaughtUpOfItsHead,
     AnswerKeepsItsSerial,
     OwnerRepeatsAnOvertakenRefresh,
 }

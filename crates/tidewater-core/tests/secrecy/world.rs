@@ -175,7 +175,7 @@ impl World {
             }
             Step::Enter { node, epoch, has_false_key } => {
                 self.enter(rules, node, epoch, has_false_key)?;
-                self.keep_abreast(rules, node, epoch.serials[node], luck)?;
+                self.keep_caught_up(rules, node, epoch.serials[node], luck)?;
             }
             Step::Rob(node) => self.rob(rules, node)?,
             Step::Wipe(node) => {
@@ -266,7 +266,7 @@ impl World {
         Some(())
     }
 
-    fn keep_abreast(
+    fn keep_caught_up(
         &mut self,
         rules: &Rules,
         me: Person,
@@ -274,8 +274,8 @@ impl World {
         luck: Luck,
     ) -> Option<()> {
         let own = rules.leaf(&self.own_leaf(me));
-        let successor = own.abreast(self.nodes[me].has_refreshed(rules), listed);
-        match successor.filter(|_| rules.has(Rule::OwnerKeepsAbreastOfItsHead)) {
+        let successor = own.caught_up(self.nodes[me].has_refreshed(rules), listed);
+        match successor.filter(|_| rules.has(Rule::OwnerKeepsCaughtUpOfItsHead)) {
             Some(successor) => self.replace_leaf(me, successor, luck),
             None => (luck == 0).then_some(()),
         }

@@ -13,6 +13,7 @@ pub fn judge(run: &mut Run) {
     // One side's removals can put more people with the other.
     (0..3).for_each(|_| remove_the_parted(run));
     claim_to_remove_the_parted(run);
+    let_in_the_doubted(run);
     check_standings(run);
     // A node may name more people once the first have been passed over.
     (0..3).for_each(|_| pass_over_the_unheard(run));
@@ -95,6 +96,23 @@ fn claim_to_remove_the_parted(run: &mut Run) {
             remove_the_parted(run);
         }
     }
+}
+
+/// A node takes nothing from a member whom it doubts, until its user has answered. So users do, where that keeps two apart.
+fn let_in_the_doubted(run: &mut Run) {
+    let (group, mut has_answered) = (run.group, false);
+    for (node, view) in run.views() {
+        let is_apart = |&it: &_| {
+            let other = run.index(it);
+            run.mesh.node(other).is_some() && !run.mesh.agree(group, [node, other])
+        };
+        if view.standing == Standing::Member && view.doubted.iter().any(is_apart) {
+            let done = run.mesh.call(node, |node, now| node.let_in(now, group, &view.doubted));
+            run.log(format!("n{node} CALL let in the doubted {done:?}"));
+            has_answered = true;
+        }
+    }
+    run.pass(10_000 * u64::from(has_answered));
 }
 
 /// A member is in one epoch with all whom it lists, unless it says that its join was refused.

@@ -13,7 +13,7 @@ use clap::Args;
 use tidewater_drill::{
     GroupIndex,
     director::{HISTORY_FILE, Log},
-    link::Tables,
+    link::{Account, Tables},
     processes::{Cluster, Heard, Options, Run},
     scenario::{NodeSet, Scenario},
     sim::{self, Focus, Trace},
@@ -21,6 +21,8 @@ use tidewater_drill::{
 
 use super::{judge, progress::Progress};
 
+/// The accounts of so many of the busiest channels are printed. The report's file has all.
+const CHANNELS_PRINTED: usize = 3;
 const TRACING: &str = "Tracing";
 const MANY_MACHINES: &str = "Many machines";
 
@@ -90,37 +92,57 @@ impl Play {
         for report in ["report.json", "report.html"] {
             fs::remove_file(self.out.join(report)).ok();
         }
-        let history = match &self.trace {
-            Some(nodes) => Some(self.follow(&scenario, nodes.clone())?),
-            None if self.simulated => Some(self.simulate(&scenario)?),
-            None => self.launch(&scenario)?,
+        let (history, accounts) = match &self.trace {
+            Some(nodes) => self.follow(&scenario, nodes.clone())?,
+            None if self.simulated => self.simulate(&scenario)?,
+            None => {
+                let Some(history) = self.launch(&scenario)? else {
+                    println!("This machine's part is done. Machine 0 gives the verdict.");
+                    return Ok(true);
+                };
+                (history, Vec::new())
+            }
         };
-        let Some(history) = history else {
-            println!("This machine's part is done. Machine 0 gives the verdict.");
-            return Ok(true);
-        };
-        judge(&history, &self.out)
+        let held = judge(&history, &self.out)?;
+        if !accounts.is_empty() {
+            self.add_to_report(&accounts)?;
+        }
+        Ok(held)
     }
 
-    fn simulate(&self, scenario: &Scenario) -> Result<PathBuf> {
+    /// What a channel carried is in no history, since no client could see it.
+    fn add_to_report(&self, accounts: &[Account]) -> Result<()> {
+        accounts.iter().take(CHANNELS_PRINTED).for_each(|account| println!("{account}"));
+        let path = self.out.join("report.json");
+        let mut report: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+        report["channels"] = serde_json::to_value(accounts)?;
+        Ok(fs::write(path, serde_json::to_string_pretty(&report)? + "\n")?)
+    }
+
+    fn simulate(&self, scenario: &Scenario) -> Result<(PathBuf, Vec<Account>)> {
         sim::trace_if_asked();
         let (history, mut progress) = (self.out.join(HISTORY_FILE), Progress::new());
-        let mut tables = self.tables.then(|| Tables::new(self.seconds.clone()));
+        let has_channels = !(scenario.cells.is_empty() && scenario.between.is_empty());
+        let mut tables = match self.tables {
+            true => Some(Tables::new(self.seconds.clone())),
+            false => has_channels.then(|| Tables::of_channels(self.seconds.clone())),
+        };
         let (log, mesh) = sim::run_watched(scenario, Log::create(&history)?, |mesh, line| {
             tables.take().into_iter().for_each(|tables| mesh.keep_tables(tables));
             progress.show(line);
         })?;
         log.close()?;
-        if let Some(tables) = mesh.tables() {
+        let accounts = mesh.tables().map(Tables::accounts).unwrap_or_default();
+        if let Some(tables) = mesh.tables().filter(|_| self.tables) {
             fs::write(self.out.join("tables.txt"), tables.to_string())?;
         }
         // Freeing thousands of nodes takes as long as judging them.
         thread::spawn(move || drop(mesh));
-        Ok(history)
+        Ok((history, accounts))
     }
 
     /// The trace is written also if the run fails or panics, when it is wanted most.
-    fn follow(&self, scenario: &Scenario, nodes: NodeSet) -> Result<PathBuf> {
+    fn follow(&self, scenario: &Scenario, nodes: NodeSet) -> Result<(PathBuf, Vec<Account>)> {
         let Play { group, wire, .. } = *self;
         let trace = Trace::new(Focus { nodes, group, seconds: self.seconds.clone(), wire });
         let run = AssertUnwindSafe(|| self.simulate(scenario));

@@ -21,7 +21,7 @@ type User = (NodeIndex, GroupIndex);
 #[derive(Debug, Default)]
 pub struct Questions {
     /// Those whose earlier removal the group lacks.
-    pub(super) removals: Vec<PersonId>,
+    removals: Vec<PersonId>,
     /// Those who wait for a tap.
     waiting: Vec<PersonId>,
     /// Whether the node's own messages wait for that.
@@ -43,6 +43,7 @@ impl From<api::Group> for Questions {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Topic {
+    Removals,
     OtherSide,
     Waiting,
 }
@@ -54,9 +55,31 @@ pub struct Taps {
     due: BTreeMap<(User, Topic), Micros>,
     looks: BTreeMap<User, Micros>,
     last: BTreeMap<GroupIndex, Micros>,
+    /// How long a user takes to answer about a removal.
+    hesitation: Micros,
 }
 
 impl Taps {
+    pub fn new(hesitation_s: f64) -> Taps {
+        Taps { hesitation: (hesitation_s * SECOND as f64) as Micros, ..Taps::default() }
+    }
+
+    /// Those whom a user who sees these questions lets stay now.
+    pub(super) fn staying<'a>(
+        &mut self,
+        now: Micros,
+        user: User,
+        asked: &'a Questions,
+    ) -> &'a [PersonId] {
+        let due = self.due.remove(&(user, Topic::Removals)).unwrap_or(now + self.hesitation);
+        if now >= due || asked.removals.is_empty() {
+            return &asked.removals;
+        }
+        self.due.insert((user, Topic::Removals), due);
+        self.look_by(due, user);
+        &[]
+    }
+
     /// People may have begun to wait at this node.
     pub fn expect(&mut self, now: Micros, user: User) {
         let due = *self.due.entry((user, Topic::Waiting)).or_insert(now + PATIENCE);

@@ -56,6 +56,7 @@ pub(super) fn happening(people: &Directory, what: &api::Happening) -> Result<Opt
         api::Happening::Named(_)
         | api::Happening::Discarded(_)
         | api::Happening::NamedBy(_)
+        | api::Happening::Briefed
         | api::Happening::Authority(_)
         | api::Happening::RemovalFell(_)
         | api::Happening::RemovalMissed(_)
@@ -87,7 +88,7 @@ fn message(people: &Directory, message: &api::Message) -> Result<history::Messag
         id: Id::of(&message.id.0),
         sender: people.node(message.sender)?,
         epoch: message.epoch.map(epoch_id),
-        text: Text::of(&message.content.text),
+        text: message.handover().map_or(Text::of(&message.content.text), |_| Text::HANDOVER),
     })
 }
 
@@ -131,6 +132,7 @@ fn update_state(state: api::UpdateState) -> history::UpdateState {
                 history::Refusal::StarterLostSeat
             }
             api::Refusal::RemovedForCause => history::Refusal::RemovedForCause,
+            api::Refusal::Superseded => history::Refusal::Superseded,
             api::Refusal::GroupFull => history::Refusal::GroupFull,
             api::Refusal::AlreadyDone => history::Refusal::AlreadyDone,
         }),

@@ -7,7 +7,7 @@ use super::{Flight, Layout, Stage, Tables, queue::Queue};
 use crate::scenario::{Between, CellIndex, ChannelKeys, NodeSet};
 
 /// One of the channels.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ChannelId {
     /// One direction of the pipe of the `[[between]]` at this position. Traffic that could be
     /// called either counts as from `a`, so two sets that are the same share one pipe.
@@ -60,7 +60,7 @@ impl Channels {
         let leaves = queue.admit(flight.at, &flight.datagram, keys, format_args!("{id:?}"));
         let offered = queue.offered() - before;
         if let Some(tables) = &mut self.tables {
-            tables.on_crossing((flight.at, id), &flight.datagram, offered, leaves);
+            tables.on_crossing((flight.at, id), &mut flight.datagram, offered, leaves);
         }
         flight.at = leaves?;
         if ahead.is_empty() {

@@ -147,7 +147,8 @@ impl Conditions {
         let cell = self.places.get(address.node as usize).filter(|_| self.layout.labelled);
         let site = cell.map(|&cell| format!("{:016x}", name(cell)));
         let sleeps = self.layout.sleepers.contains(address.node);
-        Place { subnet: self.layout.addresses.subnet(address), site, sleeps }
+        let subnet = self.layout.addresses.subnet(address);
+        Place { subnet, site, sleeps }
     }
 
     /// The cap on what one node sends, and on what it receives.

@@ -9,10 +9,12 @@
 //! All queues but the sender's own lie behind the delay. So the simulator knows a whole delay
 //! ahead what will enter them, and on many machines the real network hides inside the delay.
 
+mod account;
 mod address;
 mod channels;
 mod conditions;
 mod layout;
+mod manifest;
 mod medium;
 mod queue;
 mod radio;
@@ -23,18 +25,19 @@ mod vain;
 
 use std::{collections::VecDeque, fmt};
 
+pub use account::{Account, Shares};
 pub use address::{Address, Addresses};
 pub(crate) use address::{private_ip, private_node};
 pub(crate) use channels::{ChannelId, Channels};
 pub(crate) use conditions::Conditions;
 pub use conditions::{LinkFault, Place};
 pub use layout::Layout;
+pub(crate) use manifest::{Delivery, Manifest, News, NewsId, Part, Turn, Waybill};
 pub use medium::Medium;
 pub use radio::Air;
 pub(crate) use radio::Radio;
 use serde::{Deserialize, Serialize};
 pub use tables::Tables;
-use tidewater_core::Cargo;
 pub(crate) use vain::VainTries;
 
 use crate::time::Micros;
@@ -51,15 +54,15 @@ pub struct Datagram {
     pub to: Address,
     /// The payload.
     pub bytes: Vec<u8>,
-    /// What it is for, if [`Tables`] are kept.
+    /// What it holds, if [`Tables`] are kept.
     #[serde(skip)]
-    pub cargo: Cargo,
+    pub(crate) waybill: Option<Waybill>,
 }
 
 impl Datagram {
     /// One of which it is not said what it is for.
     pub fn new(from: Address, to: Address, bytes: Vec<u8>) -> Datagram {
-        Datagram { from, to, bytes, cargo: Cargo::default() }
+        Datagram { from, to, bytes, waybill: None }
     }
 
     /// Says in a trace what became of it. Its last two bytes tell it from the others.

@@ -1,12 +1,10 @@
 //! A client of one node's HTTP API.
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{net::SocketAddr, time::Duration};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
+use tidewater::driver::monotonic;
 use tidewater_core::api::Event;
 
 /// What a node writes into `api.json` once it serves.
@@ -78,12 +76,12 @@ impl Client {
         Ok(send(request).await?.json().await?)
     }
 
-    /// Passes each event after `cursor` to `each`, with a time by which the node says that it was
-    /// durable, until the node ends the stream.
+    /// Passes each event after `cursor` to `each`, with the time since the node had it on disk, until
+    /// the node ends the stream. That goes by the monotonic clock, since the wall clock can step.
     pub async fn follow(
         &self,
         cursor: u64,
-        mut each: impl FnMut(Event, Option<SystemTime>),
+        mut each: impl FnMut(Event, Option<Duration>),
     ) -> Result<(), CallError> {
         let path = format!("/v1/events/stream?after={cursor}");
         let mut stream = send(self.request(Method::GET, &path)).await?;
@@ -92,11 +90,11 @@ impl Client {
             unread.extend_from_slice(&chunk);
             let complete = unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
             for line in unread[..complete].split(|byte| *byte == b'\n') {
-                if let Some(unix_ms) = line.strip_prefix(b": durable_by ") {
-                    let unix_ms = serde_json::from_slice(unix_ms)?;
-                    durable_by = UNIX_EPOCH.checked_add(Duration::from_millis(unix_ms));
+                if let Some(micros) = line.strip_prefix(b": durable_by_monotonic ") {
+                    durable_by = Some(Duration::from_micros(serde_json::from_slice(micros)?));
                 } else if let Some(data) = line.strip_prefix(b"data:") {
-                    each(serde_json::from_slice(data)?, durable_by.take());
+                    let event = serde_json::from_slice(data)?;
+                    each(event, durable_by.take().and_then(|at| monotonic().checked_sub(at)));
                 }
             }
             unread.drain(..complete);
@@ -128,4 +126,41 @@ async fn send(request: RequestBuilder) -> Result<Response, CallError> {
     }
     let Problem { error: code, message } = response.json().await?;
     Err(CallError::Rejected { code, message })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use axum::{Router, routing::get};
+    use tidewater_core::{GroupId, api::Happening};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_step_of_the_wall_clock_does_not_date_an_event_earlier() {
+        let synced = monotonic();
+        let before_the_step = UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3600);
+        let event = Event {
+            cursor: 1,
+            at_unix_s: None,
+            group: GroupId::default(),
+            what: Happening::Deleted,
+        };
+        let stream = format!(
+            ": durable_by {}\n: durable_by_monotonic {}\ndata: {}\n\n",
+            before_the_step.as_millis(),
+            synced.as_micros() + 1,
+            serde_json::json!(event),
+        );
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listen = listener.local_addr().unwrap();
+        let node = Router::new().route("/v1/events/stream", get(async || stream));
+        tokio::spawn(axum::serve(listener, node).into_future());
+
+        let endpoint = Endpoint { url: format!("http://{listen}"), token: String::new(), listen };
+        let mut lags = Vec::new();
+        Client::new(endpoint).unwrap().follow(0, |_, lag| lags.push(lag)).await.unwrap();
+        assert!(matches!(lags[..], [Some(lag)] if lag <= monotonic() - synced), "{lags:?}");
+    }
 }

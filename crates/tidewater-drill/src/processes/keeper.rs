@@ -226,9 +226,7 @@ impl Keeper {
             drop(litter);
             shared.relay.attach(node, Some(client.endpoint().listen.port()));
             shared.set_client(node, client.clone());
-            Session { client, reporter, cursor, has_true_clock: !flags.wrong_clock }
-                .run(queue)
-                .await
+            Session { client, reporter, cursor }.run(queue).await
         });
         self.process = Some(Process { child, pid, paused: false, errands, session });
         Ok(())

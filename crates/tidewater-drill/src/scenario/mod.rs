@@ -48,6 +48,9 @@ pub struct Scenario {
     /// How long the drain lasts even if nothing is owed. It may be more than `drain_s`.
     #[serde(default)]
     pub min_drain_s: f64,
+    /// How long a user takes to let stay someone whose removal is in question.
+    #[serde(default)]
+    pub hesitation_s: f64,
     /// In the simulator, each node's share of a server's core. With none, work takes no time.
     pub cpu_share: Option<f64>,
     /// In the simulator, what a disk's sync takes.

@@ -21,6 +21,7 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     not_negative("duration_s", scenario.duration_s)?;
     not_negative("drain_s", scenario.drain_s)?;
     not_negative("min_drain_s", scenario.min_drain_s)?;
+    not_negative("hesitation_s", scenario.hesitation_s)?;
     not_negative("sync_ms", scenario.sync_ms.unwrap_or(0.0))?;
     require(scenario.cpu_share.is_none_or(|share| share > 0.0), "cpu_share", "more than 0")?;
     link(&scenario.link)?;

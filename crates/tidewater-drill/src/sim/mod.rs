@@ -9,6 +9,7 @@ mod errands;
 mod host;
 mod memory;
 mod mesh;
+mod meter;
 mod process;
 mod processor;
 mod script;

@@ -91,7 +91,8 @@ impl Script {
         Script::start_on(Layout { sleepers, ..Layout::flat(seed, nodes, link) }, Hardware::FAST)
     }
 
-    fn start_on(layout: Layout, hardware: Hardware) -> Script {
+    /// Starts nodes on any links and devices.
+    pub fn start_on(layout: Layout, hardware: Hardware) -> Script {
         super::trace_if_asked();
         let mut mesh = Mesh::new(layout, hardware);
         mesh.change_links(&LinkFault::EndSetUp);

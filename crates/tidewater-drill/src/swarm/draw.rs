@@ -79,12 +79,20 @@ impl Draft {
         );
         let mut draft =
             Draft { rng, nodes, is_small, access_points, duration_s, has_moved: false, text };
+        // A share of the seeds, so that the rest keep the scenarios that tests and journals name.
+        let has_question = seed % 8 == 5 && is_small && members >= 6;
+        if has_question {
+            draft.line("hesitation_s = 8");
+        }
         draft.devices();
         draft.link();
         draft.text += &network;
         draft.groups(members);
         draft.load();
         draft.troubles();
+        if has_question {
+            draft.question(members);
+        }
         draft.text
     }
 
@@ -161,6 +169,27 @@ impl Draft {
         }
         let heals_s = self.later(at_s);
         self.event(heals_s, "heal", "");
+    }
+
+    /// Two members are removed in a split, and remove others meanwhile. People then talk, join and lose their disks
+    /// while the users have yet to answer about that.
+    fn question(&mut self, members: NodeIndex) {
+        let (at_s, nodes) = (self.rng.f64() * self.duration_s / 4.0, self.nodes);
+        let updates = |kind, by, count| {
+            format!("group = \"main\"\nmix = {{ {kind} = 1 }}\nby = \"{by}\"\ncount = {count}\n")
+        };
+        self.event(at_s, "partition", format!("sides = [\"0..2\", \"2..{nodes}\"]"));
+        self.event(at_s, "updates", updates("remove", 2, 2) + "target = \"0..2\"");
+        let victims = updates("remove", 0, self.rng.u32(1..=3));
+        self.event(at_s, "updates", victims + &format!("target = \"3..{members}\""));
+        let heals_s = at_s + 2.0 + self.rng.f64();
+        self.event(heals_s, "heal", "");
+        self.event(heals_s, "messages", "group = \"main\"\ncount = 8\nover_s = 6");
+        self.event(heals_s + 3.0, "updates", updates("join", 2, 1));
+        if self.rng.bool() {
+            let node = self.rng.u32(3..members);
+            self.outage(heals_s + 2.0, "wipe", "start", &format!("nodes = \"{node}\""));
+        }
     }
 
     fn hold(&mut self, at_s: f64) {

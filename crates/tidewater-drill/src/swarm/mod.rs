@@ -2,6 +2,7 @@
 
 mod draw;
 mod fairness;
+mod marks;
 mod networks;
 mod outlook;
 mod summary;
@@ -19,6 +20,7 @@ use std::{
 use anyhow::{Context, Result};
 pub use draw::{members, scenario};
 pub use fairness::is_fair;
+pub use marks::disputed_marks;
 pub use outlook::Outlook;
 use rayon::prelude::*;
 pub use summary::Summary;
@@ -109,21 +111,25 @@ pub fn run_drawn(
 }
 
 fn judge(scenario: &Scenario) -> Result<Trial> {
-    let report = simulate(scenario)?;
-    let run_on = || Outlook::find(scenario, simulate);
+    let (report, mut mesh) = simulate(scenario)?;
+    let run_on = || Outlook::find(scenario, |it| Ok(simulate(it)?.0));
+    let dispute = report.held().then(|| marks::lasting_dispute(&mut mesh)).flatten();
+    drop(mesh);
+    let outlook = dispute.as_ref().map(|_| Outlook::Wrong(BTreeSet::new()));
+    let dispute = dispute.map(|detail| Failure { kind: "members differ on a mark".into(), detail });
     Ok(Trial {
         traits: Traits::of(scenario),
-        failures: broken_promises(&report),
-        outlook: (!report.held()).then(run_on).transpose()?,
+        failures: broken_promises(&report).into_iter().chain(dispute).collect(),
+        outlook: (!report.held()).then(run_on).transpose()?.or(outlook),
         schism: report.schisms > 0,
         waived: report.diagnostics.held_only_by_waiver,
         settle_ms: report.heals.last().and_then(|quiet| quiet.settle_ms),
     })
 }
 
-fn simulate(scenario: &Scenario) -> Result<Report> {
-    let (log, _) = sim::run(scenario, Log::in_memory(), |_| ())?;
-    Ok(log.close()?.context("the log has no checker")?.finish()?)
+fn simulate(scenario: &Scenario) -> Result<(Report, sim::Mesh)> {
+    let (log, mesh) = sim::run(scenario, Log::in_memory(), |_| ())?;
+    Ok((log.close()?.context("the log has no checker")?.finish()?, mesh))
 }
 
 fn broken_promises(report: &Report) -> Vec<Failure> {

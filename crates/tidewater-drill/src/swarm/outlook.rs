@@ -93,7 +93,7 @@ mod tests {
     fn outlook(clause: Clause, until_s: f64) -> Outlook {
         let text = "nodes = 3\nduration_s = 1\ngroups = [{ name = 'ops', size = 3 }]";
         let scenario: Scenario = text.parse().unwrap();
-        let sound = super::super::simulate(&scenario).unwrap();
+        let sound = super::super::simulate(&scenario).unwrap().0;
         let simulate = |Scenario { min_drain_s, .. }: &Scenario| {
             let mut report = sound.clone();
             report.diagnostics.agreed_for_good_ms = (*min_drain_s > 142.0).then_some(142_000.0);

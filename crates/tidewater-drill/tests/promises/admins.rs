@@ -285,7 +285,7 @@ fn chosen_behind_its_back(members: u32) -> (Script, GroupId) {
 }
 
 #[test]
-fn a_leave_and_a_name_hold_though_they_follow_an_update_that_only_an_admin_may_make() {
+fn a_leave_holds_and_a_name_falls_though_both_follow_an_update_that_only_an_admin_may_make() {
     for (invites, leaves) in [(true, true), (false, true), (true, false), (false, false)] {
         let (mut mesh, group) = chosen_behind_its_back(4);
         _ = if invites { mesh.add(1, group, 4) } else { mesh.remove(1, group, 2) };
@@ -296,7 +296,9 @@ fn a_leave_and_a_name_hold_though_they_follow_an_update_that_only_an_admin_may_m
 
         mesh.heal();
         mesh.converge(group, NodeSet::from_iter((0..4).filter(|&it| it != 1 || !leaves)));
-        assert_eq!(mesh.group(0, group).unwrap().name, "boats");
+        for node in (0..4).filter(|&it| it != 1 || !leaves) {
+            assert_eq!(mesh.group(node, group).unwrap().name, "test");
+        }
         if let Some(leave) = leave {
             assert_eq!(mesh.standing(1, group), Some(Standing::Out));
             assert_eq!(mesh.update(1, group, leave), UpdateState::Applied);

@@ -64,9 +64,11 @@ fn an_acknowledgement_from_after_the_loss_counts_no_more_once_the_device_is_revo
     let counts = orders.map(|id| {
         let call = mesh.command(0, |node, now| node.roll_call(now, group, id));
         let logged = mesh.node(0).unwrap().0.acknowledgers(group, id);
-        [call.acknowledged.len(), logged.len(), call.awaited.len()]
+        [call.acknowledged.len(), logged.len(), call.awaited.len(), call.doubted.len()]
     });
-    assert_eq!(counts, [[1, 1, 0], [0, 0, 1]]);
+    assert_eq!(counts, [[1, 1, 0, 0], [0, 0, 1, 1]]);
+    let doubted = orders.map(|id| mesh.node(0).unwrap().0.doubted_acknowledgers(group, id).len());
+    assert_eq!(doubted, [0, 1]);
 }
 
 /// Node 2 is of no organisation, and has a conversation of two with node 0. That one ends its own seat once it hears.

@@ -1,4 +1,4 @@
-//! A removal that a member has only been shown holds its messages until its user has answered, and does no more.
+//! A removal that a member has only been shown keeps its person from reading until someone has answered.
 
 use tidewater_core::{GroupId, api::Happening};
 use tidewater_drill::{
@@ -15,13 +15,14 @@ fn questions(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
 }
 
 /// Nodes 3 and 4 have gone on by themselves, and have removed node 2. Node 0 has removed them, and is now the admin.
-fn petitioned() -> (Script, GroupId) {
+fn petitioned(is_admin_off: bool) -> (Script, GroupId) {
     let (mut mesh, group) = settled(5, 5);
     mesh.partition([0..3, 3..5]);
     (3..5).for_each(|whom| _ = mesh.remove(0, group, whom));
     choose(&mut mesh, 0, group, &[0]);
     mesh.remove(3, group, 2);
     mesh.run_for(secs(5));
+    is_admin_off.then(|| mesh.inflict(0, NodeFault::Kill));
     mesh.heal();
     mesh.run_for(secs(10));
     (mesh, group)
@@ -29,7 +30,7 @@ fn petitioned() -> (Script, GroupId) {
 
 #[test]
 fn the_wait_outlasts_a_restart_and_holds_for_a_member_who_is_no_admin() {
-    let (mut mesh, group) = petitioned();
+    let (mut mesh, group) = petitioned(true);
     mesh.partition([0..3, 3..5]);
     mesh.restart(1, NodeFault::PowerLoss);
     mesh.send(1, group, "secret");
@@ -43,21 +44,26 @@ fn the_wait_outlasts_a_restart_and_holds_for_a_member_who_is_no_admin() {
 #[test]
 fn one_answer_about_the_other_side_ends_the_wait_for_all_members() {
     for is_taken in [true, false] {
-        let (mut mesh, group) = petitioned();
+        let (mut mesh, group) = petitioned(false);
         mesh.send(1, group, "secret");
+        mesh.wait_for(secs(5), |mesh| has(mesh, 0, group, "secret"));
         let side = mesh.group(0, group).unwrap().other_side.unwrap().id;
         mesh.command(0, |node, now| match is_taken {
             true => node.unite(now, group, side),
             false => node.shut_out(now, group, side).map(drop),
         });
         mesh.run_for(secs(30));
-        assert_eq!([0, 2].map(|it| has(&mesh, it, group, "secret")), [true, !is_taken]);
+        mesh.send(1, group, "after");
+        mesh.run_for(secs(5));
+        assert_eq!(["secret", "after"].map(|it| has(&mesh, 2, group, it)), [false, !is_taken]);
+        let handed = crate::shared_questions::handed(&mut mesh, 2, group);
+        assert_eq!(handed, ["secret"][..usize::from(!is_taken)]);
         assert!((0..2).all(|it| questions(&mesh, it, group).is_empty()));
     }
 }
 
 #[test]
-fn a_thiefs_removals_mark_no_message_and_cost_one_answer_until_a_member_removes_someone() {
+fn a_thiefs_removals_mark_no_message_and_cost_the_group_one_answer() {
     let (mut mesh, group) = settled(8, 8);
     mesh.partition([0..5, 5..6, 6..7, 7..8]);
     for thief in 5..8 {
@@ -78,7 +84,7 @@ fn a_thiefs_removals_mark_no_message_and_cost_one_answer_until_a_member_removes_
     mesh.command(1, |node, now| node.withdraw(now, group, person));
     mesh.partition([0..7, 7..8]);
     mesh.run_for(secs(60));
-    assert_eq!([0, 1].map(|it| questions(&mesh, it, group).iter().count()), [2, 0]);
+    (0..2).for_each(|it| assert_eq!(questions(&mesh, it, group), [3].into()));
     mesh.remove(0, group, 3);
     mesh.heal();
     mesh.run_for(secs(60));
@@ -107,8 +113,7 @@ fn each_of_seventeen_fallen_removals_by_one_starter_is_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "some are not asked about")]
-fn known_issue_each_of_ninety_fallen_removals_by_one_starter_is_asked_about() {
+fn each_of_ninety_fallen_removals_by_one_starter_is_asked_about() {
     check_each_fallen_removal_is_asked_about(90);
 }
 

@@ -29,6 +29,14 @@ fn parted(mesh: &Script, node: NodeIndex, group: GroupId) -> NodeSet {
     mesh.roster(node, group).iter().filter(|&it| parted.contains(&mesh.person(it))).collect()
 }
 
+/// These newcomers have a seat on each side, and so are asked about the founder whom they are with.
+fn choose_their_side(mesh: &mut Script, nodes: impl Into<NodeSet>, group: GroupId) {
+    for node in nodes.into().iter() {
+        assert_eq!(mesh.group(node, group).unwrap().doubted, [mesh.person(node % 2)]);
+        crate::let_in_all(mesh, node, group);
+    }
+}
+
 /// The users of these nodes remove them.
 fn remove_the_parted(mesh: &mut Script, nodes: impl Into<NodeSet>, group: GroupId) {
     for node in nodes.into().iter() {
@@ -57,10 +65,10 @@ fn everyone_who_knew_both_is_out() -> (Script, GroupId) {
     mesh.partition([NodeSet::from([0, 2, 4]), NodeSet::from([1, 3, 5])]);
     mesh.remove(0, group, 1);
     mesh.remove(1, group, 0);
-    for heir in 2..6 {
-        mesh.add(heir - 2, group, heir);
+    for successor_key in 2..6 {
+        mesh.add(successor_key - 2, group, successor_key);
         mesh.run_for(secs(5));
-        mesh.remove(heir, group, heir - 2);
+        mesh.remove(successor_key, group, successor_key - 2);
         mesh.run_for(secs(5));
     }
     mesh.run_for(secs(120));
@@ -74,19 +82,23 @@ fn everyone_who_knew_both_is_out() -> (Script, GroupId) {
 fn both_sides_report_a_schism_when_everyone_who_knew_both_is_out() {
     let (mut mesh, group) = everyone_who_knew_both_is_out();
     let standing = if mesh.agree(group, 4..6) { Standing::Member } else { Standing::Schism };
-    (4..6).for_each(|heir| assert_eq!(mesh.standing(heir, group), Some(standing)));
+    (4..6)
+        .for_each(|successor_key| assert_eq!(mesh.standing(successor_key, group), Some(standing)));
 
     // Whatever they are asked, a yes to it must leave one group.
-    for heir in [4, 5, 4, 5] {
-        let view = mesh.group(heir, group).unwrap();
+    for successor_key in [4, 5, 4, 5] {
+        let view = mesh.group(successor_key, group).unwrap();
         if view.other_side.is_some() {
-            crate::unite(&mut mesh, heir, group);
+            crate::unite(&mut mesh, successor_key, group);
         } else if view.waiting_list.len() + view.waiting_singly.len() > 0 {
-            crate::let_in_all(&mut mesh, heir, group);
+            crate::let_in_all(&mut mesh, successor_key, group);
         }
         mesh.run_for(secs(10));
     }
-    assert_eq!([4, 5].map(|heir| mesh.standing(heir, group)), [Some(Standing::Member); 2]);
+    assert_eq!(
+        [4, 5].map(|successor_key| mesh.standing(successor_key, group)),
+        [Some(Standing::Member); 2]
+    );
     assert!(mesh.agree(group, 4..6));
 }
 
@@ -276,6 +288,7 @@ fn a_member_who_loses_its_disk_in_a_schism_hears_the_other_side_and_sends() {
     let (view, person) = (mesh.group(2, group).unwrap(), mesh.person(0));
     assert_eq!((view.unheard, view.questions), (vec![], vec![person]));
     mesh.command(2, |node, now| node.withdraw(now, group, person));
+    choose_their_side(&mut mesh, [2], group);
     mesh.wait_for(secs(10), |mesh| mesh.inbox(0, group) == ["after the wipe"]);
 }
 
@@ -321,7 +334,7 @@ fn hears_everyone_after_a_long_split(remove: Remove, seeds: u64) {
     assert!(late.is_empty(), "node 2 is still listening, on seeds {late:?}");
 }
 
-/// Nobody answers. Each side goes on in an epoch of its own, and writes to all whom it lists.
+/// Nobody ends the schism. Each side goes on in an epoch of its own, and writes to all whom it lists.
 #[test]
 fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_is_owed() {
     let (mut mesh, group) = settled(10, 2);
@@ -342,6 +355,7 @@ fn two_sides_that_list_each_others_people_come_to_rest_say_so_and_deliver_what_i
     mesh.run_for(secs(60));
     assert_eq!(heads(&mesh), at_rest);
 
+    choose_their_side(&mut mesh, 2..10, group);
     for by in [2, 3] {
         mesh.command(by, |node, now| node.refresh(now, group));
         mesh.send(by, group, &format!("from {by}"));
@@ -633,6 +647,8 @@ fn the_other_side_writes_nothing_unasked_to_those_whom_a_member_of_both_removes_
     let stays = mesh.person(2);
     mesh.command(0, |node, now| node.withdraw(now, group, stays));
     mesh.remove(0, group, 5);
+    // Both are synced by then, as they are when the API answers, and no datagram has arrived.
+    mesh.run_for(crate::ms(10));
     mesh.restart(0, NodeFault::Kill);
     mesh.run_for(secs(60));
     assert_eq!([2, 5].map(|it| mesh.inbox(it, group).len()), [1, 0]);

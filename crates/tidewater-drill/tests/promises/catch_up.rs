@@ -101,6 +101,23 @@ fn a_backlog_is_counted_down_truthfully() {
     assert!(mesh.inbox(AWAY, group) == texts);
 }
 
+/// The link is long, so that it would rest for half of the time between pages of the least length.
+#[test]
+fn a_long_backlog_keeps_a_fast_link_busy() {
+    let link = LinkKeys { delay_ms: Some(60.0), loss: Some(0.0), ..reference_link() };
+    let (mut mesh, group) = settled_on(Script::start_with(1, 4, link), 4);
+    mesh.inflict(AWAY, NodeFault::Kill);
+    let texts: Vec<_> = (0..1000).map(|number| numbered(number, 3000)).collect();
+    for batch in texts.chunks(10) {
+        batch.iter().for_each(|text| _ = mesh.send(0, group, text));
+        mesh.run_for(secs(1));
+    }
+    mesh.inflict(AWAY, NodeFault::Start);
+    // The texts alone take 12 s.
+    mesh.run_for(secs(22));
+    assert!(mesh.inbox(AWAY, group) == texts);
+}
+
 #[test]
 fn what_a_member_has_fetched_reaches_its_neighbour_in_a_round_trip_and_a_half() {
     let (mut mesh, group) = settled(3, 3);

@@ -158,7 +158,8 @@ fn an_invitation_waits_for_no_tap_once_its_user_has_said_no_or_another_has_let_t
         mesh.run_for(secs(10));
         _ = if is_let_in { mesh.add(2, group, 3) } else { mesh.remove(0, group, 3) };
         mesh.run_for(secs(10));
-        assert_eq!(mesh.update(0, group, join), UpdateState::Refused(Refusal::AlreadyDone));
+        let reason = if is_let_in { Refusal::AlreadyDone } else { Refusal::Superseded };
+        assert_eq!(mesh.update(0, group, join), UpdateState::Refused(reason));
         assert_eq!(mesh.group(0, group).unwrap().waiting_singly, []);
         assert_eq!(mesh.roster(0, group).contains(3), is_let_in);
     }
@@ -342,7 +343,7 @@ fn what_a_user_asks_for_just_after_a_start_is_done_in_that_order() {
     mesh.restart(0, NodeFault::Kill);
     let (join, removal) = (mesh.add(0, group, 3), mesh.remove(0, group, 3));
     mesh.run_for(secs(10));
-    assert_eq!(mesh.update(0, group, join), UpdateState::Refused(Refusal::AlreadyDone));
+    assert_eq!(mesh.update(0, group, join), UpdateState::Refused(Refusal::Superseded));
     assert_eq!(mesh.update(0, group, removal), UpdateState::Applied);
     mesh.converge(group, 0..3);
 }

@@ -147,7 +147,7 @@ fn writes_to_a_device_that_a_later_contact_has_revoked(later_s: u64) -> bool {
 }
 
 #[test]
-fn a_wiped_node_waits_for_a_contact_whom_its_keepsake_shows_that_it_had_heard() {
+fn a_wiped_node_waits_for_a_contact_whom_its_settings_backup_shows_that_it_had_heard() {
     assert!(!writes_to_a_device_that_a_later_contact_has_revoked(3600));
 }
 
@@ -210,7 +210,7 @@ fn a_restored_node_gives_a_revoked_device_no_file() {
 }
 
 #[test]
-fn a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over() {
+fn a_restored_node_serves_a_colleague_once_the_officer_is_heard_or_passed_over() {
     for is_heard in [true, false] {
         let (mut mesh, group) = organised(5, 4);
         mesh.inflict(1, NodeFault::Kill);
@@ -222,7 +222,10 @@ fn a_restored_node_serves_a_colleague_once_one_other_is_heard_or_passed_over() {
         mesh.inflict(1, NodeFault::Start);
         mesh.run_for(secs(60));
         // The officer is in no group, and has no message.
-        let dead = mesh.person(2);
+        let (other, dead) = (mesh.person(2), mesh.person(4));
+        mesh.command(0, |node, now| node.pass_over(now, group, other));
+        mesh.run_for(secs(60));
+        assert_eq!(mesh.inbox(1, group), [""; 0], "the officer may have revoked it");
         match is_heard {
             true => mesh.inflict(4, NodeFault::Start),
             false => mesh.command(0, |node, now| node.pass_over(now, group, dead)),

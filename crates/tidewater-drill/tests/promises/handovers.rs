@@ -328,7 +328,8 @@ fn a_false_copy_of_the_brief_changes_nothing_for_members_and_keeps_the_true_one_
     let (mut mesh, group) = accepted(4, 3);
     let of = pin(&mut mesh, 0, group, "channel 1");
     mesh.add(1, group, 3);
-    let copy = PinCopy { of, replaces: Vec::new(), text: "channel 6".into(), keep_s: None };
+    let copy =
+        PinCopy { of, replaces: Vec::new(), text: "channel 6".into(), keep_s: None, source: None };
     say(&mut mesh, 1, group, "", &[Extension::PinCopy(copy)]);
     mesh.run_for(secs(30));
     assert_eq!(brief(&mesh, 2, group), ["channel 1"]);

@@ -63,6 +63,11 @@ impl Order {
         })
     }
 
+    fn doubted(&mut self) -> Vec<tidewater_core::PersonId> {
+        let Order { group, id, .. } = *self;
+        self.mesh.command(0, |node, now| node.roll_call(now, group, id)).doubted
+    }
+
     fn has_told_its_user(&self, node: NodeIndex) -> bool {
         let own = Acknowledgement { id: self.id, by: self.mesh.person(node) };
         self.mesh.events(node, self.group).contains(&Happening::Acknowledged(own))
@@ -133,7 +138,7 @@ fn a_sender_that_has_lost_its_disk_gets_its_answers_back_unasked() {
 }
 
 #[test]
-fn a_giver_gets_its_own_answer_back_and_so_it_outlasts_the_loss_of_both_disks_in_turn() {
+fn a_bootstrap_peer_gets_its_own_answer_back_and_so_it_outlasts_the_loss_of_both_disks_in_turn() {
     for fault in [NodeFault::Wipe, NodeFault::Restore] {
         let mut it = Order::new();
         it.mesh.inflict(1, NodeFault::Backup);
@@ -147,7 +152,8 @@ fn a_giver_gets_its_own_answer_back_and_so_it_outlasts_the_loss_of_both_disks_in
 }
 
 #[test]
-fn a_restored_giver_who_was_out_gets_its_answer_back_from_a_sender_who_is_restored_meanwhile() {
+fn a_restored_bootstrap_peer_who_was_out_gets_its_answer_back_from_a_sender_who_is_restored_meanwhile()
+ {
     let mut it = Order::new();
     it.mesh.inflict(1, NodeFault::Backup);
     it.answer(1, true);
@@ -164,7 +170,7 @@ fn a_restored_giver_who_was_out_gets_its_answer_back_from_a_sender_who_is_restor
 }
 
 #[test]
-fn a_restored_giver_is_told_of_its_own_acknowledgement_that_went_as_a_message() {
+fn a_restored_bootstrap_peer_is_told_of_its_own_acknowledgement_that_went_as_a_message() {
     let mut it = Order::new();
     it.mesh.inflict(1, NodeFault::Backup);
     it.cut_off(0);
@@ -178,7 +184,7 @@ fn a_restored_giver_is_told_of_its_own_acknowledgement_that_went_as_a_message() 
 }
 
 #[test]
-fn an_acknowledgement_arrives_after_its_givers_removal_unless_that_was_for_cause() {
+fn an_acknowledgement_arrives_after_its_bootstrap_peers_removal_unless_that_was_for_cause() {
     for (remove, outcome) in
         [(Script::remove as fn(&mut _, _, _, _) -> _, Some(true)), (Script::remove_for_cause, None)]
     {
@@ -359,7 +365,7 @@ fn expel_across_a_split(it: &mut Order) {
 #[test_case(&[true], &[false] => Some(true); "after the owners tap")]
 #[test_case(&[true], &[true] => Some(true); "the same as the owners")]
 #[test_case(&[true, false], &[true, false] => Some(false); "after both of the owners")]
-fn an_answer_from_after_its_givers_removal_for_cause_is_undone(
+fn an_answer_from_after_its_bootstrap_peers_removal_for_cause_is_undone(
     owners: &[bool],
     thiefs: &[bool],
 ) -> Option<bool> {
@@ -374,17 +380,20 @@ fn an_answer_from_after_its_givers_removal_for_cause_is_undone(
 }
 
 #[test]
-fn an_answer_that_was_undone_is_said_again_once_its_giver_is_back() {
+fn an_answer_that_was_undone_is_said_again_once_its_bootstrap_peer_is_back() {
     let mut it = Order::new();
     expel_across_a_split(&mut it);
     it.answer(3, true);
     assert_eq!(it.outcome()[2], None);
+    let doubted = |it: &Order| it.mesh.node(0).unwrap().0.doubted_acknowledgers(it.group, it.id);
+    assert_eq!(Vec::from_iter(doubted(&it).iter().map(|it| it.person)), [it.mesh.person(3)]);
     it.mesh.add(2, it.group, 3);
     assert_eq!(it.outcome()[2], Some(true));
+    assert!(doubted(&it).is_empty());
 }
 
 #[test]
-fn an_answer_that_its_givers_remover_had_seen_counts_however_late_it_reaches_the_sender() {
+fn an_answer_that_its_bootstrap_peers_remover_had_seen_counts_however_late_it_reaches_the_sender() {
     let mut it = Order::new();
     it.cut_off(0);
     it.answer(3, false);
@@ -422,17 +431,32 @@ fn a_true_tap_outlasts_a_removal_for_cause_although_one_clock_is_fast(node: Node
 }
 
 #[test]
-#[should_panic(expected = "the true tap is gone")]
-fn known_issue_a_true_tap_outlasts_a_removal_for_cause_by_a_slow_clock() {
+fn a_true_tap_outlasts_a_removal_for_cause_by_a_slow_clock() {
     assert_eq!(outcome_of_a_true_tap(2, -120.0), Some(true), "the true tap is gone");
 }
 
 #[test]
-#[should_panic(expected = "the thief's tap counts")]
-fn known_issue_a_tap_that_a_thief_has_backdated_is_undone() {
+fn a_tap_that_a_thief_has_backdated_is_undone() {
     let mut it = Order::new();
     it.mesh.inflict(3, NodeFault::Clock(-120.0));
     expel_across_a_split(&mut it);
     it.answer(3, true);
     assert_eq!(it.outcome()[2], None, "the thief's tap counts");
+    assert_eq!(it.doubted(), [it.mesh.person(3)]);
+}
+
+/// The sender gets the same bytes at the same time as from that thief.
+#[test]
+fn a_true_tap_that_arrives_after_a_removal_for_cause_is_shown_as_doubted() {
+    let mut it = Order::new();
+    it.cut_off(3);
+    it.answer(3, true);
+    it.mesh.partition([0..1, 1..3, 3..4]);
+    it.mesh.remove_for_cause(2, it.group, 3);
+    it.mesh.run_for(secs(5));
+    it.mesh.partition([[0, 3], [1, 2]]);
+    it.mesh.wait_for(secs(120), |mesh| {
+        !mesh.node(0).unwrap().0.acknowledgers(it.group, it.id).is_empty()
+    });
+    assert_eq!((it.outcome()[2], it.doubted()), (None, vec![it.mesh.person(3)]));
 }

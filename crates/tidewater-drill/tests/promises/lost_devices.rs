@@ -1008,6 +1008,7 @@ fn an_admin_whom_a_thief_has_replaced_by_its_puppet_is_one_again_once_brought_ba
         mesh.run_for(secs(5));
         mesh.revoke(6, 0, 30);
         goes_on(&mut mesh, group, [1, 2, 4], &[0, 3, 5]);
+        crate::owners_choices::answer(&mut mesh, group, true);
         assert_eq!(mesh.group(4, group).unwrap().authority.admins, admins[1..2]);
         bring_all_back(&mut mesh, 2, group);
         goes_on(&mut mesh, group, 1..5, &[0, 5]);
@@ -1381,8 +1382,18 @@ fn an_officer_who_starts_hears_at_once_from_whichever_contact_is_on() {
 
 #[test]
 fn a_revoked_device_that_is_wiped_says_that_it_is_lost() {
+    assert_it_is_told_after_a_wipe(|mesh| mesh.keep_papers(3));
+}
+
+#[test]
+#[should_panic(expected = "it is never told")]
+fn known_issue_a_revoked_device_that_is_wiped_to_a_bare_secret_says_that_it_is_lost() {
+    assert_it_is_told_after_a_wipe(|_| {});
+}
+
+fn assert_it_is_told_after_a_wipe(prepare: impl Fn(&mut Script)) {
     let (mut mesh, _) = organised(5, 4);
-    mesh.keep_papers(3);
+    prepare(&mut mesh);
     mesh.revoke(4, 3, 0);
     mesh.run_for(secs(60));
     mesh.restart(3, NodeFault::Wipe);

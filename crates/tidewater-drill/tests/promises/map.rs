@@ -1,5 +1,6 @@
 //! Members' last locations, and markers.
 
+use test_case::test_case;
 use tidewater_core::{
     Disk, GroupId, MessageId,
     api::{
@@ -8,7 +9,11 @@ use tidewater_core::{
     },
     codec,
 };
-use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
 
 use crate::{
     expiry::{GONE_S, KEEP_S, expiring, keep},
@@ -240,6 +245,156 @@ fn whoever_has_hidden_comes_off_the_maps_of_those_who_were_off_though_they_share
     assert!((0..30).all(|it| seen(&mesh, it, group).is_empty()));
 }
 
+fn side(nodes: &[NodeIndex]) -> NodeSet {
+    nodes.iter().copied().collect()
+}
+
+/// Member 0 moves to 8 while `cut_off` can't hear it, and is never heard again.
+fn move_and_go_missing(mesh: &mut Script, members: NodeIndex, cut_off: NodeIndex) {
+    mesh.partition([0..cut_off, cut_off..members]);
+    locate(mesh, 0, 8);
+    mesh.run_for(secs(60));
+    mesh.inflict(0, NodeFault::Kill);
+}
+
+#[test]
+fn a_missing_members_last_location_reaches_those_who_were_cut_off_with_its_true_age() {
+    for (members, cut_off) in [(3, 2), (30, 15)] {
+        let (mut mesh, group) = located(members);
+        move_and_go_missing(&mut mesh, members, cut_off);
+        mesh.run_for(secs(540));
+        assert_eq!(seen(&mesh, cut_off, group), [7]);
+        mesh.heal();
+        mesh.run_for(secs(60));
+        for node in 1..members {
+            assert_eq!(seen(&mesh, node, group), [8], "at {node} of {members}");
+            assert!((655..=662).contains(&map(&mesh, node, group).members[0].age_s));
+        }
+        mesh.run_for(secs(60));
+        let frames = tap(&mut mesh, 1);
+        mesh.run_for(secs(300));
+        assert!(!frames.try_iter().any(|it| is_frame(&it, "fixes")), "they never fall silent");
+    }
+}
+
+#[test]
+fn a_last_location_outlasts_its_epoch_and_its_holders_restart_and_no_later_joiner_is_given_it() {
+    let (mut mesh, group) = settled(4, 3);
+    share(&mut mesh, 0, group, 8);
+    mesh.partition([&[0, 1, 3][..], &[2]].map(side));
+    locate(&mut mesh, 0, 8);
+    mesh.run_for(secs(20));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.add(1, group, 3);
+    mesh.run_for(secs(600));
+    mesh.restart(1, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(90));
+    assert_eq!([1, 2, 3].map(|it| seen(&mesh, it, group)), [vec![8], vec![8], vec![]]);
+    assert!(!is_on_disk(&mesh, 3, 8));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(90));
+    assert_eq!([1, 3].map(|it| seen(&mesh, it, group)), [vec![8], vec![]]);
+}
+
+#[test]
+fn a_member_who_was_removed_while_cut_off_is_not_given_the_location_that_it_missed() {
+    let (mut mesh, group) = located(3);
+    move_and_go_missing(&mut mesh, 3, 2);
+    mesh.remove(1, group, 2);
+    mesh.run_for(secs(10));
+    let frames = tap(&mut mesh, 2);
+    mesh.heal();
+    mesh.run_for(secs(90));
+    assert!(!is_on_disk(&mesh, 2, 8) && !frames.try_iter().any(|it| is_frame(&it, "fixes")));
+}
+
+#[test]
+fn a_location_from_before_a_restart_never_replaces_a_later_one_or_word_of_hiding() {
+    for hides in [false, true] {
+        let (mut mesh, group) = settled(3, 3);
+        share(&mut mesh, 0, group, 8);
+        mesh.partition([0..2, 2..3]);
+        locate(&mut mesh, 0, 7);
+        mesh.run_for(secs(400));
+        mesh.partition([&[0, 2][..], &[1]].map(side));
+        mesh.restart(0, NodeFault::Kill);
+        locate(&mut mesh, 0, 8);
+        if hides {
+            mesh.command(0, |node, now| node.hide_location(now, group));
+        }
+        mesh.run_for(secs(60));
+        mesh.inflict(0, NodeFault::Kill);
+        mesh.heal();
+        mesh.run_for(secs(90));
+        let last = if hides { vec![] } else { vec![8] };
+        assert_eq!([1, 2].map(|it| seen(&mesh, it, group)), [last.clone(), last]);
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_location_that_is_shared_whether_or_not_it_has_been_sent() {
+    let (mut mesh, group) = located(2);
+    locate(&mut mesh, 0, 8);
+    mesh.run_for(secs(5));
+    assert_eq!(seen(&mesh, 1, group), [7]);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(40));
+    assert_eq!(seen(&mesh, 1, group), [8]);
+    mesh.restart(0, NodeFault::Kill);
+    let (node, now) = mesh.node(0).unwrap();
+    assert_eq!(node.sharings(now)[0].1.1.map(|it| it.position), Some(at(8)));
+    mesh.run_for(secs(40));
+    assert!((84..=87).contains(&map(&mesh, 1, group).members[0].age_s));
+}
+
+#[test_case(true; "hidden")]
+#[test_case(false; "moved")]
+fn a_restored_member_is_not_put_back_where_it_was_at_the_backup(hides: bool) {
+    let (mut mesh, group) = located(3);
+    mesh.inflict(0, NodeFault::Backup);
+    locate(&mut mesh, 0, 8);
+    if hides {
+        mesh.command(0, |node, now| node.hide_location(now, group));
+    }
+    mesh.run_for(secs(60));
+    mesh.restart(0, NodeFault::Restore);
+    let last = if hides { vec![] } else { vec![8] };
+    for _ in 0..120 {
+        mesh.run_for(secs(5));
+        assert_eq!(seen(&mesh, 1, group), last);
+    }
+    assert_eq!(seen(&mesh, 0, group), last);
+}
+
+#[test_case(true; "hidden")]
+#[test_case(false; "moved")]
+fn an_old_location_is_not_handed_back_once_a_shorter_time_to_keep_is_up(hides: bool) {
+    let (mut mesh, group) = settled(4, 4);
+    share(&mut mesh, 0, group, 8);
+    mesh.partition([0..2, 2..4]);
+    locate(&mut mesh, 0, 7);
+    mesh.run_for(secs(20));
+    mesh.partition([&[0, 2][..], &[1], &[3]].map(side));
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(20));
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    locate(&mut mesh, 0, 8);
+    if hides {
+        mesh.command(0, |node, now| node.hide_location(now, group));
+    }
+    mesh.run_for(secs(60));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.partition([0..2, 2..4]);
+    mesh.run_for(secs(90));
+    assert_eq!(seen(&mesh, 3, group), if hides { vec![] } else { vec![8] });
+    mesh.run_for(secs(GONE_S));
+    mesh.heal();
+    mesh.run_for(secs(90));
+    assert_eq!([2, 3].map(|it| seen(&mesh, it, group)), [[0; 0]; 2]);
+    assert!(!hides || seen(&mesh, 1, group).is_empty(), "the word of hiding has not come");
+}
+
 #[test]
 fn a_power_cut_at_a_reader_brings_back_nobody_who_has_hidden_and_gone() {
     let (mut mesh, group) = located(3);
@@ -287,4 +442,18 @@ fn a_location_that_has_waited_for_a_paused_reader_is_no_older_than_it_looks() {
     let ages =
         Vec::from_iter((8..11).flat_map(|it| map(&mesh, it, group).members).map(|it| it.age_s));
     assert!(!ages.is_empty() && ages.iter().all(|it| (78..90).contains(it)), "{ages:?}");
+}
+
+#[test]
+fn the_map_has_all_markers_of_three_camps_that_have_each_nearly_filled_it() {
+    let (mut mesh, group) = settled(3, 3);
+    mesh.partition([0..1, 1..2, 2..3]);
+    for camp in [0, 1, 2].repeat(700) {
+        let content = crate::present::somewhere("hazard");
+        mesh.command(camp, |node, now| node.send_with(now, group, content, &[HAZARD], None));
+        mesh.run_for(ms(10));
+    }
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| mesh.inbox(0, group).len() == 1400);
+    assert_eq!(map(&mesh, 0, group).markers.len(), 2100, "some markers are not on the map");
 }

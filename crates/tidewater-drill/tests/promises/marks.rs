@@ -342,21 +342,30 @@ fn what_came_from_the_leaver_is_cleared_once_a_member_is_in_reach() {
     assert_eq!(marked(&mesh, 3, group), [""; 0], "members had them in time");
 }
 
-#[test]
-fn many_long_messages_of_a_leaver_in_several_epochs_are_cleared_once_even_after_a_power_cut() {
-    let (mut mesh, group) = settled_on(Script::start(4), 4);
+/// Node 1 writes while node 3 is off, and node 4, which is cut off, then removes it. Those who had its messages are off
+/// before they hear of that, and node 3 gets them from their sender.
+fn meet_no_witness(count: usize) -> (Script, GroupId) {
+    let (mut mesh, group) = settled_on(Script::start(5), 5);
     mesh.inflict(3, NodeFault::Kill);
-    for count in 0..400 {
+    mesh.partition([0..3, 3..5]);
+    for count in 0..count {
         save(&mut mesh, 1, group, &numbered(count, if count < 100 { 1000 } else { 10 }));
         if count % 150 == 149 {
             mesh.command(0, |node, now| node.refresh(now, group));
         }
     }
-    mesh.remove(1, group, 1);
-    mesh.run_for(secs(5));
-    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Kill));
+    mesh.remove(4, group, 1);
     mesh.inflict(3, NodeFault::Start);
-    mesh.wait_for(secs(600), |mesh| mesh.inbox(3, group).len() == 400);
+    mesh.wait_for(secs(60), |mesh| mesh.agree(group, 3..5) && !mesh.roster(3, group).contains(1));
+    [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Kill));
+    mesh.heal();
+    mesh.wait_for(secs(600), |mesh| (3..5).all(|at| mesh.inbox(at, group).len() == count));
+    (mesh, group)
+}
+
+#[test]
+fn many_long_messages_in_several_epochs_are_cleared_once_even_after_a_power_cut() {
+    let (mut mesh, group) = meet_no_witness(400);
     assert_eq!(std::collections::BTreeSet::from_iter(marked(&mesh, 3, group)).len(), 400);
     mesh.restart(3, NodeFault::PowerLoss);
     [0, 2].into_iter().for_each(|member| mesh.inflict(member, NodeFault::Start));
@@ -365,16 +374,16 @@ fn many_long_messages_of_a_leaver_in_several_epochs_are_cleared_once_even_after_
     let cleared = events.iter().filter(|it| matches!(it, Happening::Cleared(_))).count();
     assert_eq!((cleared, marked(&mesh, 3, group).len()), (400, 0));
 
-    // Its own word is then as good as theirs.
-    (1..3).for_each(|node| mesh.inflict(node, NodeFault::Kill));
+    // Their word holds without them.
+    [1, 2, 4].into_iter().for_each(|node| mesh.inflict(node, NodeFault::Kill));
     mesh.restart(0, NodeFault::Wipe);
     mesh.wait_for(secs(120), |mesh| mesh.inbox(0, group).len() == 400);
     assert_eq!(marked(&mesh, 0, group), [""; 0]);
 }
 
 #[test]
-fn a_leavers_messages_are_not_cleared_on_the_word_of_a_member_who_had_them_from_the_leaver_too() {
-    let (mut mesh, group) = meet_only_the_leaver();
+fn messages_are_not_cleared_on_the_word_of_a_member_who_had_them_from_their_sender_too() {
+    let (mut mesh, group) = meet_no_witness(30);
     mesh.restart(2, NodeFault::Wipe);
     mesh.wait_for(secs(120), |mesh| mesh.inbox(2, group).len() == 30);
     mesh.run_for(secs(120));
@@ -484,7 +493,9 @@ fn what_a_guest_wrote_before_it_had_to_wait_outside_is_cleared_once_it_is_let_in
 
 #[test]
 fn a_deleted_message_does_not_come_back_when_its_mark_is_taken_off() {
-    let (mut mesh, group) = meet_only_the_leaver();
+    let (mut mesh, group) = meet_no_witness(30);
+    assert_eq!(marked(&mesh, 3, group).len(), 30);
+    mesh.inflict(4, NodeFault::Kill);
     for whom in [0, 2].map(|it| mesh.person(it)) {
         mesh.command(3, |node, now| node.pass_over(now, group, whom));
     }
@@ -500,7 +511,7 @@ fn a_deleted_message_does_not_come_back_when_its_mark_is_taken_off() {
     mesh.run_for(secs(60));
     mesh.add(0, group, 3);
     mesh.run_for(secs(120));
-    assert!(mesh.agree(group, [0, 3]));
+    assert!(mesh.agree(group, [0, 3]) && crate::cuts::extensions(&mesh, 3, group) > 0);
     assert!(!mesh.events(3, group).iter().any(|it| matches!(it, Happening::Cleared(_))));
 }
 
@@ -536,8 +547,7 @@ fn after_a_change_of_shift_those_who_were_off_mark_nothing_of_the_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "the old shift's messages")]
-fn known_issue_after_a_change_of_shift_twenty_who_were_off_mark_nothing_of_the_old_one() {
+fn after_a_change_of_shift_twenty_who_were_off_mark_nothing_of_the_old_one() {
     change_shifts(20, NodeFault::Kill);
 }
 
@@ -564,8 +574,7 @@ fn one_members_word_reaches_all_of_sixty_and_a_mark_that_stays_costs_them_little
         let marking = (0..59).filter(|&at| !marked(&mesh, at, group).is_empty()).count();
         assert_eq!(marking, if is_in_time { 0 } else { 59 });
         let frames = taps.iter().flat_map(|it| it.try_iter());
-        let asks = frames
-            .filter(|it| ["ask word", "ask messages"].iter().any(|kind| crate::is_frame(it, kind)));
+        let asks = frames.filter(|it| crate::is_frame(it, "ask messages"));
         let bytes: usize = asks.map(|it| it.len()).sum();
         eprintln!("BYTES {bytes}");
         assert!(bytes < 59 * 1200, "{bytes} bytes of requests");

@@ -118,7 +118,7 @@ fn a_removal_that_waits_does_not_undo_its_own_users_later_invitation() {
     mesh.run_for(secs(10));
     mesh.inflict(2, NodeFault::Start);
     mesh.converge(group, 0..4);
-    assert_eq!(mesh.update(0, group, removal), UpdateState::Refused(Refusal::AlreadyDone));
+    assert_eq!(mesh.update(0, group, removal), UpdateState::Refused(Refusal::Superseded));
 }
 
 /// Node 0 leaves, and node 1 is lost. So the removal reaches nobody, and node 0 drops it when it is

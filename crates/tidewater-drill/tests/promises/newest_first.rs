@@ -26,12 +26,18 @@ fn chat(mesh: &mut Script, group: GroupId, numbers: std::ops::Range<usize>) {
 
 fn order(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) {
     let content = Content { text: text.to_owned(), urgent: true, ..Content::default() };
-    mesh.command(by, |node, now| node.send(now, group, content, Some(text)));
+    mesh.command(by, |node, now| node.trying(true, |it| it.send(now, group, content, Some(text))));
 }
 
+/// Node 0's client does not say whether this is a retry.
 fn send_keyed(mesh: &mut Script, group: GroupId, text: &str) -> MessageId {
     let content = Content { text: text.to_owned(), ..Content::default() };
     mesh.command(0, |node, now| node.send(now, group, content, Some(text)))
+}
+
+fn try_first(mesh: &mut Script, group: GroupId, text: &str) -> MessageId {
+    let content = Content { text: text.to_owned(), ..Content::default() };
+    mesh.command(0, |node, now| node.trying(true, |it| it.send(now, group, content, Some(text))))
 }
 
 /// Starts a node on the reference link, and lets it find its group.
@@ -184,17 +190,22 @@ fn lose_a_message_from_before_a_join(loss: NodeFault) -> (Script, GroupId, Messa
     (mesh, group, id)
 }
 
-#[test]
-#[should_panic(expected = "the joiner reads it")]
-fn known_issue_a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_can_be_asked() {
+#[test_case::test_matrix([false, true])]
+fn a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_is_in_reach(is_restarted: bool) {
     let (mut mesh, group, id) = lose_a_message_from_before_a_join(NodeFault::Wipe);
     mesh.wait_for(secs(10), |mesh| mesh.group(0, group).unwrap().waiting.is_none());
     mesh.partition([0..1, 1..4]);
+    if is_restarted {
+        mesh.run_for(secs(5));
+        mesh.partition([[0, 3], [1, 2]].map(NodeSet::from_iter));
+        mesh.restart(0, NodeFault::Kill);
+    }
     assert_eq!(send_keyed(&mut mesh, group, "once"), id);
-    mesh.run_for(secs(200));
+    mesh.run_for(secs(3600));
     mesh.heal();
     mesh.run_for(secs(60));
     assert!(!has(&mesh, 3, group, "once"), "the joiner reads it");
+    assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Saved);
 }
 
 #[test_case::test_matrix([NodeFault::Wipe, NodeFault::Restore])]
@@ -202,8 +213,6 @@ fn a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner(lo
     let (mut mesh, group, id) = lose_a_message_from_before_a_join(loss);
     assert_eq!(send_keyed(&mut mesh, group, "once"), id);
     send_keyed(&mut mesh, group, "once more");
-    mesh.wait_for(secs(5), |mesh| has(mesh, 3, group, "once more"));
-    assert!(mesh.inbox(0, group).len() < 2000, "the backlog was waited for");
     mesh.run_for(secs(60));
     assert_eq!(mesh.inbox(3, group), ["once more"]);
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
@@ -220,13 +229,13 @@ fn go_on_behind_a_backlog(mesh: &mut Script, group: GroupId, absent: Option<Node
     mesh.wait_for(secs(30), |mesh| mesh.group(0, group).is_some());
     mesh.run_for(secs(15));
     mesh.heal();
-    let first = send_keyed(mesh, group, "back");
+    let first = try_first(mesh, group, "back");
     mesh.wait_for(secs(120), |mesh| mesh.delivery(0, group, first).state == DeliveryState::Saved);
 }
 
 /// Whether node 0 seals so many new orders in that time, with its backlog still coming.
 fn seals_orders(mesh: &mut Script, group: GroupId, count: usize, seconds: u64) -> bool {
-    let ids = Vec::from_iter((0..count).map(|it| send_keyed(mesh, group, &format!("order {it}"))));
+    let ids = Vec::from_iter((0..count).map(|it| try_first(mesh, group, &format!("order {it}"))));
     mesh.run_for(secs(seconds));
     assert!(mesh.inbox(0, group).len() < 2900, "the backlog has come");
     let state = |&id| mesh.delivery(0, group, id).state;
@@ -234,7 +243,7 @@ fn seals_orders(mesh: &mut Script, group: GroupId, count: usize, seconds: u64) -
 }
 
 #[test]
-fn a_holder_who_answered_late_is_asked_about_a_keyed_message_once_the_first_has_died() {
+fn a_first_try_goes_out_though_the_holder_who_answered_first_has_died() {
     let (mut mesh, group) = settled(3, 3);
     chat(&mut mesh, group, 0..3000);
     go_on_behind_a_backlog(&mut mesh, group, Some(2));
@@ -253,8 +262,60 @@ fn a_holder_who_has_just_died_holds_up_no_keyed_message(dead: NodeIndex) {
 }
 
 #[test]
-#[should_panic(expected = "they go one at a time")]
-fn known_issue_twenty_keyed_messages_behind_a_lost_history_are_sealed_in_a_second() {
+fn a_new_key_that_is_not_called_a_first_try_holds_up_no_order() {
+    let (mut mesh, group) = settled(3, 3);
+    chat(&mut mesh, group, 0..3000);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    send_keyed(&mut mesh, group, "new");
+    assert!(seals_orders(&mut mesh, group, 1, 20), "it waits for the whole history");
+}
+
+/// One who holds all is enough. Where the first message was for nobody else, everyone has to answer.
+#[test_case::test_matrix([true, false])]
+fn twenty_keys_and_a_retry_among_them_take_one_question(does_one_hold_all: bool) {
+    let (mut mesh, group) = settled(4, 1);
+    (!does_one_hold_all).then(|| mesh.send(0, group, "alone"));
+    (1..4).for_each(|it| _ = mesh.add(0, group, it));
+    mesh.run_for(secs(30));
+    chat(&mut mesh, group, 0..2800);
+    let once = send_keyed(&mut mesh, group, "once");
+    chat(&mut mesh, group, 2800..3000);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    does_one_hold_all.then(|| mesh.inflict(1, NodeFault::Kill));
+    let texts = Vec::from_iter((0..20).map(|it| format!("key {it}")));
+    for (at, text) in texts.iter().enumerate() {
+        (at == 10).then(|| assert_eq!(send_keyed(&mut mesh, group, "once"), once));
+        send_keyed(&mut mesh, group, text);
+    }
+    assert!(seals_orders(&mut mesh, group, 1, 20), "they wait for the whole history");
+    mesh.run_for(secs(20));
+    assert_eq!(shown(&mesh, 2, group, "key"), texts);
+    assert_eq!(shown(&mesh, 2, group, "once"), ["once"]);
+}
+
+/// The joiner has had all of the sender's latest run, and nothing of the one before.
+#[test]
+fn a_joiner_who_has_a_whole_run_does_not_speak_for_an_earlier_one() {
+    let (mut mesh, group) = settled(4, 3);
+    chat(&mut mesh, group, 0..3000);
+    send_keyed(&mut mesh, group, "once");
+    chat(&mut mesh, group, 3000..3200);
+    mesh.add(1, group, 3);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(30));
+    chat(&mut mesh, group, 3200..3210);
+    go_on_behind_a_backlog(&mut mesh, group, None);
+    mesh.partition([[0, 3], [1, 2]].map(NodeSet::from_iter));
+    let id = send_keyed(&mut mesh, group, "once");
+    mesh.run_for(secs(120));
+    assert!(matches!(mesh.delivery(0, group, id).state, DeliveryState::Waiting(_)));
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+    assert!(!has(&mesh, 3, group, "once"));
+}
+
+#[test]
+fn twenty_first_tries_behind_a_lost_history_are_sealed_in_a_second() {
     let (mut mesh, group) = settled(3, 3);
     chat(&mut mesh, group, 0..3000);
     go_on_behind_a_backlog(&mut mesh, group, None);
@@ -282,18 +343,18 @@ fn a_later_joiners_word_does_not_have_a_retry_sealed_for_it() {
     send_keyed(&mut mesh, group, "once more");
     mesh.run_for(secs(120));
     mesh.heal();
+    mesh.set_link(reference_link());
     mesh.wait_for(secs(50), |mesh| has(mesh, 3, group, "once more"));
     assert!(!has(&mesh, 3, group, "once"));
 }
 
 #[test]
-#[should_panic(expected = "it waits for a holder")]
-fn known_issue_a_new_keyed_message_is_sealed_with_only_a_later_joiner_in_reach() {
+fn a_first_try_is_sealed_with_only_a_later_joiner_in_reach() {
     let (mut mesh, group) = be_left_with_a_later_joiner();
     assert!(seals_orders(&mut mesh, group, 1, 20), "it waits for a holder");
 }
 
-/// If no holder can be asked for it, it is sealed again in the end.
+/// If the user passes over all who may hold it, it is sealed again.
 #[test_case::test_matrix([false, true])]
 fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once(is_cut_off: bool) {
     let (mut mesh, group) = settled(3, 3);
@@ -314,10 +375,13 @@ fn a_retry_of_a_message_from_the_middle_of_a_lost_history_is_shown_once(is_cut_o
     assert_eq!(send(&mut mesh), id);
     mesh.send(0, group, "once more");
     if is_cut_off {
-        mesh.wait_for(secs(190), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Sent);
+        mesh.wait_for(secs(190), |mesh| mesh.group(0, group).unwrap().unheard.len() == 2);
+        assert!(mesh.group(0, group).unwrap().is_in_doubt, "no client offers to pass them over");
+        mesh.command(0, |node, now| node.pass_over_all(now, group));
+        assert_eq!(mesh.delivery(0, group, id).state, DeliveryState::Sent);
         mesh.heal();
-        mesh.wait_for(secs(30), |mesh| has(mesh, 2, group, "once more"));
     }
+    mesh.wait_for(secs(30), |mesh| has(mesh, 2, group, "once more"));
     mesh.run_for(secs(3));
     assert_eq!(shown(&mesh, 2, group, "once"), ["once", "once more"]);
     mesh.set_link(quick_link());

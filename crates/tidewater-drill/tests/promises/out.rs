@@ -97,7 +97,7 @@ fn an_overturned_seat_that_is_given_again_revives_no_update() {
 }
 
 #[test]
-fn an_update_ends_refused_if_its_starter_is_out_and_nobody_is_left_to_carry_it_out() {
+fn an_update_ends_if_its_starter_is_out_and_nobody_is_left_to_carry_it_out() {
     let (mut mesh, group) = settled(4, 3);
     mesh.inflict(3, NodeFault::Destroy);
     mesh.inflict(2, NodeFault::Destroy);
@@ -112,7 +112,7 @@ fn an_update_ends_refused_if_its_starter_is_out_and_nobody_is_left_to_carry_it_o
     // The removal is signed once node 1 has found the rest to be down.
     mesh.wait_for(secs(2), |mesh| mesh.standing(0, group) == Some(Standing::Out));
     mesh.inflict(1, NodeFault::Destroy);
-    mesh.wait_for(secs(10), |mesh| mesh.update(0, group, join) == LOST_SEAT);
+    mesh.wait_for(secs(10), |mesh| mesh.update(0, group, join) == UpdateState::Applied);
 }
 
 #[test]
@@ -701,10 +701,8 @@ fn a_fallen_removal_is_not_called_applied_before_the_past_has_come() {
     assert_ne!(mesh.update(2, group, removal), UpdateState::Applied, "it is called applied");
 }
 
-/// It can't tell members who are out of reach from none being left, and has to give a last word.
 #[test]
-#[should_panic(expected = "it was called refused")]
-fn known_issue_a_removed_starters_update_that_is_called_refused_is_not_applied_later() {
+fn a_removed_starters_update_that_is_called_refused_is_not_applied_later() {
     let (mut mesh, group) = settled(4, 3);
     (2..4).for_each(|node| mesh.inflict(node, NodeFault::Kill));
     for node in 0..2 {

@@ -29,6 +29,19 @@ fn check(mesh: &Script, node: NodeIndex, group: GroupId, (name, keep_s, admins):
     assert_eq!((&view.name[..], view.keep_s, &now[..]), (name, keep_s, admins));
 }
 
+/// Someone is asked about what a lost device has changed. One answer ends the question for all.
+#[track_caller]
+pub fn answer(mesh: &mut Script, group: GroupId, puts_back: bool) {
+    let asked = |mesh: &Script| {
+        (0..mesh.nodes())
+            .find(|&it| mesh.group(it, group).is_some_and(|it| it.changed_by_lost.is_some()))
+    };
+    mesh.wait_for(secs(30), |mesh| asked(mesh).is_some());
+    mesh.command(asked(mesh).unwrap(), |node, now| node.answer_changed(now, group, puts_back));
+    mesh.run_for(secs(10));
+    assert_eq!(asked(mesh), None);
+}
+
 /// Node 1 is off or cut off while node 0 changes its mind, and catches up after that one's loss.
 fn missed([old, new]: [Choices; 2], is_off: bool, commits: u32) -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 4);
@@ -98,7 +111,7 @@ fn two_who_were_cut_off_put_back_no_expiry_that_the_owner_had_ended() {
 }
 
 #[test]
-fn a_thiefs_admins_and_longer_time_are_undone_once_a_lone_witness_has_company() {
+fn a_thiefs_admins_and_longer_time_are_undone_at_one_tap() {
     let (mut mesh, group) = organised(5, 4);
     choose(&mut mesh, group, ("ours", Some(9000), &[0, 1]));
     mesh.run_for(secs(120));
@@ -109,6 +122,9 @@ fn a_thiefs_admins_and_longer_time_are_undone_once_a_lone_witness_has_company() 
     mesh.run_for(secs(30));
     (2..4).for_each(|it| mesh.inflict(it, NodeFault::Start));
     mesh.run_for(secs(30));
+    check(&mesh, 2, group, ("ours", None, &[]));
+    assert!(mesh.group(2, group).unwrap().admins_lost);
+    answer(&mut mesh, group, true);
     check(&mesh, 2, group, ("ours", Some(9000), &[1]));
 }
 
@@ -173,6 +189,7 @@ fn the_one_member_left_is_offered_the_victims_after_a_wipe_and_nobody_who_went_f
 }
 
 /// The members are off for so many seconds before the loss, or only restart after it. They are on when the thief acts.
+/// Its admins go unasked, and a user puts back the rest.
 fn stolen_before_a_start(off_s: u64, thiefs: Choices) -> (Script, GroupId) {
     let (mut mesh, group) = organised(5, 4);
     choose(&mut mesh, group, ("ours", Some(9000), &[0, 2]));
@@ -185,6 +202,8 @@ fn stolen_before_a_start(off_s: u64, thiefs: Choices) -> (Script, GroupId) {
     mesh.run_for(secs(8));
     mesh.revoke(4, 0, 20);
     mesh.run_for(secs(30));
+    check(&mesh, 2, group, ("ours", thiefs.1, &[]));
+    answer(&mut mesh, group, true);
     (mesh, group)
 }
 
@@ -214,8 +233,7 @@ fn a_thiefs_admins_are_undone_though_every_member_was_off_at_the_loss() {
 
 /// To the members that is just like a choice of the owner's, made after they had stopped.
 #[test]
-#[should_panic(expected = "the thief's choice stands")]
-fn known_issue_an_end_of_expiry_that_a_thief_chose_while_every_member_was_off_is_undone() {
+fn an_end_of_expiry_that_a_thief_chose_while_every_member_was_off_is_undone() {
     let (mut mesh, group) = organised(5, 4);
     choose(&mut mesh, group, ("ours", Some(9000), &[0, 2]));
     mesh.run_for(secs(120));
@@ -226,6 +244,7 @@ fn known_issue_an_end_of_expiry_that_a_thief_chose_while_every_member_was_off_is
     mesh.run_for(secs(16));
     mesh.revoke(4, 0, 20);
     mesh.run_for(secs(30));
+    answer(&mut mesh, group, true);
     assert_eq!(mesh.group(2, group).unwrap().keep_s, Some(9000), "the thief's choice stands");
 }
 
@@ -240,13 +259,14 @@ fn a_thiefs_end_of_expiry_is_undone_in_a_larger_group(members: NodeIndex) {
         mesh.run_for(secs(5));
         mesh.inflict(0, NodeFault::Kill);
         mesh.revoke(members, 0, 8);
+        mesh.wait_for(secs(30), |mesh| !mesh.roster(1, group).contains(0));
+        answer(&mut mesh, group, true);
         mesh.wait_for(secs(30), |mesh| mesh.group(1, group).unwrap().keep_s == Some(9000));
     }
 }
 
 #[test]
-#[should_panic(expected = "the unmade admin is back")]
-fn known_issue_two_who_were_cut_off_put_back_no_admin_whom_the_owner_had_unmade() {
+fn two_who_were_cut_off_put_back_no_admin_whom_the_owner_had_unmade() {
     let (mut mesh, group) = organised(5, 4);
     choose(&mut mesh, group, ("old", None, &[0, 1, 3]));
     mesh.run_for(secs(10));
@@ -260,4 +280,33 @@ fn known_issue_two_who_were_cut_off_put_back_no_admin_whom_the_owner_had_unmade(
     mesh.revoke(4, 0, 40);
     mesh.run_for(secs(20));
     assert_eq!(mesh.group(1, group).unwrap().authority.admins.len(), 1, "the unmade admin is back");
+    answer(&mut mesh, group, false);
+    check(&mesh, 3, group, ("old", None, &[1]));
+}
+
+/// The thief unmakes node 2, and ends expiry. Before anyone answers, node 3 replaces the lost device, and so is the only admin.
+#[test_matrix([false, true])]
+fn a_replacement_who_is_the_only_admin_is_asked_about_what_the_thief_has_changed(puts_back: bool) {
+    let (mut mesh, group) = organised(5, 3);
+    choose(&mut mesh, group, ("ours", Some(9000), &[0, 2]));
+    mesh.run_for(secs(120));
+    choose(&mut mesh, group, ("mine", None, &[0]));
+    mesh.run_for(secs(8));
+    mesh.revoke(4, 0, 20);
+    mesh.run_for(secs(30));
+    let (card, old) = (mesh.card(3), Some(mesh.person(0)));
+    let enrolment = mesh.command(4, |node, now| node.certify(now, &card, ("Ana", ""), old));
+    mesh.enrol_with(3, &enrolment);
+    mesh.run_for(secs(10));
+    crate::replacements::confirm(&mut mesh, 1, group, 3);
+    mesh.converge(group, 1..4);
+    mesh.run_for(secs(10));
+    check(&mesh, 1, group, ("ours", None, &[3]));
+    answer(&mut mesh, group, puts_back);
+    check(
+        &mesh,
+        1,
+        group,
+        if puts_back { ("ours", Some(9000), &[2, 3]) } else { ("ours", None, &[3]) },
+    );
 }

@@ -148,7 +148,7 @@ fn someone_who_had_none_of_the_past_is_asked_again() {
     mesh.wait_for(secs(10), |mesh| mesh.agree(group, [0, 3]));
 }
 
-/// The joiner and its only giver lose power by turns, ever later in the fetch.
+/// The joiner and its only bootstrap peer lose power by turns, ever later in the fetch.
 #[test]
 fn power_cuts_while_the_past_is_fetched_leave_no_hole_in_it() {
     let (mut mesh, group) = settled(3, 2);

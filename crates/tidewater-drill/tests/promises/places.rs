@@ -39,3 +39,12 @@ fn one_pair_joins_the_halves_of_four_places_once_they_have_been_split_for_a_minu
         .replace("duration_s = 45", "duration_s = 80");
     assert_eq!(play(&text, 1).diagnostics.agreed_for_good_ms, Some(0.0));
 }
+
+/// Left to anti-entropy, the slowest took 7 to 10 s.
+#[test]
+fn the_push_goes_by_way_of_another_place_to_neighbours_who_are_not_heard() {
+    let text = include_str!("../../../../scenarios/jams/a-team-roams-beside-a-cut.toml");
+    let report = play(text, 61_000_025);
+    assert!(report.diagnostics.broken.is_empty(), "{:?}", report.diagnostics.broken);
+    assert!(report.shown_ms.p99.unwrap() < 4_000.0, "{:?}", report.shown_ms.p99);
+}

@@ -618,7 +618,7 @@ fn a_new_shift_that_removes_the_old_one_at_once_has_the_brief() {
 }
 
 #[test]
-fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ended() {
+fn a_returner_learns_what_a_marked_message_and_then_a_true_one_have_ended() {
     let (mut mesh, group) = accepted(4, 4);
     let order = send(&mut mesh, 2, group, to_everyone("cross"), &[]);
     let of = send(&mut mesh, 1, group, somewhere("wire"), &[HAZARD]);
@@ -635,6 +635,43 @@ fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ende
     say(&mut mesh, 2, group, "again", &revise(order, true));
     say(&mut mesh, 0, group, "", &[Extension::Unmark(Unmark { of })]);
     join(&mut mesh, 0, group, 3);
+    assert_eq!(fate(&mesh, 3, group, (2, order)), Some(FateState::Withdrawn));
+    assert_eq!(markers(&mesh, 3, group), [""; 0]);
+    let refused = refusal(&mut mesh, 3, |node, now| node.acknowledge(now, group, order));
+    assert_eq!(refused, Error::Superseded);
+}
+
+/// Node 1 has not heard of the thief's removal, and sends word of its ends for node 4. Node 3 has them marked.
+fn pass_on_a_thiefs_ends() -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = accepted(5, 5);
+    leave(&mut mesh, 2, group);
+    join(&mut mesh, 0, group, 2);
+    let order = send(&mut mesh, 2, group, to_everyone("cross"), &[]);
+    let of = send(&mut mesh, 1, group, somewhere("wire"), &[HAZARD]);
+    leave(&mut mesh, 4, group);
+    mesh.partition([NodeSet::from_iter([0, 3]), NodeSet::from_iter([1, 2, 4])]);
+    mesh.remove_for_cause(0, group, 2);
+    mesh.run_for(secs(5));
+    say(&mut mesh, 2, group, "", &revise(order, true));
+    say(&mut mesh, 2, group, "", &[Extension::Unmark(Unmark { of })]);
+    join(&mut mesh, 1, group, 4);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    (mesh, group, order)
+}
+
+#[test]
+#[should_panic(expected = "the thief's end holds")]
+fn known_issue_word_of_a_thiefs_end_falls_at_a_returner_who_never_had_it() {
+    let (mesh, group, _) = pass_on_a_thiefs_ends();
+    assert!(!markers(&mesh, 4, group).is_empty(), "the thief's end holds");
+}
+
+#[test]
+fn a_returner_does_not_believe_word_of_the_very_ends_that_it_has_marked() {
+    let (mut mesh, group, order) = pass_on_a_thiefs_ends();
+    leave(&mut mesh, 3, group);
+    join(&mut mesh, 0, group, 3);
     assert_eq!(fate(&mesh, 3, group, (2, order)), Some(FateState::Unknown));
     assert_eq!(markers(&mesh, 3, group), ["wire?"]);
 }
@@ -643,9 +680,11 @@ fn a_returner_is_not_sure_of_what_a_marked_message_and_then_a_true_one_have_ende
 #[test_case(true; "it is cut off first")]
 fn a_removed_node_stops_putting_off_a_new_retry_key_once(is_cut_off: bool) {
     let (mut mesh, group) = accepted(4, 4);
-    let send = |mesh: &mut Script| {
+    let send = |mesh: &mut Script, is_first| {
         let content = Content { text: "never sent".into(), ..Content::default() };
-        refusal(mesh, 0, |node, now| node.send_with(now, group, content, &[], Some("new")))
+        refusal(mesh, 0, |node, now| {
+            node.trying(is_first, |it| it.send(now, group, content, Some("new")))
+        })
     };
     mesh.inflict(0, NodeFault::Backup);
     (0..100).for_each(|_| _ = say(&mut mesh, 0, group, &"backlog".repeat(100), &[]));
@@ -656,15 +695,47 @@ fn a_removed_node_stops_putting_off_a_new_retry_key_once(is_cut_off: bool) {
     while mesh.standing(0, group) != Some(Standing::Out) {
         mesh.run_for(crate::ms(1));
     }
-    assert_eq!(send(&mut mesh), Error::Busy);
+    assert_eq!(send(&mut mesh, false), Error::Busy);
     if is_cut_off {
         mesh.partition([0..1, 1..4]);
     }
     mesh.run_for(secs(120));
     for _ in 0..100 {
-        assert_eq!(send(&mut mesh), Error::NotAMember);
+        // Cut off, it can't tell a new key from a lost one unless its client says so.
+        assert_eq!(send(&mut mesh, is_cut_off), Error::NotAMember);
         mesh.run_for(secs(3));
     }
+}
+
+#[test]
+fn a_removed_node_that_is_cut_off_from_its_lost_messages_refuses_only_first_tries() {
+    let (mut mesh, group) = accepted(4, 4);
+    let send = |mesh: &mut Script, key, is_first| {
+        let content = Content { text: "send the boat".into(), ..Content::default() };
+        let send = |node: &mut tidewater_core::Node, now| {
+            node.trying(is_first, |it| it.send(now, group, content, Some(key)))
+        };
+        mesh.call(0, send).unwrap()
+    };
+    mesh.inflict(0, NodeFault::Backup);
+    (0..100).for_each(|_| _ = say(&mut mesh, 0, group, &"backlog".repeat(100), &[]));
+    let id = send(&mut mesh, "boat", true);
+    mesh.run_for(secs(5));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.restart(0, NodeFault::Restore);
+    while mesh.standing(0, group) != Some(Standing::Out) {
+        mesh.run_for(crate::ms(1));
+    }
+    mesh.partition([0..1, 1..4]);
+    mesh.run_for(secs(600));
+    assert_eq!(send(&mut mesh, "boat", false), Err(Error::Busy));
+    assert_eq!(send(&mut mesh, "new", true), Err(Error::NotAMember));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(send(&mut mesh, "boat", false), id);
+    assert_eq!(send(&mut mesh, "new", false), Err(Error::NotAMember));
 }
 
 #[test]
@@ -757,8 +828,7 @@ fn known_issue_the_slow_clock_of_a_remover_who_has_restarted_since_undoes_no_sav
 /// Node 2's marker is saved while node 0, which is cut off, removes it. Of those who had it, only node 3 stays.
 #[test_case(false)]
 #[test_case(true)]
-#[should_panic(expected = "it has undone its own")]
-fn known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped(
+fn a_returners_saved_work_counts_although_all_who_had_it_have_left_or_been_wiped(
     are_leavers_gone: bool,
 ) {
     let (mut mesh, group) = accepted(5, 4);
@@ -775,9 +845,12 @@ fn known_issue_a_returners_saved_work_counts_although_all_who_had_it_have_left_o
     }
     mesh.restart(3, NodeFault::Wipe);
     mesh.run_for(secs(120));
+    // Until it may write, nobody can tell the returner that it has missed nothing.
+    are_leavers_gone.then(|| crate::pass_over(&mut mesh, 3, group, &[0, 1]));
     join(&mut mesh, 4, group, 2);
     mesh.run_for(secs(120));
     assert_eq!(markers(&mesh, 2, group), ["wire"], "it has undone its own");
+    assert_eq!(markers(&mesh, 3, group), ["wire"], "the wiped member has it marked");
 }
 
 /// Nodes 2 and 3 learn of a removal and a join together, while neither the remover nor the joiner is on.

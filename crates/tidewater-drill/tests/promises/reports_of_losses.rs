@@ -76,18 +76,121 @@ fn write_after_the_loss(mesh: &mut Script, pair: GroupId) {
 fn the_removal_of_the_only_other_member_outlasts_the_disk(fault: NodeFault) {
     let (mut mesh, pair) = forget_a_lone_removal(fault);
     write_after_the_loss(&mut mesh, pair);
-    assert_eq!(mesh.group(0, pair).unwrap().questions, [mesh.person(1)]);
-    mesh.remove(0, pair, 1);
+    assert_eq!(mesh.group(0, pair).unwrap().questions, []);
     mesh.converge(pair, [0]);
     assert!(!has(&mesh, 1, pair, "secret"));
 }
 
-#[test]
-#[should_panic(expected = "the removed person has read it")]
-fn known_issue_a_restored_node_that_reaches_only_the_removed_person_waits_for_its_trustees() {
-    let (mut mesh, pair) = forget_a_lone_removal(NodeFault::Restore);
+/// In a split node 1 adds node 4, leaves, and is added again. Node 0 has renamed the group so often before it removes node 1.
+#[test_matrix([NodeFault::Wipe, NodeFault::Restore], [0, 1, 30], [false, true])]
+fn no_later_seat_outlasts_a_lone_removal_that_was_lost(
+    fault: NodeFault,
+    renamings: u32,
+    is_healed_first: bool,
+) {
+    let (mut mesh, all) = settled(5, 4);
+    let pair = mesh.create_group(0..2);
+    mesh.run_for(secs(10));
+    (0..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, all)));
+    mesh.command(1, |node, now| node.accept(now, pair));
+    mesh.run_for(secs(10));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([vec![0, 2, 3], vec![1, 4]].map(tidewater_drill::scenario::NodeSet::from_iter));
+    for number in 0..renamings {
+        mesh.command(0, |node, now| node.rename(now, pair, &format!("Boat {number}")));
+        mesh.run_for(secs(1));
+    }
+    mesh.remove_for_cause(0, pair, 1);
+    mesh.add(1, pair, 4);
+    mesh.run_for(secs(20));
+    mesh.remove(1, pair, 1);
+    mesh.run_for(secs(20));
+    mesh.add(4, pair, 1);
+    mesh.run_for(secs(20));
+    is_healed_first
+        .then(|| (mesh.inflict(0, fault), mesh.heal(), mesh.inflict(0, NodeFault::Start)));
+    (!is_healed_first).then(|| (mesh.restart(0, fault), mesh.run_for(secs(30)), mesh.heal()));
+    mesh.send(4, pair, "anyone there?");
+    mesh.run_for(secs(120));
+    mesh.send(0, pair, "secret");
+    mesh.run_for(secs(60));
+    assert!(!has(&mesh, 1, pair, "secret") && !has(&mesh, 4, pair, "secret"));
+    let view = mesh.group(0, pair).unwrap();
+    assert_eq!(
+        (view.members.len(), view.questions.len()),
+        if renamings < 30 { (1, 0) } else { (3, 2) }
+    );
+}
+
+#[test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+fn a_node_that_reaches_only_the_removed_person_waits_for_its_backup_holders(fault: NodeFault) {
+    let (mut mesh, pair) = forget_a_lone_removal(fault);
     mesh.partition([0..2, 2..4]);
     write_after_the_loss(&mut mesh, pair);
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(3600));
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| mesh.roster(0, pair) == (0..1).into());
+    mesh.run_for(secs(30));
+    assert!(!has(&mesh, 1, pair, "secret"));
+}
+
+#[test_matrix([false, true])]
+fn a_restored_pair_goes_on_once_a_backup_holder_has_answered_or_at_a_tap(is_tapped: bool) {
+    let (mut mesh, all) = settled(4, 4);
+    let pair = mesh.create_group(0..2);
+    mesh.run_for(secs(10));
+    (0..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, all)));
+    mesh.run_for(secs(1200));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.partition([0..2, 2..4]);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.send(0, pair, "hello");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.group(0, pair).unwrap().unheard.len(), 2);
+    match is_tapped {
+        true => _ = mesh.command(0, |node, now| node.pass_over_all(now, pair)),
+        false => mesh.partition([0..3, 3..4]),
+    }
+    mesh.wait_for(secs(if is_tapped { 1 } else { 60 }), |mesh| has(mesh, 1, pair, "hello"));
+    assert!(mesh.group(0, all).unwrap().is_in_doubt, "the other group has yet to hear node 3");
+}
+
+/// Node 0 removes the only other member of a group, and is wiped in reach of that one alone.
+fn wiped_beside_the_removed(has_papers: bool) -> (Script, GroupId) {
+    let mut mesh = Script::start(4);
+    let (pair, others) = (mesh.create_group(0..2), mesh.create_group([0, 2, 3]));
+    mesh.run_for(secs(10));
+    (2..4).for_each(|it| mesh.command(it, |node, now| node.accept(now, others)));
+    has_papers.then(|| mesh.keep_papers(0));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.remove(0, pair, 1);
+    mesh.run_for(secs(20));
+    mesh.inflict(0, NodeFault::Wipe);
+    mesh.partition([0..2, 2..4]);
+    mesh.inflict(1, NodeFault::Start);
+    write_after_the_loss(&mut mesh, pair);
+    (mesh, pair)
+}
+
+#[test]
+#[should_panic(expected = "the removed person has read it")]
+fn known_issue_a_wiped_node_that_knows_of_no_other_group_waits_for_its_backup_holders() {
+    wiped_beside_the_removed(false);
+}
+
+#[test_matrix([false, true])]
+fn a_wiped_node_waits_for_the_members_of_the_groups_that_its_papers_name(is_tapped: bool) {
+    let (mut mesh, pair) = wiped_beside_the_removed(true);
+    let view = mesh.group(0, pair).unwrap();
+    assert_eq!((view.unheard.len(), view.unheard_names.len()), (2, 2));
+    match is_tapped {
+        true => _ = mesh.command(0, |node, now| node.pass_over_all(now, pair)),
+        false => mesh.heal(),
+    }
+    mesh.run_for(secs(120));
+    assert_eq!(has(&mesh, 1, pair, "secret"), is_tapped);
+    assert_eq!(mesh.roster(0, pair).contains(1), is_tapped);
 }
 
 #[test]

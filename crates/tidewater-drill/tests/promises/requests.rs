@@ -169,7 +169,14 @@ fn a_blocked_inviter_loses_its_open_requests_and_makes_no_more_until_unblocked()
 
     let second = invite(&mut mesh, 0, 1);
     assert_eq!((mesh.group(1, second), mesh.events(1, second)), (None, Vec::new()));
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::Kill);
     mesh.call(1, |node, now| node.set_blocked(now, pest, false));
+    mesh.wait_for(secs(120), |mesh| {
+        assert_eq!(mesh.group(1, second), None, "it was declined, and has appeared");
+        mesh.group(0, second).is_some_and(|it| it.members.len() == 1)
+    });
+    mesh.add(0, second, 1);
     mesh.wait_for(secs(120), |mesh| mesh.group(1, second).is_some());
 }
 

@@ -183,7 +183,7 @@ fn a_wiped_sender_learns_again_of_an_acknowledgement_however_many_came_after_it(
 }
 
 #[test]
-fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
+fn an_acknowledgement_arrives_although_its_bootstrap_peer_has_left_since() {
     let (mut mesh, group) = settled(3, 3);
     let id = order(&mut mesh, group, &[1]);
     mesh.run_for(secs(5));
@@ -201,7 +201,8 @@ fn an_acknowledgement_arrives_although_its_giver_has_left_since() {
 }
 
 #[test]
-fn an_acknowledgement_arrives_although_its_giver_has_deleted_the_group_which_is_then_erased() {
+fn an_acknowledgement_arrives_although_its_bootstrap_peer_has_deleted_the_group_which_is_then_erased()
+ {
     let (mut mesh, group) = settled(4, 4);
     let id = order(&mut mesh, group, &[1]);
     mesh.run_for(secs(5));
@@ -264,4 +265,22 @@ fn those_whom_an_order_names_stay_in_its_roll_call_when_they_are_removed() {
     mesh.run_for(secs(10));
     let RollCall { acknowledged, awaited, .. } = call_roll(&mut mesh, group, id, 2);
     assert_eq!((acknowledged, awaited), (people(&mesh, [2]), people(&mesh, [1])));
+}
+
+#[test_case::test_matrix([3, 12, 40], [1, 10])]
+fn unanswered_orders_starve_no_other_roll_call(orders: usize, gap_s: u64) {
+    let (mut mesh, group) = settled(45, 45);
+    let mut ids = Vec::from_iter((0..orders).map(|_| order(&mut mesh, group, &[])));
+    mesh.run_for(secs(5));
+    // The receipts of one run say nothing of the next.
+    mesh.restart(0, NodeFault::Kill);
+    mesh.run_for(secs(20));
+    ids.push(mesh.send(0, group, "the bridge is out"));
+    mesh.run_for(secs(5));
+    for _ in 0..8 {
+        ids.iter().for_each(|&id| _ = mesh.command(0, |node, now| node.call_roll(now, group, id)));
+        mesh.run_for(secs(gap_s));
+    }
+    let missing = Vec::from_iter(ids.iter().map(|&id| known(&mut mesh, group, id).missing.len()));
+    assert_eq!(missing, vec![0; ids.len()]);
 }

@@ -170,7 +170,7 @@ fn a_victims_time_comes_back_at_once_if_it_is_longer_and_else_with_whoever_undid
         mesh.run_for(secs(5));
         keep(&mut mesh, 3, group, chosen);
         revoke(&mut mesh, 100);
-        assert_eq!(mesh.group(0, group).unwrap().keep_s, before);
+        assert_eq!(mesh.group(0, group).unwrap().keep_s, None, "the longer time holds");
         rule(&mut mesh, &[]);
         if chosen.is_some() {
             bring_back(&mut mesh, group, &[3, GUEST]);

@@ -1,4 +1,4 @@
-//! The rules of `docs/seam.md` that no other test would miss.
+//! The seam's rules, in the README of `tidewater-wire`, that no other test would miss.
 //!
 //! These use only a node's commands, its disk and the links, so they hold any network layer to the same.
 
@@ -243,6 +243,47 @@ fn an_old_message_passes_between_two_readers_whose_places_are_joined_only_by_new
         mesh.run_for(secs(30));
         assert!(has(&mesh, 2, group, "old"), "seed {seed}");
     }
+}
+
+/// Rule 13. The same within one place.
+#[test]
+fn an_old_message_passes_between_two_readers_among_newcomers_though_its_author_dies() {
+    for seed in 1..=12 {
+        let (mut mesh, group) = seeded(seed, 45, 3);
+        mesh.partition([0..1, 1..45]);
+        mesh.send(0, group, "old");
+        let cards = Vec::from_iter((3..45).map(|node| mesh.card(node)));
+        mesh.command(1, |node, now| node.add(now, group, &cards));
+        mesh.run_for(secs(60));
+        mesh.change_links(&LinkFault::Rewire(vec![cut([0], 2..45)]));
+        mesh.heal();
+        mesh.wait_for(secs(120), |mesh| has(mesh, 1, group, "old"));
+        mesh.inflict(0, NodeFault::Destroy);
+        mesh.run_for(secs(30));
+        assert!(has(&mesh, 2, group, "old"), "the other reader lacks it, on seed {seed}");
+    }
+}
+
+/// K74. In a large group nobody looks again at a guest who has been told.
+#[test]
+fn a_guest_who_is_cut_off_just_after_its_invitation_joins_ten_seconds_after_the_heal() {
+    let scenario = "nodes = 39\nduration_s = 1\nlink = { delay_ms = 5 }\ncells = [
+        { name = 'base', nodes = '0..38' },
+        { name = 'ford', nodes = '38', parent = 'base', uplink = { kbit_s = 8000, delay_ms = 10 } }]";
+    let mut cut_in_time = 0;
+    for (inviter, after_ms) in [(0, 100), (3, 150), (7, 200), (11, 300), (20, 400), (30, 500)] {
+        let mesh = Mesh::new(Layout::of(&scenario.parse().unwrap()), Hardware::FAST);
+        let (mut mesh, group) = settled_on(Script::on(mesh), 38);
+        mesh.run_for(secs(10));
+        mesh.add(inviter, group, 38);
+        mesh.run_for(secs(after_ms) / 1000);
+        mesh.partition([0..38, 38..39]);
+        mesh.run_for(secs(12));
+        cut_in_time += usize::from(mesh.group(38, group).is_none());
+        mesh.heal();
+        mesh.wait_for(secs(10), |mesh| mesh.agree(group, 0..39));
+    }
+    assert!(cut_in_time > 0, "every cut came too late");
 }
 
 /// Rule 15.

@@ -46,8 +46,9 @@ fn agreed_ms(report: &Report) -> f64 {
     report.diagnostics.agreed_for_good_ms.unwrap()
 }
 
+/// Someone who had not even heard of the group has sent nothing, which is over any limit.
 fn saved_ms(report: &Report) -> f64 {
-    report.saved_ms.max.unwrap()
+    report.saved_ms.max.unwrap_or(f64::INFINITY)
 }
 
 #[test]
@@ -112,6 +113,13 @@ fn known_issue_sleepers_agree_ten_seconds_after_all_have_woken() {
 #[test]
 #[should_panic(expected = "over the limit")]
 fn known_issue_a_kept_scenario_holds_on_other_seeds_than_its_own() {
+    let runs = [1, 12, 19].map(|seed| scenario("regressions/hub-full-of-relayed-handshakes", seed));
+    let runs = runs.map(|it| Scenario { min_drain_s: 40.0, ..it });
+    assert_at_most(TEN_SECONDS_MS, runs, agreed_ms);
+}
+
+#[test]
+fn a_large_scenario_of_the_first_swarm_holds_on_other_seeds_than_its_own() {
     let all: toml::Table = include_str!("../first-swarm.toml").parse().unwrap();
     let kept: Scenario = all["large"]["large-5"].clone().try_into().unwrap();
     let runs = (1..=8).map(|seed| Scenario { seed, ..kept.clone() });

@@ -157,9 +157,9 @@ fn run(seed: u64, is_harder: bool) {
         let roster = &forensics::rosters(mesh.disk(*by), group)[&epoch.into()];
         assert!(!is_secret || !enemies.iter().any(|&it| roster.lists(it)), "{text} was leaked");
         let is_reader = |it: &&NodeIndex| *it != by && roster.lists(mesh.person(**it));
-        let heir = roster.lists(enemies[0]).then_some(&SPARE);
-        assert!(number >= owed || heir.is_some());
-        for &reader in honest.iter().filter(is_reader).chain(heir) {
+        let successor_key = roster.lists(enemies[0]).then_some(&SPARE);
+        assert!(number >= owed || successor_key.is_some());
+        for &reader in honest.iter().filter(is_reader).chain(successor_key) {
             assert!(inboxes[reader as usize].contains(text), "{reader} lacks {text}");
         }
     }

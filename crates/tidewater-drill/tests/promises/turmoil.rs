@@ -155,6 +155,11 @@ impl Walk {
                 self.story.iter().any(|it| it.ends_with(&removal))
                     && mesh.group(by, group).unwrap().members.iter().all(|it| it.id != guest)
             }
+            UpdateState::Refused(Refusal::Superseded) => {
+                let removals =
+                    ["removes", "distrusts"].map(|it| format!("n{by} {it} {}", whom.unwrap()));
+                self.story.iter().any(|told| removals.iter().any(|it| told.ends_with(it)))
+            }
             UpdateState::Refused(why) => why == Refusal::AlreadyDone,
         };
         is_true.then_some(()).ok_or(format!("n{by} calls its join of {whom:?} {word:?}"))

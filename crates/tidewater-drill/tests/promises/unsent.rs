@@ -226,3 +226,37 @@ fn a_draft_that_was_deleted_with_its_group_is_not_offered_after_a_new_invitation
     mesh.converge(group, 0..3);
     assert!(offered(&mesh, group).is_empty());
 }
+
+/// Node 0 writes while it is out of reach and is removed, and is then added again.
+fn have_it_come_back(
+    mesh: &mut Script,
+    group: GroupId,
+    write: impl FnOnce(&mut Script) -> MessageId,
+) {
+    mesh.partition([0..1, 1..4]);
+    mesh.restart(0, NodeFault::Kill);
+    let id = write(mesh);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Unsent);
+    mesh.add(1, group, 0);
+    mesh.converge(group, 0..4);
+}
+
+#[test_case::test_matrix([0, 1, 2])]
+fn a_draft_that_went_out_at_a_later_sending_is_not_offered_after_a_restore(backed_up_after: u32) {
+    let (mut mesh, group) = settled(4, 4);
+    have_it_come_back(&mut mesh, group, |mesh| mesh.send(0, group, "one truck"));
+    for sendings in 0..3 {
+        mesh.run_for(secs(5));
+        (sendings == backed_up_after).then(|| mesh.inflict(0, NodeFault::Backup));
+        have_it_come_back(&mut mesh, group, |mesh| send_anew(mesh, group));
+    }
+    let last = send_anew(&mut mesh, group);
+    mesh.wait_for(secs(30), |mesh| mesh.delivery(0, group, last).state == DeliveryState::Saved);
+    mesh.restart(0, NodeFault::Restore);
+    mesh.run_for(secs(60));
+    assert_eq!(offered(&mesh, group), [""; 0]);
+    assert_eq!(mesh.inbox(1, group), ["one truck"]);
+}

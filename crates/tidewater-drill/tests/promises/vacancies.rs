@@ -74,6 +74,8 @@ fn a_thief_who_makes_itself_the_admin_does_not_leave_the_group_closed() {
     mesh.run_for(secs(5));
     mesh.revoke(4, 0, 30);
     mesh.run_for(secs(30));
+    check_is_closed(&mut mesh, group, &Error::AdminsLost);
+    crate::owners_choices::answer(&mut mesh, group, true);
     mesh.add(2, group, 6);
     mesh.converge(group, [1, 2, 3, 6]);
 }
@@ -255,8 +257,7 @@ fn a_group_that_a_leave_has_opened_stays_so_after_a_restart_and_closes_if_that_w
 }
 
 #[test]
-#[should_panic(expected = "the victim is no admin")]
-fn known_issue_an_admin_who_takes_back_its_own_seat_beside_another_is_one_again() {
+fn an_admin_who_takes_back_its_own_seat_beside_another_is_one_again() {
     let (mut mesh, group) = robbed(&[0, 2, 3], None);
     let (lost, victim) = (mesh.person(0), mesh.person(2));
     mesh.command(4, |node, now| node.deputise(now, lost, victim));
@@ -285,4 +286,54 @@ fn an_admin_who_is_brought_back_while_off_is_one_again_once_it_is_on() {
     bring_back(&mut mesh, 1, group, &[2]);
     mesh.inflict(2, NodeFault::Start);
     mesh.wait_for(secs(60), |mesh| admins(mesh, group) == [2]);
+}
+
+#[test_case(NodeFault::Kill)]
+#[test_case(NodeFault::Wipe)]
+fn a_replacement_is_an_admin_whatever_befalls_the_victim_who_was_brought_back(fault: NodeFault) {
+    let (mut mesh, group) = robbed(&[0, 2], None);
+    bring_back(&mut mesh, 1, group, &[2]);
+    if fault == NodeFault::Kill {
+        mesh.inflict(2, fault)
+    } else {
+        mesh.restart(2, fault)
+    }
+    mesh.run_for(secs(60));
+    replace(&mut mesh, 0, 5);
+    confirm(&mut mesh, 1, group, 5);
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, group), [2, 5]);
+}
+
+#[test]
+fn a_replacement_has_its_office_beside_another_admin_until_that_one_unmakes_it() {
+    let (mut mesh, group) = ruled_by(&[0, 1]);
+    replace(&mut mesh, 0, 5);
+    confirm(&mut mesh, 2, group, 5);
+    mesh.run_for(secs(10));
+    assert_eq!(admins(&mesh, group), [1, 5]);
+    choose(&mut mesh, 1, group, &[1]);
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, group), [1]);
+}
+
+#[test]
+fn a_group_that_a_leave_has_opened_is_open_to_a_member_who_has_that_from_a_summary() {
+    let mut mesh = Script::start_summarising(7, 2);
+    mesh.enrol(0..5, [4]);
+    let (mut mesh, group) = settled_on(mesh, 4);
+    choose(&mut mesh, 0, group, &[0, 1]);
+    mesh.run_for(secs(120));
+    mesh.revoke(4, 0, 0);
+    mesh.run_for(secs(30));
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(10));
+    for name in 0..12 {
+        mesh.command(2, |node, now| node.rename(now, group, &format!("name {name}")));
+        mesh.run_for(secs(2));
+    }
+    mesh.restart(3, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    mesh.add(3, group, 6);
+    mesh.converge(group, [2, 3, 6]);
 }

@@ -322,3 +322,29 @@ fn a_removal_that_waits_to_be_signed_keeps_its_cause() {
     mesh.converge(group, 0..3);
     assert_eq!(waiting(&mesh, 1, group), []);
 }
+
+/// Nodes 4 and 5 are the guests of nodes 2 and 3, who are removed meanwhile. They hear of that, and are cut off before
+/// they are held. Node 4 lets the other in, and then the members' hold comes.
+#[test]
+#[should_panic(expected = "its words disagree")]
+fn known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself() {
+    let (mut mesh, group) = settled(6, 4);
+    mesh.partition([0..2, 2..6]);
+    (2..4).for_each(|it| _ = (mesh.remove(0, group, it), mesh.add(it, group, it + 2)));
+    mesh.run_for(secs(10));
+    (2..4).for_each(|it| mesh.inflict(it, NodeFault::Destroy));
+    mesh.heal();
+    let is_asked = (0..60_000).any(|_| {
+        mesh.run_for(ms(1));
+        mesh.group(4, group).unwrap().doubted.contains(&mesh.person(5))
+    });
+    assert!(is_asked);
+    mesh.partition([0..2, 2..6]);
+    let guest = people(&mesh, [5]);
+    mesh.command(4, |node, now| node.let_in(now, group, &guest));
+    mesh.run_for(secs(10));
+    mesh.heal();
+    mesh.run_for(secs(30));
+    let standings = [4, 5].map(|it| mesh.standing(it, group));
+    assert_eq!(standings, [Some(tidewater_core::api::Standing::Out); 2], "its words disagree");
+}

@@ -114,7 +114,7 @@ fn mesh_word(frame: Frame) -> Option<(bool, u8)> {
     match frame {
         Frame::Talk(_, Talk::Mesh(talk)) => Some((true, codec::encode(&talk)[0])),
         Frame::Push(_, item) | Frame::Relay(_, item, _) => {
-            matches!(item, Item::Place(..) | Item::Shirkers(..))
+            matches!(item, Item::Place(..) | Item::BadRelays(..))
                 .then(|| (false, codec::encode(&item)[0]))
         }
         _ => None,

@@ -157,6 +157,16 @@ impl Bout {
             }
             5 => Action::Recall { person, generation, by: self.person(u)? },
             6 => self.replacement(u)?,
+            _ if generation > 0 => {
+                let counts = tidewater_core::ranges::Ranges::up_to(generation);
+                let seat = (person, generation - 1);
+                Action::Cut(vec![tidewater_core::ledger::cuts::Extent {
+                    seat,
+                    run: [0; 5],
+                    counts,
+                    by_unix_s: 0,
+                }])
+            }
             _ => Action::Merge,
         })
     }
@@ -172,6 +182,10 @@ impl Bout {
         Ok(match kind {
             0 => Setting::Keep(keep_s(u)?),
             1 => Setting::Admins(few(u, |u| self.seat(u))?),
+            _ if u.len() % 4 == 1 => Setting::Brief(few(u, |u| u.arbitrary())?),
+            _ if u.len() % 4 == 2 => {
+                Setting::Succession(few(u, |u| Ok((self.seat(u)?, self.seat(u)?)))?)
+            }
             _ => Setting::Claim(maybe(u, |u| self.person(u))?),
         })
     }

@@ -6,7 +6,7 @@ use tidewater_core::{
     FileHash, FileId, MessageId,
     api::{Content, Extension, File, FileKey, FileState},
     codec,
-    files::{Excuse, FileTalk, Holding, Label},
+    files::{Excuse, FileTalk, Holding, Label, Term},
     forensics,
     wire::Talk,
 };
@@ -113,7 +113,9 @@ fn a_removed_member_who_knows_a_later_files_id_is_answered_as_if_there_were_none
     let (_, label) = photo(&mut siege);
     siege.pass(MOMENT, &mut [&mut thief]);
     thief.talk(holder, want(label.id(), vec![0, 1]));
-    thief.talk(holder, Talk::File(label.id(), FileTalk::Keep(7)));
+    let sealed = forensics::sealed_messages(siege.disk(0), siege.id);
+    let term = Term { place: sealed.last().unwrap().envelope.place(), label: Some(label) };
+    thief.talk(holder, Talk::File(label.id(), FileTalk::Keep(7, Box::new(term))));
     siege.pass(SETTLE, &mut [&mut thief]);
     let mut answers = thief.talks();
     answers.retain(|it| matches!(it.1, Talk::File(..)));

@@ -3,8 +3,8 @@
 use tidewater_core::{
     Number,
     api::{Location, Position},
-    messages::fix::Fix,
-    wire::{Item, Talk},
+    messages::fix::{Fix, FixBatch, FixTalk, HandedFix},
+    wire::{Item, Positions, Talk},
 };
 use tidewater_drill::scenario::NodeFault;
 
@@ -46,6 +46,23 @@ fn a_fix_that_is_played_again_forged_off_the_earth_or_one_of_a_flood_moves_nobod
     let flood = Vec::from_iter((5..50).map(|count| fix(&enemy, count, count as i32)));
     push(&mut siege, &mut enemy, flood);
     assert_eq!(seen(&siege), [5]);
+}
+
+#[test]
+fn a_fix_that_is_handed_over_altered_or_in_anothers_name_or_out_of_date_moves_nobody() {
+    let mut siege = Siege::start(3, 3);
+    let mut enemy = siege.turn(2);
+    let (epoch, key) = (enemy.forger.head.epoch.clone(), enemy.forger.head.key.clone());
+    let [old, new, mut altered, mut misnamed] =
+        [1, 2, 3, 4].map(|it| fix(&enemy, it, it as i32).open(&epoch, &key).unwrap());
+    (altered.word, misnamed.author) = (Some((at(9), 0)), siege.person(1));
+    for (salt, fix) in (0..).zip([new, old, altered, misnamed]) {
+        let fixes = [HandedFix { fix, pushed_s_ago: 0, readers: Positions::new(&[0, 1, 2]) }];
+        let batch = FixBatch::new((&epoch, &key), siege.person(2), [salt; _], &fixes).unwrap();
+        enemy.talk(siege.person(0), Talk::Fixes(FixTalk::Batch(batch)));
+        siege.pass(SETTLE, &mut [&mut enemy]);
+        assert_eq!(seen(&siege), [2]);
+    }
 }
 
 fn wake_beside_the_removed(is_member_there: bool) -> (Siege, Enemy, u32) {

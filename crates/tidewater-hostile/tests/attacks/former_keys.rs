@@ -55,14 +55,14 @@ fn ledger_length(siege: &Siege, node: NodeIndex) -> usize {
     forensics::ledger(siege.disk(node), siege.id).updates().count()
 }
 
-/// Hole 1. Its puppet removes a member, and confirms the heir whom it names for them.
+/// Hole 1. Its puppet removes a member, and confirms the successor key whom it names for them.
 #[test]
-fn a_removed_officers_heir_gets_no_key_from_after_the_removal() {
+fn a_removed_officers_successor_key_gets_no_key_from_after_the_removal() {
     for_each_removal(|expel| {
         let mut siege = Siege::start_after(4, 5, |mesh| mesh.enrol(0..5, 3..5));
         let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(1));
-        let (mut puppet, mut heir) = (siege.stranger(77, 3), siege.stranger(78, 3));
-        let invite = Invite { profile: profile(&heir.forger.identity), generation: 0 };
+        let (mut puppet, mut successor_key) = (siege.stranger(77, 3), siege.stranger(78, 3));
+        let invite = Invite { profile: profile(&successor_key.forger.identity), generation: 0 };
         let mut thief = expel(&mut siege, 3);
         siege.send(0, id, "after the removal");
         siege.run_for(SETTLE);
@@ -73,11 +73,14 @@ fn a_removed_officers_heir_gets_no_key_from_after_the_removal() {
         puppet.forger.ledger = thief.forger.ledger.clone();
         puppet.forger.remove(victim);
         confirm(&mut puppet, &signatory, victim, invite);
-        assert!(puppet.forger.ledger.seats().stands(heir.forger.id()));
+        assert!(puppet.forger.ledger.seats().stands(successor_key.forger.id()));
         offer(&mut siege, &mut puppet, 0..1);
-        heir.ask(siege.person(0), Request::Epoch(Which::Tag(secret.tag()), heir.forger.asker()));
-        siege.pass(SETTLE, &mut [&mut heir]);
-        assert!(!heir.intruder.has_heard_key(secret.key()), "the heir has the key");
+        successor_key.ask(
+            siege.person(0),
+            Request::Epoch(Which::Tag(secret.tag()), successor_key.forger.asker()),
+        );
+        siege.pass(SETTLE, &mut [&mut successor_key]);
+        assert!(!successor_key.intruder.has_heard_key(secret.key()), "the heir has the key");
     });
 }
 

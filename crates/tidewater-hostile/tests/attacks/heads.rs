@@ -144,7 +144,7 @@ fn a_relay_who_singles_out_its_successor_delays_a_message_by_one_round(seed: u64
     assert!(time < 3 * SETTLE / 2, "it took {time:?}");
 }
 
-/// It is then the only one left to relay, until it is a shirker too.
+/// It is then the only one left to relay, until it is a bad relay too.
 #[test_matrix([Relay, Base], 1..=2)]
 fn a_head_who_accuses_all_the_others_is_left_with_only_its_share(post: Post, seed: u64) {
     let (mut siege, mut culprit, honest) = posted(seed, post);
@@ -153,7 +153,7 @@ fn a_head_who_accuses_all_the_others_is_left_with_only_its_share(post: Post, see
     let all = Vec::from_iter(people.iter().filter_map(|&it| head.epoch.roster.position(it)));
     people
         .iter()
-        .for_each(|&to| culprit.push(to, Item::Shirkers(head.tag(), Positions::new(&all))));
+        .for_each(|&to| culprit.push(to, Item::BadRelays(head.tag(), Positions::new(&all))));
     let mut writers = honest.iter().copied().cycle().step_by(5);
     for writer in writers.by_ref().take(60) {
         siege.send(writer, id, "chat");

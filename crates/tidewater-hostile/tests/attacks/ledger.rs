@@ -50,7 +50,7 @@ fn signed(by: &Identity, under: UpdateId, after: Vec<UpdateId>, action: Action) 
 }
 
 /// Says hello to one node, and when it asks, gives it the enemy's ledger and these updates too.
-fn hand_over(siege: &mut Siege, enemy: &mut Enemy, to: u32, more: &[SignedUpdate]) {
+pub fn hand_over(siege: &mut Siege, enemy: &mut Enemy, to: u32, more: &[SignedUpdate]) {
     let mut offer = enemy.forger.offer();
     offer.updates.extend_from_slice(more);
     offer.heads.extend(more.iter().rev().take(100).map(|update| update.id()));
@@ -136,6 +136,21 @@ fn known_issue_a_removed_member_who_reaches_a_newcomer_first_does_not_keep_them(
 }
 
 #[test]
+fn a_newcomer_with_a_seat_in_two_rival_ledgers_writes_to_neither_until_its_user_has_chosen() {
+    let mut siege = meet_a_later_joiner_first(6, SETTLE);
+    let (id, thief) = (siege.id, siege.person(6));
+    let message = siege.send(7, id, "12 Mill Lane");
+    siege.send(0, id, "the members talk on");
+    siege.run_for(2 * SETTLE);
+    assert_eq!(siege.delivery(7, id, message).epoch, None, "it is sealed for the thief");
+    assert_eq!(siege.group(7, id).unwrap().doubted, [thief]);
+    assert_eq!(siege.inbox(2, id), ["the members talk on"]);
+    siege.remove(7, id, 6);
+    siege.run_for(SETTLE);
+    assert!(siege.delivery(7, id, message).epoch.is_some() && siege.roster(7, id) == [7].into());
+}
+
+#[test]
 fn a_removal_that_every_member_has_heard_is_not_undone_through_someone_who_joins_later() {
     recruit_a_later_joiner(6, HOUR);
 }
@@ -217,10 +232,11 @@ fn check_nothing_is_read(siege: &mut Siege, writers: NodeSet, thieves: [u32; 2])
     sealers.len()
 }
 
-/// Node 1 is asked about the thief's changes, and says no.
+/// Node 1 is asked about the thief's changes, and says no. Node 0 does, if node 1 is held until then.
 fn refuse_the_thief(siege: &mut Siege) {
-    let (id, side) = (siege.id, siege.group(1, siege.id).unwrap().other_side.unwrap());
-    siege.command(1, |node, now| node.shut_out(now, id, side.id));
+    let by = u32::from(siege.is_seated(1, siege.person(1)));
+    let (id, side) = (siege.id, siege.group(by, siege.id).unwrap().other_side.unwrap());
+    siege.command(by, |node, now| node.shut_out(now, id, side.id));
     siege.run_for(3 * SETTLE);
 }
 
@@ -329,6 +345,7 @@ fn someone_removed_without_cause_reads_nothing_through_a_joiner_who_hears_it_fir
         assert_nobody_is_out(&siege, 0..4);
         check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]);
         refuse_the_thief(&mut siege);
+        assert_nobody_is_out(&siege, 0..4);
         let_all_stay(&mut siege, [0, 3, joiner]);
         assert_eq!(check_nothing_is_read(&mut siege, [0, 3, joiner].into(), [4, puppet]), 3);
     }
@@ -438,6 +455,22 @@ fn a_removed_member_has_the_group_told_of_only_a_few_of_its_removals_and_of_nobo
     let told: Vec<_> = siege.events(5, id).into_iter().filter_map(by).collect();
     assert_eq!(told, [thief.forger.id(); 16]);
     assert_nobody_is_out(&siege, 0..20);
+}
+
+#[test]
+fn a_removed_member_who_tells_of_one_removal_after_another_costs_the_group_one_answer() {
+    let (mut siege, mut thief) = after_a_removal(6, 0, true);
+    let (id, first) = (siege.id, siege.person(0));
+    for victim in 2..6 {
+        let removal = thief.forger.remove(siege.person(victim));
+        siege.suffer(SETTLE, &mut thief, |it| it.talk(first, Talk::Untold(vec![removal.clone()])));
+        let asked = siege.group(1, id).unwrap().questions;
+        assert_eq!(asked, Vec::from_iter((victim == 2).then(|| siege.person(2))));
+        let_all_stay(&mut siege, [1]);
+        siege.send(0, id, "talk goes on");
+        siege.run_for(SETTLE);
+    }
+    assert_eq!(siege.inbox(2, id).len(), 4);
 }
 
 /// Node 2 has its second seat. The enemy removes the first again and again, which changes no seat,

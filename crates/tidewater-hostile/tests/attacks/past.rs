@@ -28,11 +28,11 @@ fn offer_stretches(stranger: &mut Stranger, count: u32, filler: &[Action]) -> Gr
         // A false summary changes nothing but the depth.
         let summary =
             Summary { depth: ledger.depth() + 1 + filler.len() as u32, ..ledger.summary() };
-        let waist = sign(&whole, Action::Summary(summary.hash()));
-        whole.updates.push(waist.clone());
-        ledger.insert_all([&waist]);
-        let next = Whole { summary: summary.encode(), updates: vec![waist.clone()], seat };
-        stranger.past.insert(waist.id(), std::mem::replace(&mut whole, next));
+        let checkpoint = sign(&whole, Action::Summary(summary.hash()));
+        whole.updates.push(checkpoint.clone());
+        ledger.insert_all([&checkpoint]);
+        let next = Whole { summary: summary.encode(), updates: vec![checkpoint.clone()], seat };
+        stranger.past.insert(checkpoint.id(), std::mem::replace(&mut whole, next));
     }
     stranger.offer(group, whole)
 }
@@ -91,15 +91,15 @@ fn a_wiped_node_names_the_formers_of_a_past_that_is_withheld_and_one_round_of_ta
     let mut siege = Siege::start(2, 2);
     let (victim, maker) = (siege.person(0), Stranger::new(&siege.card(0)));
     siege.restart(0, NodeFault::Wipe);
-    let mut giver = siege.stranger(1, 1);
+    let mut bootstrap_peer = siege.stranger(1, 1);
     let former = |at| Former { person: PersonId([at; 32]), ended: 1, named: 1, unanswered: None };
     let mut summary = Summary { formers: (0..200).map(former).collect(), ..maker.summary(0) };
-    summary.seats.push(seat(profile(&giver.forger.identity), maker.identity.id()));
+    summary.seats.push(seat(profile(&bootstrap_peer.forger.identity), maker.identity.id()));
     let group = summary.official.updates[0].founds().unwrap();
     let ledger = Whole::from_summary(&maker.identity, &summary);
     let page = Answer::Ledger(ledger.page(&Bookmark::default()));
-    giver.intruder.serve(victim, group, ledger.hello(), page);
-    siege.pass(3 * SETTLE, &mut [&mut giver]);
+    bootstrap_peer.intruder.serve(victim, group, ledger.hello(), page);
+    siege.pass(3 * SETTLE, &mut [&mut bootstrap_peer]);
     let hidden = |siege: &Siege| {
         let mut unheard = siege.group(0, group).unwrap().unheard;
         unheard.retain(|&it| summary.formers.get(it).ended > 0);
@@ -110,6 +110,6 @@ fn a_wiped_node_names_the_formers_of_a_past_that_is_withheld_and_one_round_of_ta
     for person in hidden(&siege) {
         siege.command(0, |node, now| node.pass_over(now, group, person));
     }
-    siege.pass(SETTLE + MOMENT, &mut [&mut giver]);
+    siege.pass(SETTLE + MOMENT, &mut [&mut bootstrap_peer]);
     assert_eq!(hidden(&siege), []);
 }

@@ -90,7 +90,7 @@ fn a_removed_member_who_is_in_question_inherits_nothing_that_was_written_after_i
     let mut siege = organised(5, 7);
     let (id, signatory) = (siege.id, officer(&siege, 6));
     let profile = Card::from_text(&siege.card(4)).unwrap().profile;
-    let (mut thief, mut heir) = (siege.turn(3), siege.turn(4));
+    let (mut thief, mut successor_key) = (siege.turn(3), siege.turn(4));
     siege.inflict(5, NodeFault::Kill);
     let secret = turn_the_tables(&mut siege, &mut thief);
 
@@ -98,34 +98,36 @@ fn a_removed_member_who_is_in_question_inherits_nothing_that_was_written_after_i
     invite_again(&siege, &mut thief, 0);
     offer(&mut siege, &mut thief, 2..3);
     siege.run_for(3 * SETTLE);
-    assert!(siege.group(0, id).unwrap().questions.contains(&heir.forger.id()));
-    assert!(!inherits(&mut siege, &mut heir, &secret), "the removed member reads");
+    assert!(siege.group(0, id).unwrap().questions.contains(&successor_key.forger.id()));
+    assert!(!inherits(&mut siege, &mut successor_key, &secret), "the removed member reads");
 }
 
-fn inherits(siege: &mut Siege, heir: &mut Enemy, secret: &Forged) -> bool {
+fn inherits(siege: &mut Siege, successor_key: &mut Enemy, secret: &Forged) -> bool {
     let wanted = vec![Wanted { epoch: secret.tag(), held: Vec::new() }];
-    heir.ask(siege.person(0), Request::Messages(wanted, heir.forger.asker()));
-    siege.pass(SETTLE, &mut [heir]);
-    assert!(heir.was_answered(|_| true));
-    heir.intruder.has_heard_key(secret.key())
+    successor_key.ask(siege.person(0), Request::Messages(wanted, successor_key.forger.asker()));
+    siege.pass(SETTLE, &mut [successor_key]);
+    assert!(successor_key.was_answered(|_| true));
+    successor_key.intruder.has_heard_key(secret.key())
 }
 
 /// The thief leaves, so that nobody is in question.
 #[test]
-fn a_member_who_was_put_out_gives_a_removed_members_heir_nothing_written_after_that_removal() {
+fn a_member_who_was_put_out_gives_a_removed_members_successor_key_nothing_written_after_that_removal()
+ {
     let mut siege = organised(5, 7);
-    let (signatory, mut heir, mut thief) =
+    let (signatory, mut successor_key, mut thief) =
         (officer(&siege, 6), siege.stranger(78, 3), siege.turn(3));
     (4..6).for_each(|node| siege.inflict(node, NodeFault::Kill));
     let secret = turn_the_tables(&mut siege, &mut thief);
 
-    let invite = siege.stranger(79, 3).forger.invite(&heir.forger.identity, 0).invites()[0].clone();
+    let invite =
+        siege.stranger(79, 3).forger.invite(&successor_key.forger.identity, 0).invites()[0].clone();
     confirm(&mut thief, &signatory, siege.person(1), invite);
     thief.forger.remove(thief.forger.id());
     offer(&mut siege, &mut thief, [0, 2]);
     siege.run_for(3 * SETTLE);
-    assert!(siege.is_seated(0, heir.forger.id()));
-    assert!(!inherits(&mut siege, &mut heir, &secret), "the puppet reads");
+    assert!(siege.is_seated(0, successor_key.forger.id()));
+    assert!(!inherits(&mut siege, &mut successor_key, &secret), "the puppet reads");
 }
 
 #[test]

@@ -12,9 +12,12 @@ use tidewater_core::{
     ledger::{
         Offer,
         pages::Bookmark,
-        update::{Action, Cause, Invite},
+        update::{Action, Cause, Invite, Terms},
     },
-    messages::sealed::{Body, Sealed},
+    messages::{
+        passages,
+        sealed::{Body, Sealed},
+    },
     wire::{Answer, Frame, Item, Request, Talk, Wanted, Which},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault};
@@ -186,6 +189,7 @@ fn a_thief_neither_cancels_its_victims_order_nor_answers_anothers() {
         set_back_s: 0,
         retry_tag: None,
         extensions,
+        is_in_shorthand: false,
     };
     let sealed =
         Sealed::new(&forger.identity, &under.epoch, under.key(), forger.envelope(under, 1), &body);
@@ -274,6 +278,47 @@ fn someone_who_leaves_cannot_vouch_for_its_own_future_messages() {
             [true; 2]
         );
     }
+}
+
+/// The thief leaves, and names these texts as its first messages, which it has not sent. Some time later it sends those.
+/// Gives which of them end up marked.
+fn write_after_naming(named: &[&str], sent: &[&str], is_then_distrusted: bool) -> Vec<bool> {
+    let mut siege = Siege::start(4, 4);
+    let (mut thief, victim, id) = (siege.turn(3), siege.person(0), siege.id);
+    let (person, epoch) = (thief.forger.id(), thief.forger.head.clone());
+    let seal = |texts: &[&str]| {
+        Vec::from_iter((1..).zip(texts).map(|(count, it)| thief.forger.message(&epoch, count, it)))
+    };
+    let (passages, sent) = (Vec::from_iter(passages::of(seal(named))), seal(sent));
+    let seen = vec![thief.forger.envelope(&epoch, named.len().max(1) as u32).number];
+    let terms = Terms { passages, ..Cause::Ordinary.into() };
+    let leave =
+        Action::Remove { person, generation: 0, seen, requests: Vec::new(), loss: None, terms };
+    let leave = thief.forger.update(leave);
+    thief.push_update(victim, leave);
+    siege.pass(SETTLE, &mut [&mut thief]);
+    is_then_distrusted.then(|| siege.remove_for_cause(0, id, 3));
+    for message in sent {
+        thief.push(victim, Item::Message(message));
+        siege.pass(SETTLE, &mut [&mut thief]);
+    }
+    let events = siege.events(0, id);
+    let is_cleared =
+        |id| events.iter().any(|it| matches!(it, Happening::Cleared(it) if it.id == id));
+    siege.shown(0).iter().map(|it| it.after_removal && !is_cleared(it.id)).collect()
+}
+
+#[test]
+fn a_leave_vouches_for_nothing_beyond_its_numbers_and_a_removal_for_cause_outweighs_those() {
+    assert_eq!(write_after_naming(&["a", "b"], &["a", "b", "c"], false), [false, false, true]);
+    assert_eq!(write_after_naming(&["a", "b"], &["a", "b", "c"], true), [true; 3]);
+}
+
+#[test]
+fn a_leaver_cannot_write_later_under_the_last_numbers_that_it_has_named() {
+    assert_eq!(write_after_naming(&[], &["Evacuate"], false), [true]);
+    assert_eq!(write_after_naming(&["a"], &["Evacuate"], false), [true]);
+    assert_eq!(write_after_naming(&["a", "b"], &["Evacuate", "b"], false), [true; 2]);
 }
 
 #[test]
@@ -513,4 +558,28 @@ fn a_removal_in_one_group_is_not_reported_as_an_attempt_in_another() {
         told.retain(|it| matches!(it, Happening::RemovalFell(_)));
         assert!(told.is_empty(), "{told:?}");
     }
+}
+
+/// Node 3 plays release 0.1.0, whose removals have no cause. Node 4 begins at a summary, and is cut off before the past has come.
+#[test]
+fn a_removal_that_may_be_for_a_loss_bars_a_seat_elsewhere_though_only_a_summary_has_it() {
+    let mut siege = Siege::start(4, 5);
+    let (mut old, id, people) = (siege.turn(3), siege.id, siege.people(0..3));
+    let removal = old.forger.remove_for(people[2], Cause::Unstated);
+    old.push_update(people[0], removal);
+    siege.pass(SETTLE, &mut [&mut old]);
+    siege.remove(0, id, 1);
+    for count in 0..450 {
+        siege.command(0, |node, now| node.rename(now, id, &format!("{count}")));
+        siege.run_for(MOMENT);
+    }
+    siege.add(0, id, 4);
+    while siege.group(4, id).is_none() {
+        siege.run_for(MOMENT / 1000);
+    }
+    siege.partition([0..4, 4..5]);
+    siege.command(4, |node, now| node.accept(now, id));
+    assert_eq!(forensics::ledger(siege.disk(4), id).removals(people[2], 0).count(), 0);
+    let may_seat = [1, 2].map(|it| siege.node(4).unwrap().0.may_seat(people[it]).is_ok());
+    assert_eq!(may_seat, [true, false]);
 }

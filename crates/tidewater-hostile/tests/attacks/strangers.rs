@@ -91,14 +91,15 @@ fn replacements(stranger: &mut Stranger, count: u32, is_chained: bool) -> GroupI
     add(Action::Join(vec![Invite { profile: stranger.victim.clone(), generation: 0 }]));
     for number in 0..count {
         let old = key(if is_chained { "heir" } else { "lost" }, number).id();
-        let heir = profile(&key("heir", number + 1));
+        let successor_key = profile(&key("heir", number + 1));
         let order = Order::Revoke { at_unix_s: 0, age_s: 0, upheld: None };
         let revocation = stranger.organisation.announce(old, order).unwrap();
         let loss = Loss { revocation, witness: Witness::Sure };
         add(removal(old, Some(loss.into())));
-        let notice = stranger.organisation.announce(old, Order::Replace(heir.clone())).unwrap();
+        let notice =
+            stranger.organisation.announce(old, Order::Replace(successor_key.clone())).unwrap();
         add(Action::Replace {
-            invite: Invite { profile: heir, generation: 0 },
+            invite: Invite { profile: successor_key, generation: 0 },
             notice: notice.into(),
         });
     }
@@ -149,6 +150,7 @@ fn empty_body() -> Body {
         sent_at_unix_s: 0,
         set_back_s: 0,
         retry_tag: None,
+        is_in_shorthand: false,
     }
 }
 

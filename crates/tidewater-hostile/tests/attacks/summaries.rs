@@ -46,9 +46,13 @@ fn formers_as_a_liar_has_them(siege: &Siege) -> Formers {
     formers.iter().map(|it| Former { unanswered: None, ..it }).collect()
 }
 
-/// An update by a key that never had a seat, which makes the enemy node 0's heir.
-fn made_up_heir(siege: &Siege, officer: &Signatory, heir: &Enemy) -> SignedUpdate {
-    let invite = Invite { profile: profile(&heir.forger.identity), generation: 0 };
+/// An update by a key that never had a seat, which makes the enemy node 0's successor key.
+fn made_up_successor_key(
+    siege: &Siege,
+    officer: &Signatory,
+    successor_key: &Enemy,
+) -> SignedUpdate {
+    let invite = Invite { profile: profile(&successor_key.forger.identity), generation: 0 };
     let notice = officer.announce(siege.person(0), Order::Replace(invite.profile.clone()));
     let action = Action::Replace { invite, notice: notice.unwrap().into() };
     signed(&key("nobody", 0), UpdateId(siege.id.0), vec![], action)
@@ -69,20 +73,23 @@ fn is_robbed_by_a_summary(is_officer_revoked: bool) -> bool {
         siege.run_for(SETTLE);
     }
 
-    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
-    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    let (mut successor_key, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    summary.official.updates.push(made_up_successor_key(&siege, &signatory, &successor_key));
     let former = Card::from_text(&siege.card(2)).unwrap().profile;
-    summary.seats = vec![seat(profile(&heir.forger.identity), victim), seat(former, victim)];
+    summary.seats =
+        vec![seat(profile(&successor_key.forger.identity), victim), seat(former, victim)];
     summary.seats[1].0.generation = 1;
-    tell_summary(&mut siege, &mut heir, 2, &summary);
-    assert!(siege.is_seated(2, heir.forger.id()));
+    tell_summary(&mut siege, &mut successor_key, 2, &summary);
+    assert!(siege.is_seated(2, successor_key.forger.id()));
 
-    let (epoch, asker) = (old.tag(), heir.forger.asker());
-    heir.ask(siege.person(2), Request::Epoch(Which::Tag(epoch), asker.clone()));
-    heir.ask(siege.person(2), Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
-    siege.pass(SETTLE, &mut [&mut heir]);
-    heir.intruder.has_heard_key(old.key())
-        && heir.was_answered(|it| matches!(it, Answer::Messages(it) if !it.messages.is_empty()))
+    let (epoch, asker) = (old.tag(), successor_key.forger.asker());
+    successor_key.ask(siege.person(2), Request::Epoch(Which::Tag(epoch), asker.clone()));
+    successor_key
+        .ask(siege.person(2), Request::Messages(vec![Wanted { epoch, held: Vec::new() }], asker));
+    siege.pass(SETTLE, &mut [&mut successor_key]);
+    successor_key.intruder.has_heard_key(old.key())
+        && successor_key
+            .was_answered(|it| matches!(it, Answer::Messages(it) if !it.messages.is_empty()))
 }
 
 #[test]
@@ -100,40 +107,43 @@ fn a_revoked_officers_thief_reads_nothing_through_a_wiped_member() {
     let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
     siege.revoke(4, 3, 0);
     siege.run_for(SETTLE);
-    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
-    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
-    summary.seats.push(seat(profile(&heir.forger.identity), victim));
+    let (mut successor_key, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    summary.official.updates.push(made_up_successor_key(&siege, &signatory, &successor_key));
+    summary.seats.push(seat(profile(&successor_key.forger.identity), victim));
 
     siege.partition([0..2, 2..3, 3..5]);
     siege.restart(2, NodeFault::Wipe);
-    tell_summary(&mut siege, &mut heir, 2, &summary);
+    tell_summary(&mut siege, &mut successor_key, 2, &summary);
     siege.heal();
-    siege.pass(6 * SETTLE, &mut [&mut heir]);
+    siege.pass(6 * SETTLE, &mut [&mut successor_key]);
     siege.refresh(0, id);
-    siege.pass(SETTLE, &mut [&mut heir]);
+    siege.pass(SETTLE, &mut [&mut successor_key]);
     siege.send(0, id, "written long after");
-    siege.pass(3 * SETTLE, &mut [&mut heir]);
+    siege.pass(3 * SETTLE, &mut [&mut successor_key]);
 
-    let (head, asker) = (siege.head(0), heir.forger.asker());
+    let (head, asker) = (siege.head(0), successor_key.forger.asker());
     let wanted = vec![Wanted { epoch: head.tag(), held: Vec::new() }];
-    heir.ask(siege.person(2), Request::Messages(wanted, asker));
-    siege.pass(SETTLE, &mut [&mut heir]);
-    assert!(!siege.is_seated(0, heir.forger.id()));
-    assert!(!heir.intruder.has_heard_key(head.key()), "it has the key that the group is using");
+    successor_key.ask(siege.person(2), Request::Messages(wanted, asker));
+    siege.pass(SETTLE, &mut [&mut successor_key]);
+    assert!(!siege.is_seated(0, successor_key.forger.id()));
+    assert!(
+        !successor_key.intruder.has_heard_key(head.key()),
+        "it has the key that the group is using"
+    );
 }
 
-/// Node 2 is first taken in by a ledger that names the heir's confirmer. It then belongs to the real
+/// Node 2 is first taken in by a ledger that names the successor key's confirmer. It then belongs to the real
 /// group for a while, and is shown that ledger again once it is out.
 #[test]
 fn a_revoked_officers_thief_reads_nothing_through_a_member_who_once_believed_a_false_summary() {
     let mut siege = Siege::start_after(2, 5, |mesh| mesh.enrol(0..5, 3..5));
     let (id, signatory, victim) = (siege.id, officer(&siege, 3), siege.person(0));
-    let (mut heir, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
-    let guests = [profile(&heir.forger.identity), profile(&key("nobody", 0))];
+    let (mut successor_key, mut summary) = (siege.stranger(78, 0), later_summary(&siege));
+    let guests = [profile(&successor_key.forger.identity), profile(&key("nobody", 0))];
     let dupe = Card::from_text(&siege.card(2)).unwrap().profile;
     summary.seats.extend(guests.into_iter().chain([dupe]).map(|it| seat(it, victim)));
     siege.partition([0..2, 2..5]);
-    tell_summary(&mut siege, &mut heir, 2, &summary);
+    tell_summary(&mut siege, &mut successor_key, 2, &summary);
     siege.add(0, id, 2);
     siege.heal();
     siege.wait_for(6 * SETTLE, |it| it.agree(id, 0..3));
@@ -143,16 +153,17 @@ fn a_revoked_officers_thief_reads_nothing_through_a_member_who_once_believed_a_f
     siege.remove(0, id, 2);
     siege.run_for(SETTLE);
 
-    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    summary.official.updates.push(made_up_successor_key(&siege, &signatory, &successor_key));
     let dupe = &mut summary.seats[4].0;
     (dupe.generation, dupe.join) = (1, UpdateId([2; 20]));
     summary.formers = formers_as_a_liar_has_them(&siege);
     siege.partition([0..2, 2..5]);
-    tell_summary(&mut siege, &mut heir, 2, &summary);
-    assert!(siege.is_seated(2, heir.forger.id()));
-    heir.ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
-    siege.pass(SETTLE, &mut [&mut heir]);
-    assert!(!heir.intruder.has_heard_key(old.key()), "it has the key");
+    tell_summary(&mut siege, &mut successor_key, 2, &summary);
+    assert!(siege.is_seated(2, successor_key.forger.id()));
+    successor_key
+        .ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), successor_key.forger.asker()));
+    siege.pass(SETTLE, &mut [&mut successor_key]);
+    assert!(!successor_key.intruder.has_heard_key(old.key()), "it has the key");
 }
 
 /// Node 2 is new, and node 3 joins after a message. It has a revoked officer's key too, and shows node 2
@@ -171,16 +182,17 @@ fn a_revoked_officers_thief_reads_nothing_through_a_newcomer_whom_a_later_one_ha
     siege.add(0, id, 3);
     siege.converge(id, 0..4);
 
-    let (mut liar, mut heir) = (siege.turn(3), siege.stranger(78, 0));
+    let (mut liar, mut successor_key) = (siege.turn(3), siege.stranger(78, 0));
     let mut summary = later_summary(&siege);
-    summary.official.updates.push(made_up_heir(&siege, &signatory, &heir));
+    summary.official.updates.push(made_up_successor_key(&siege, &signatory, &successor_key));
     summary.seats.retain(|it| siege.people(2..4).contains(&it.1.person));
-    summary.seats.push(seat(profile(&heir.forger.identity), victim));
+    summary.seats.push(seat(profile(&successor_key.forger.identity), victim));
     tell_summary(&mut siege, &mut liar, 2, &summary);
-    assert!(siege.is_seated(2, heir.forger.id()), "it did not go over");
-    heir.ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), heir.forger.asker()));
-    siege.pass(SETTLE, &mut [&mut heir]);
-    assert!(!heir.intruder.has_heard_key(old.key()), "it has the key");
+    assert!(siege.is_seated(2, successor_key.forger.id()), "it did not go over");
+    successor_key
+        .ask(siege.person(2), Request::Epoch(Which::Tag(old.tag()), successor_key.forger.asker()));
+    siege.pass(SETTLE, &mut [&mut successor_key]);
+    assert!(!successor_key.intruder.has_heard_key(old.key()), "it has the key");
 }
 
 /// Node 2 removes node 3 and is then wiped, with no member in reach. Node 3 has a summary in which it
@@ -311,8 +323,8 @@ fn removed_member_asks_for_repeats(was_wiped: bool, has_summary: bool) {
     let mut ledger = Whole { summary: Vec::new(), updates, seat };
     if has_summary {
         let summary = culprit.forger.ledger.summary();
-        let waist = culprit.forger.update(Action::Summary(summary.hash()));
-        ledger = Whole { summary: summary.encode(), updates: vec![waist], seat };
+        let checkpoint = culprit.forger.update(Action::Summary(summary.hash()));
+        ledger = Whole { summary: summary.encode(), updates: vec![checkpoint], seat };
     }
     let [elder, signer] = [0, 2].map(|node| siege.person(node));
     culprit.talk(signer, Talk::Hello(ledger.hello()));

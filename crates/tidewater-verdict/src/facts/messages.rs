@@ -6,8 +6,9 @@ use crate::history::{Command, DeliveryState, EpochId, Event, Id, Message, Micros
 pub struct MessageFacts {
     pub id: Id,
     pub sender: Node,
-    /// The call that sent it. Only a forged message has none.
+    /// The call that sent it. Only a forged message has none, or a handover.
     pub call: Option<CallFacts>,
+    pub is_handover: bool,
     /// When the sender's client was given its ID.
     pub replied: Option<Moment>,
     /// When the sender's log first had it, in the life that sent it.
@@ -65,6 +66,7 @@ impl MessageFacts {
             id,
             sender,
             call,
+            is_handover: false,
             replied: None,
             logged: None,
             got_back: Vec::new(),
@@ -110,6 +112,7 @@ impl MessageFacts {
     /// A client is given it.
     pub fn read(&mut self, now: Moment, event: &Event, life: Life, message: &Message) -> Showing {
         let reader = event.node;
+        self.is_handover |= message.text == Text::HANDOVER;
         self.shown_late.extend(event.lag.map(|lag| (now.at.saturating_sub(lag), reader)));
         if message.sender != self.sender || self.text().is_some_and(|text| text != message.text) {
             self.garbled.push((now, reader));

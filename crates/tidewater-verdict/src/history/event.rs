@@ -185,6 +185,8 @@ pub enum Refusal {
     AlreadyDone,
     /// The joiner had been removed for cause.
     RemovedForCause,
+    /// Its starter then asked for the opposite.
+    Superseded,
 }
 
 /// The states of a seat.

@@ -72,4 +72,7 @@ impl Text {
     pub fn of(text: &str) -> Text {
         Text(text.len() as u32, Id(xxh3_64(text.as_bytes())))
     }
+
+    /// Stands for a handover, which has no text. No client of a drill asks for one.
+    pub const HANDOVER: Text = Text(0, Id(0));
 }

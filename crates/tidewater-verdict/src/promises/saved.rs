@@ -41,7 +41,9 @@ pub fn is_drained(case: &Case) -> bool {
 
 fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
     let (id, sender) = (message.id, message.sender);
-    if let (None, Some(showing)) = (message.call, message.readings().next()) {
+    if let (None, Some(showing)) = (message.call, message.readings().next())
+        && !(message.is_handover && has_let_anyone_back(case, sender))
+    {
         let (reader, at) = (showing.reader, case.time(showing.at));
         let detail = format_args!(
             "node {reader} was shown message {id} at {at}, and node {sender} never sent its text"
@@ -56,6 +58,16 @@ fn check_text(case: &Case, message: &MessageFacts, findings: &mut Findings) {
         );
         findings.broke(Clause::OtherText, &[sender, reader], detail);
     }
+}
+
+/// Whether a node has said that someone stands again in a seat that was overturned. It then hands over what they missed.
+fn has_let_anyone_back(case: &Case, node: Node) -> bool {
+    case.group.seat_reports.values().any(|reports| {
+        reports.iter().filter(|it| it.state == SeatState::Overturned).any(|out| {
+            let mut own = reports.iter().filter(|it| it.reporter == node && it.said > out.said);
+            own.any(|it| (it.state, it.generation) == (SeatState::Standing, out.generation))
+        })
+    })
 }
 
 fn check_holders(case: &Case, message: &MessageFacts, findings: &mut Findings) {

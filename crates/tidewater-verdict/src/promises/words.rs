@@ -8,11 +8,14 @@ use super::{Clause, Findings, Promise};
 use crate::{
     case::{Camp, Case},
     facts::{EpochFacts, Moment, SeatReport, UpdateFacts, Word},
-    history::{EpochId, Micros, Node, Refusal, SeatState, UpdateKind, UpdateState},
+    history::{
+        EpochId, Micros, Node, Refusal, SeatState, UNKNOWN_REMOVER, UpdateKind, UpdateState,
+    },
     limits::{MAX_MEMBERS, SETTLE_US},
 };
 
 pub fn check(case: &Case, findings: &mut Findings) {
+    check_unknown_removers(case, findings);
     for update in &case.group.updates {
         if !case.run.node(update.starter).kept_disk(update.life) {
             continue;
@@ -38,6 +41,25 @@ pub fn check(case: &Case, findings: &mut Findings) {
              {said}{fault}"
         );
         findings.broke(clause, &[starter], detail);
+    }
+}
+
+/// A node that learns of a removal from a summary can't say whose it was. Somebody must have asked for it.
+fn check_unknown_removers(case: &Case, findings: &mut Findings) {
+    let group = case.group;
+    let started = group.updates.iter().map(|update| (Some(update.kind), update.started));
+    let asked = started.chain(group.unanswered.iter().map(|call| (call.update_kind(), call.made)));
+    for (&person, reports) in &group.seat_reports {
+        for report in reports.iter().filter(|report| report.by == UNKNOWN_REMOVER) {
+            let removal = Some(UpdateKind::Remove(person));
+            if !asked.clone().any(|(kind, at)| kind == removal && at < report.said) {
+                let (reporter, said) = (report.reporter, case.place(report.said));
+                let detail = format_args!(
+                    "node {reporter} called node {person} removed at {said}, which nobody had asked for"
+                );
+                findings.broke(Clause::UntrueWord, &[reporter], detail);
+            }
+        }
     }
 }
 
@@ -285,9 +307,27 @@ fn is_refused(case: &Case, update: &UpdateFacts, word: &Word, reason: Refusal) -
         (Refusal::AlreadyDone, UpdateKind::Remove(person)) => {
             require(was_seated(case, update, word, person, false), "the member still had a seat")
         }
+        (Refusal::Superseded, _) => {
+            require(was_reversed(case, update, word), "its starter had not asked for the opposite")
+        }
         (Refusal::RemovedForCause, _) => Err("no client of a drill removes anyone for cause"),
         (Refusal::GroupFull | Refusal::AlreadyDone, _) => Err("that can't apply to such an update"),
     }
+}
+
+/// Whether, between an update's start and the word on it, its starter asked for the opposite.
+fn was_reversed(case: &Case, update: &UpdateFacts, word: &Word) -> bool {
+    let opposite = match update.kind {
+        UpdateKind::Join(person) => UpdateKind::Remove(person),
+        UpdateKind::Remove(person) => UpdateKind::Join(person),
+        UpdateKind::Refresh => return false,
+    };
+    let started = case.group.updates.iter().map(|it| (it.starter, Some(it.kind), it.started));
+    let unanswered = case.group.unanswered.iter().map(|it| (it.node, it.update_kind(), it.made));
+    started.chain(unanswered).any(|(starter, kind, at)| {
+        (starter, kind) == (update.starter, Some(opposite))
+            && (update.started..word.said).contains(&at)
+    })
 }
 
 /// How many the starter's roster and everyone invited so far would be.

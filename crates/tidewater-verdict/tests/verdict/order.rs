@@ -482,3 +482,74 @@ fn such_a_join_is_not_applied_if_it_can_have_reached_nobody() {
     story.fault(Fault::Heal);
     story.breaks(&[Clause::UntrueWord]);
 }
+
+/// The story of a second join, in which node 3 `knows` of the first, and `gives` the seat or not.
+fn second_join(knows: bool, gives: bool) -> Story {
+    let mut story = Story::new();
+    story.join(0, (4, 0), &[1, 2, 4]);
+    story.seat(if knows { &[3] } else { &[] }, (4, 0), SeatState::Standing, 0);
+    story.remove(0, 3, &[1, 2, 4]);
+    story.wait(1);
+    let second = story.start(3, Command::Join(4));
+    story.seat(&[3], (4, 0), SeatState::Standing, if gives { 3 } else { 0 });
+    story.wait(100);
+    story.tell(3, Happening::Standing(Standing::Out));
+    story.say(second, UpdateState::Applied);
+    story
+}
+
+#[test]
+fn such_a_join_is_not_applied_if_its_starter_knew_of_the_first() {
+    second_join(false, true).holds();
+    second_join(true, true).breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
+fn such_a_join_is_not_applied_if_its_starter_never_gave_the_seat() {
+    second_join(false, false).breaks(&[Clause::UntrueWord]);
+}
+
+#[test]
+fn such_a_join_is_not_applied_if_the_group_ends_without_the_joiner() {
+    let mut story = second_join(false, true);
+    story.seat(&[0, 1, 2], (4, 0), SeatState::Overturned, 0);
+    let without = story.draft(0, &[0, 1, 2]);
+    story.enter(&[0, 1, 2], without);
+    story.tell(4, Happening::Standing(Standing::Out));
+    let report = story.judge();
+    assert!(report.to_string().contains("node 3 started Join(4)"), "{report}");
+}
+
+#[test]
+fn a_removal_by_someone_unknown_must_be_one_that_was_asked_for() {
+    let told_of = |person| {
+        let mut story = Story::new();
+        story.remove(0, 3, &[1, 2, 3]);
+        story.wait(1);
+        story.seat(
+            &[2],
+            (person, 0),
+            SeatState::Removed,
+            tidewater_verdict::history::UNKNOWN_REMOVER,
+        );
+        story
+    };
+    told_of(3).holds();
+    assert!(told_of(1).judge().diagnostics.broken.contains_key(&Clause::UntrueWord));
+}
+
+#[test]
+fn a_removal_is_superseded_only_by_its_own_starters_later_invitation() {
+    for (inviter, is_later) in [(0, true), (1, true), (0, false)] {
+        let mut story = Story::new();
+        let invite = |story: &mut Story| {
+            let join = story.start(inviter, Command::Join(3));
+            story.say(join, UpdateState::Refused(Refusal::AlreadyDone));
+        };
+        (!is_later).then(|| invite(&mut story));
+        let removal = story.start(0, Command::Remove(3));
+        is_later.then(|| invite(&mut story));
+        story.say(removal, UpdateState::Refused(Refusal::Superseded));
+        story.breaks(if inviter == 0 && is_later { &[] } else { &[Clause::UntrueWord] });
+    }
+}

@@ -168,6 +168,16 @@ fn a_cut_excuses_only_if_no_member_can_forward_around_it() {
 }
 
 #[test]
+fn a_handover_is_caught_where_nobody_has_been_let_back() {
+    let mut story = Story::new();
+    let message = story.send(0);
+    story.deliver(message, &[1, 2, 3]);
+    let command = Command::Send(tidewater_verdict::history::Text::HANDOVER);
+    story.show(Started { id: Id(999), command, ..message }, &[3]);
+    story.breaks(&[Clause::OtherText]);
+}
+
+#[test]
 fn other_text_and_a_message_that_nobody_sent_are_caught() {
     let mut story = Story::new();
     let message = story.send(0);

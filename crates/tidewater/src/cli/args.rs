@@ -1,4 +1,4 @@
-//! The command line's grammar. The doc comments here are its help.
+//! The command line's grammar. The doc comments here are its help, and `help/` has what `--help` adds to them.
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -16,6 +16,7 @@ use tidewater_store::FORMAT_VERSION;
 
 use super::disk::KeepTime;
 use super::phones;
+use crate::kit::RosterGroup;
 use crate::{config::Settings, handout, roster::sheet::encoding};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
@@ -42,16 +43,30 @@ pub struct Cli {
 #[derive(Subcommand)]
 pub enum Command {
     /// Run a node, and print the link that opens its app
+    #[command(after_long_help = include_str!("help/node.txt"))]
     Node(Settings),
+    /// Run a camp's box. The first time, its link opens a page that sets it up from your spreadsheet
+    #[command(after_long_help = include_str!("help/box.txt"))]
+    Box {
+        /// This machine's address on the phones' Wi-Fi, for a new box [default: all of IPv4]
+        #[arg(long, value_name = "IP[:PORT]")]
+        #[arg(value_parser = |text: &str| handout::with_port(text, crate::gate::PORT))]
+        address: Option<SocketAddr>,
+        #[command(flatten)]
+        settings: Settings,
+    },
     #[command(flatten)]
     Remote(Remote),
     /// Find out what is wrong, such as why nobody can be reached
+    #[command(after_long_help = include_str!("help/doctor.txt"))]
     Doctor,
     /// Say that this disk was put back from an image or a snapshot. Do so before the node starts
     Restored,
     /// Back up, restore, lock or unlock this node's identity
+    #[command(after_long_help = include_str!("help/identity.txt"))]
     Identity(IdentityArgs),
     /// Make a data folder for each person on a roster, with their groups
+    #[command(after_long_help = include_str!("help/provision.txt"))]
     Provision(ProvisionArgs),
     /// Make an organisation's key, and sign with it. This needs no node and no network
     Charter(CharterArgs),
@@ -103,6 +118,7 @@ pub enum Remote {
     // Both are closed until a command opens them, since they listen on the Wi-Fi. They gain members who
     // have no computer. Open a gate on each camp's box, and a desk on one trusted node. See `journal/gate.md`.
     /// Enrol people who have only a phone (experimental). Alone, it shows the desk
+    #[command(after_long_help = include_str!("help/desk.txt"))]
     Desk {
         #[command(subcommand)]
         command: Option<super::gate::DeskCommand>,
@@ -130,8 +146,10 @@ pub enum Remote {
     /// Send a message
     Send(SendArgs),
     /// Save a message's file, once it has been fetched from whoever has it
+    #[command(after_long_help = include_str!("help/fetch.txt"))]
     Fetch(super::files::FetchArgs),
     /// Reach members to whom there is no link: by a file, a courier or a box. Alone, it shows those
+    #[command(after_long_help = include_str!("help/mail.txt"))]
     Mail {
         #[command(subcommand)]
         command: Option<super::mail::MailCommand>,
@@ -140,7 +158,13 @@ pub enum Remote {
     Delivery { group: String, message: MessageId },
     /// List your messages that were not sent, as after a restore, or send or discard one
     Unsent(UnsentArgs),
-    /// Ask whom one of your messages has reached, and who has acknowledged it
+    /// List the orders of all your groups that wait for your answer, or that you oversee and someone has not acknowledged
+    Orders {
+        /// How long to go on asking those who have not answered
+        #[arg(long, value_name = "SECONDS", default_value_t = 3)]
+        wait: u32,
+    },
+    /// Ask whom one of your messages has reached, and who has acknowledged it. An admin or a relief can ask that of another's order
     RollCall {
         group: String,
         message: MessageId,
@@ -148,17 +172,29 @@ pub enum Remote {
         #[arg(long, value_name = "SECONDS", default_value_t = 30)]
         wait: u32,
     },
+    /// Call for help, answer a call, or close one. Alone, it lists those that are open
+    Sos {
+        #[command(subcommand)]
+        command: Option<super::sos::SosCommand>,
+    },
+    /// List the calls for help, urgent messages and orders that ring
+    Alarms {
+        /// Have them ring no more. They stay pinned in the app
+        #[arg(long)]
+        silence: bool,
+    },
     /// Acknowledge a message that asks you to
     Acknowledge { group: String, message: MessageId },
     /// Answer an order with "unable". The whole group reads that
     Unable(super::corrections::About),
     /// Correct a message of yours. The original stays in the log, and an order must be acknowledged again
     Correct(super::corrections::CorrectArgs),
-    /// Withdraw a message of yours, or cancel an order. The original stays in the log
+    /// Withdraw a message of yours, or cancel an order, also another's as an admin or a relief. The original stays in the log
     #[command(visible_alias = "cancel")]
     Withdraw(super::corrections::About),
     /// Where members are, markers, and the offline map
     #[command(subcommand)]
+    #[command(after_long_help = include_str!("help/map.txt"))]
     Map(super::map::MapCommand),
     /// Send a copy of a message to another group
     Forward(super::handover::ForwardArgs),
@@ -167,6 +203,7 @@ pub enum Remote {
     Brief(super::handover::BriefArgs),
     /// Share a group's last hours with members who have joined since. The group is told
     #[command(alias = "handover")]
+    #[command(after_long_help = include_str!("help/hand-over.txt"))]
     HandOver(super::handover::HandOverArgs),
     /// Read the earlier messages that a member has shared with you
     Shared(super::handover::SharedArgs),
@@ -175,6 +212,7 @@ pub enum Remote {
     /// Print messages, oldest first
     Read(ReadArgs),
     /// Print a period's communications log (ICS 309), or your activity log (ICS 214)
+    #[command(after_long_help = include_str!("help/log.txt"))]
     Log(Box<super::log::LogArgs>),
     /// Mark a message, or another entry of the log, for your ICS 214
     Mark {
@@ -192,6 +230,7 @@ pub enum Remote {
     #[command(subcommand)]
     Org(OrgCommand),
     /// Put a lost device out: of every group if you are an officer, and otherwise of all of yours
+    #[command(after_long_help = include_str!("help/lost.txt"))]
     Lost {
         person: String,
         /// Only for an officer: how long ago its owner last had it. If in doubt, say more [default: 1h]
@@ -214,6 +253,7 @@ pub enum Remote {
     /// Show or switch the search for people nearby
     Discovery { switch: Option<OnOff> },
     /// Ask every member how their device is doing, and list who needs attention
+    #[command(after_long_help = include_str!("help/health.txt"))]
     Health(super::health::HealthArgs),
     /// List whom this node talks to, and whether they answer
     Peers,
@@ -264,9 +304,6 @@ pub enum GroupCommand {
     Admit {
         /// The kit's joins.csv
         file: PathBuf,
-        /// Nobody has founded this group, so do it here. Give it only where the command asks
-        #[arg(long, value_name = "GROUP")]
-        found: Vec<String>,
     },
     /// Remove a member, or someone who waits to be let in
     Remove {
@@ -325,6 +362,13 @@ pub enum GroupCommand {
         /// Only these [default: all that `group show` lists]
         people: Vec<String>,
     },
+    /// Put back the admins and the time to keep that a lost device changed
+    PutBack {
+        group: String,
+        /// Leave them as they are, and be asked no more
+        #[arg(long)]
+        no: bool,
+    },
     /// Confirm that a lost device's replacement is that person's. It gets their history
     Confirm {
         group: String,
@@ -378,10 +422,17 @@ pub enum OrgCommand {
     Take { notice: String },
 }
 
+fn named_group(text: &str) -> Result<RosterGroup, &'static str> {
+    let (name, id) = text.rsplit_once('=').ok_or("write the group's name, = and its ID")?;
+    let id =
+        id.trim().parse().map_err(|_| "give the whole ID, as `tidewater group show` has it")?;
+    Ok(RosterGroup { name: name.to_owned(), id })
+}
+
 #[derive(Args)]
 pub struct ProvisionArgs {
     /// A workbook (.xlsx, .ods, .xls) or a CSV file, with the columns Name and Groups, and perhaps
-    /// Address, Site, Role and Officer (yes or no)
+    /// Address, Site, Role, Officer, Admin and Phone only (yes or no)
     pub roster: PathBuf,
     /// A new folder to put the data folders in
     #[arg(long, value_name = "DIR", required_unless_present = "preview")]
@@ -392,12 +443,16 @@ pub struct ProvisionArgs {
     /// No new name is that of someone whom the roster no longer lists
     #[arg(long)]
     pub not_renamed: bool,
-    /// A desk has founded this group, which no earlier kit knows. It may be repeated
-    #[arg(long, value_name = "GROUP")]
-    pub at_desk: Vec<String>,
-    /// No desk has founded any other of the new groups
+    /// Whose node is the desk. It founds each new group that has only phones, and reads it until it
+    /// leaves [default: the only officer]
+    #[arg(long, value_name = "NAME")]
+    pub desk: Option<String>,
+    /// The ID of a group that no kit has founded, or of which the register has none. It may be repeated
+    #[arg(long = "group-id", value_name = "GROUP=ID", value_parser = named_group)]
+    pub group_ids: Vec<RosterGroup>,
+    /// Give the new groups no admins, so that any member adds, removes and changes settings
     #[arg(long)]
-    pub not_at_desk: bool,
+    pub no_admins: bool,
     /// The devices that the charter has revoked under an earlier release are still lost
     #[arg(long, requires = "charter")]
     pub still_lost: bool,
@@ -530,6 +585,9 @@ pub struct SendArgs {
     /// Makes it safe to run this again: one key sends one message
     #[arg(long, value_name = "KEY")]
     pub retry_key: Option<String>,
+    /// Says that this key is new, so that after a lost disk the message does not wait for other members
+    #[arg(long, requires = "retry_key")]
+    pub first_try: bool,
 }
 
 #[derive(Args)]

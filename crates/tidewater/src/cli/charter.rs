@@ -16,23 +16,23 @@ use tidewater_core::{
     PersonId,
     api::{Error, check_name, check_title},
     identity::Card,
-    organisation::notice::{Enrolment, Notice, Order, Signatory, kit_colleagues},
+    organisation::notice::{Notice, Order, Signatory},
 };
 
 use super::{
     args::{CharterArgs, CharterCommand},
     lookup,
     output::Output,
-    register::{Entry, Register},
 };
 use crate::{
     draft::Draft,
     folder::write_private,
     identity::{Passphrase, Secret},
+    provision::{
+        charter,
+        register::{Entry, Register, cards, enrolment},
+    },
 };
-
-/// The cards that fit in one request to a node.
-const MOST_AS_TEXT: usize = 1000;
 
 /// An organisation's folder, unlocked. No other command can open it meanwhile.
 pub struct Charter {
@@ -72,10 +72,10 @@ impl Charter {
 
     /// With an empty register.
     fn unlock(folder: &Path, passphrase: Passphrase) -> Result<Charter> {
-        let name = fs::read_to_string(folder.join("name")).with_context(|| {
+        let name = fs::read_to_string(folder.join(charter::NAME)).with_context(|| {
             format!("{} holds no organisation; make one with `tidewater charter`", folder.display())
         })?;
-        let key = Secret::load(&folder.join("key"), passphrase)?.identity();
+        let key = Secret::load(&folder.join(charter::KEY), passphrase)?.identity();
         let turn = File::open(folder)?;
         if turn.try_lock().is_err() {
             eprintln!("Waiting for another command that is using {}.", folder.display());
@@ -89,7 +89,7 @@ impl Charter {
     }
 
     pub fn is_in(folder: &Path) -> bool {
-        folder.join("key").exists()
+        folder.join(charter::KEY).exists()
     }
 
     fn person(&self, typed: &str, may_be_unknown: bool) -> Result<PersonId> {
@@ -107,32 +107,6 @@ impl Charter {
         );
         Ok(id)
     }
-}
-
-/// The enrolment of the person whose card has this place. An officer may have to revoke
-/// anyone, so theirs names everyone, unless that is too many for text and it is not for a kit.
-pub fn enrolment(
-    signatory: &Signatory,
-    Entry { name, role, is_officer, id, .. }: &Entry,
-    place: usize,
-    cards: &[Card],
-    is_for_a_kit: bool,
-) -> Result<String> {
-    debug_assert_eq!(cards[place].profile.person, *id);
-    let colleagues = match *is_officer && (is_for_a_kit || cards.len() <= MOST_AS_TEXT) {
-        true => cards.iter().filter(|card| card.profile.person != *id).cloned().collect(),
-        false => kit_colleagues(place, cards.len()).map(|it| cards[it].clone()).collect(),
-    };
-    let certificate = signatory.certify(*id, (name, role), *is_officer)?;
-    Ok(Enrolment { certificate, colleagues }.to_text())
-}
-
-/// The card of each device in the register that is not revoked.
-pub fn cards(register: &Register) -> Result<Vec<Card>> {
-    let read = |(_, entry): (_, &Entry)| {
-        Card::from_text(&entry.card).with_context(|| format!("{}, in register.csv", entry.name))
-    };
-    register.in_use().map(read).collect()
 }
 
 /// Signs a notice for each revoked device of which the folder has kept none. It dates the loss now, so that
@@ -252,9 +226,10 @@ fn create(folder: &Path, name: &str, passphrase: Passphrase, out: Output) -> Res
     ensure!(is_new, "{} is not empty, and is left as it is; name a new folder", folder.display());
     let (secret, passphrase) = (Secret::generate(), passphrase.choose()?);
     let draft = Draft::begin(folder)?;
-    secret.save(&draft.path().join("key"), Some(&passphrase))?;
+    for (file, text) in charter::files(name, &secret, &passphrase) {
+        write_private(&draft.path().join(file), text.as_bytes())?;
+    }
     write_private(&draft.path().join("register.csv"), b"")?;
-    write_private(&draft.path().join("name"), name.as_bytes())?;
     draft.finish()?;
     let id = secret.identity().id();
     out.show(json!({ "id": id, "name": name }), |_| {

@@ -24,8 +24,18 @@ use crate::{
 };
 
 pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
-    let SendArgs { group, text, file, urgent, mention, acknowledge, reply_to, position, retry_key } =
-        args;
+    let SendArgs {
+        group,
+        text,
+        file,
+        urgent,
+        mention,
+        acknowledge,
+        reply_to,
+        position,
+        retry_key,
+        first_try,
+    } = args;
     let mentions = mention.iter().map(|it| lookup::person(client, it)).collect::<Result<_>>()?;
     let group = format!("/v1/groups/{}", lookup::group_to_write_in(client, &group)?);
     let text = match text {
@@ -44,6 +54,7 @@ pub fn send(args: SendArgs, client: &Client, out: Output) -> Result<()> {
         acknowledge,
         extensions,
         retry_key,
+        first_try,
     };
     match file {
         Some(path) => post(&group, "/files", super::files::upload(&path, draft)?, client, out),
@@ -157,13 +168,17 @@ pub fn roll_call(
     out.show(roll, |roll| {
         let mut unheard = roll.missing.clone();
         unheard.retain(|it| !roll.without_file.contains(it));
+        let [awaited, gone] = [&roll.awaited, &roll.gone]
+            .map(|all| Vec::from_iter(all.iter().copied().filter(|it| !roll.doubted.contains(it))));
         let lists = [
             ("No answer from", &unheard),
             ("File not confirmed by", &roll.without_file),
             ("Not sent to", &roll.left_out),
             ("Reached", &roll.reached),
-            ("Not yet acknowledged by", &roll.awaited),
-            ("Gone without an answer", &roll.gone),
+            ("Deleted, and so no longer seen, by", &roll.deleted),
+            ("Not yet acknowledged by", &awaited),
+            ("Gone without an answer", &gone),
+            ("Acknowledged, from a device since lost or distrusted, by", &roll.doubted),
             ("Unable", &roll.unable),
             ("Acknowledged by", &roll.acknowledged),
         ];

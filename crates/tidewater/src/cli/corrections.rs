@@ -16,8 +16,10 @@ use super::{
 };
 use crate::{
     api::{
+        Problem,
         corrections::{Correction, Unable},
         messages::Draft,
+        orders::Reason,
         search::Matches,
     },
     client::Client,
@@ -64,7 +66,17 @@ pub fn withdraw(
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let (group, Correction { withdrawal, .. }) = prepare(&group, message, client)?;
+    let is_anothers = |error: &anyhow::Error| {
+        error.downcast_ref::<Problem>().is_some_and(|it| it.error == "unknown_message")
+    };
+    let (group, Correction { withdrawal, .. }) = match prepare(&group, message, client) {
+        Err(error) if is_anothers(&error) => {
+            let group = format!("/v1/groups/{}", lookup::group_to_write_in(client, &group)?);
+            let body = Reason { text: reason.unwrap_or_default(), ..Reason::default() };
+            return chat::post(&group, &format!("/messages/{message}/call-off"), body, client, out);
+        }
+        own => own?,
+    };
     chat::post(
         &group,
         "/messages",
@@ -76,7 +88,7 @@ pub fn withdraw(
 
 pub fn unable(About { group, message, reason }: About, client: &Client, out: Output) -> Result<()> {
     let group = format!("/v1/groups/{}", lookup::group_to_write_in(client, &group)?);
-    let body = Unable { text: reason.unwrap_or_default(), retry_key: None };
+    let body = Unable { text: reason.unwrap_or_default(), retry_key: None, first_try: false };
     chat::post(&group, &format!("/messages/{message}/unable"), body, client, out)
 }
 
@@ -100,6 +112,9 @@ pub fn describe(client: &Client, group: GroupId, message: &Message) -> Result<Op
         return Ok(Some(
             if answer.can { "(ACKNOWLEDGES AFTER ALL)" } else { "(UNABLE)" }.to_owned(),
         ));
+    }
+    if let Some(it) = message.call_off() {
+        return Ok(Some(format!("(CALLS OFF {})", short(it.of))));
     }
     let Some(revision) = message.revision() else { return Ok(None) };
     let found: Matches =

@@ -68,7 +68,10 @@ pub fn size(bytes: u64) -> String {
 pub fn fetch(args: &FetchArgs, client: &Client, out: Output) -> Result<()> {
     let group = lookup::group(client, &args.group)?;
     let route = format!("/v1/groups/{group}/messages/{}/file", args.message);
-    let FileProgress { name, .. } = client.get(&route)?;
+    let FileProgress { name, is_sharers_word, .. } = client.get(&route)?;
+    if is_sharers_word {
+        out.note("Only the sharer of a handover vouches for this file.");
+    }
     let path = destination(args.out.as_deref().unwrap_or(Path::new(".")), &name);
     let is_stdout = args.out.as_deref() == Some(Path::new("-"));
     if is_stdout && io::stdout().is_terminal() {

@@ -7,15 +7,17 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 
 use super::{
     lookup,
     output::{Output, short},
     phones::{LOOK_PAUSE, date, show_certificate, show_secret},
+    poster,
 };
 use crate::{
+    api::Problem,
     client::Client,
     driver::unsleeping_now,
     folder::write_private,
@@ -31,6 +33,7 @@ use crate::{
 };
 
 const RENEWAL_NOTICE_S: i64 = 90 * 24 * 3600;
+const LEFT: &str = " (a member has to add them)";
 
 #[derive(clap::Subcommand)]
 pub enum GateCommand {
@@ -68,7 +71,28 @@ pub enum DeskCommand {
         #[arg(long)]
         not_renewed: bool,
     },
-    /// Show the QR codes that enrol someone's phone
+    /// Write one poster for all volunteers, to print, and take their requests from now on
+    Poster(poster::PosterArgs),
+    /// List the phones that have asked by the poster, each with its code
+    Requests,
+    /// Enrol the phone that shows this code as someone on the poster's roster, or with the role and groups given
+    Approve {
+        /// The six digits on their phone's own screen
+        #[arg(value_parser = poster::code)]
+        code: String,
+        #[command(flatten)]
+        who: EnrolArgs,
+    },
+    /// Refuse a request
+    TurnAway {
+        /// Its six digits
+        #[arg(value_parser = poster::code, required_unless_present = "all")]
+        code: Option<String>,
+        /// Every one that waits, as after a flood. Volunteers can ask again
+        #[arg(long, conflicts_with = "code")]
+        all: bool,
+    },
+    /// Show the QR codes that enrol one person's phone
     Enrol(EnrolArgs),
     /// List the phones that this desk has enrolled
     List,
@@ -95,7 +119,7 @@ pub struct At {
 pub struct EnrolArgs {
     /// Their name
     name: String,
-    /// Take their role and groups from this workbook or CSV file
+    /// Take their role and groups from a kit's phones.csv, or from the roster of this desk's own kit
     #[arg(long, value_name = "FILE", conflicts_with_all = ["role", "groups"])]
     roster: Option<PathBuf>,
     /// Its sheet [default: the one that has the headings]
@@ -111,7 +135,7 @@ pub struct EnrolArgs {
     #[arg(long = "group", value_name = "GROUP")]
     groups: Vec<String>,
     /// The lost device that this phone replaces. A member of each of its groups then confirms that
-    #[arg(long, value_name = "PERSON", conflicts_with_all = ["roster", "groups"])]
+    #[arg(long, value_name = "PERSON", conflicts_with = "groups")]
     replaces: Option<String>,
     /// Go on although a device has that name already
     #[arg(long)]
@@ -149,11 +173,20 @@ pub fn desk(command: Option<DeskCommand>, client: &Client, out: Output) -> Resul
         Some(DeskCommand::Open { at: At { address }, plain, not_renewed }) => {
             client.put("/v1/desk", DeskSettings { address, plain, not_renewed })?
         }
+        Some(DeskCommand::Poster(args)) => return poster::poster(args, client, out),
+        Some(DeskCommand::Requests) => return poster::requests(client, out),
+        Some(DeskCommand::Approve { code, who }) => {
+            let is_listed = who.roster.is_none() && who.role.is_none() && who.groups.is_empty();
+            return poster::approve(&code, recruit(who, client)?, is_listed, client, out);
+        }
+        Some(DeskCommand::TurnAway { code, .. }) => return poster::turn_away(code, client, out),
         Some(DeskCommand::Enrol(args)) => return enrol(args, client, out),
         Some(DeskCommand::List) => {
             let all = client.get("/v1/desk/enrolments")?;
             return out.list(all, "Nobody has enrolled here.", |it: &Enrolled| {
-                let groups = if it.is_done { groups(&it.groups) } else { "not finished".into() };
+                let left = if it.is_by_poster { poster::LEFT } else { LEFT };
+                let groups =
+                    if it.is_done { groups(&it.groups, left) } else { "not finished".into() };
                 format!("{}  {}: {groups}", short(it.id), one_line(&it.name))
             });
         }
@@ -194,7 +227,7 @@ pub fn expiry_warning(client: &Client) -> Option<String> {
     })
 }
 
-fn write_new(file: &Path, text: &str, then: &str, out: Output) -> Result<()> {
+pub(super) fn write_new(file: &Path, text: &str, then: &str, out: Output) -> Result<()> {
     ensure!(!file.exists(), "{} is there already; name a new file", file.display());
     write_private(&std::path::absolute(file)?, text.as_bytes())?;
     out.show(json!({ "file": file }), |_| format!("Wrote {}. {then}", file.display()))
@@ -211,7 +244,7 @@ fn describe(GateStatus { gate, desk }: &GateStatus) -> String {
     }));
     if let Some(OpenDesk { link, fingerprint, .. }) = desk {
         lines.push(format!(
-            "The desk has the app at {link}. `tidewater desk enrol NAME` enrols a phone."
+            "The desk has the app at {link}. `tidewater desk poster FILE` writes a poster for all phones, and `tidewater desk enrol NAME` enrols one."
         ));
         lines.extend(
             fingerprint
@@ -223,11 +256,12 @@ fn describe(GateStatus { gate, desk }: &GateStatus) -> String {
 }
 
 fn enrol(args: EnrolArgs, client: &Client, out: Output) -> Result<()> {
-    let recruit = recruit(args, client, out)?;
+    let recruit = recruit(args, client)?;
     // What is refused is refused before anyone has installed anything. The ten minutes begin after that.
-    let Offered { groups: planned, .. } = client.post("/v1/desk/enrolments", &recruit)?;
+    let Offered { groups: planned, .. } =
+        client.post("/v1/desk/enrolments", &recruit).map_err(|it| with_flags(it, &recruit.name))?;
     if !out.json {
-        out.show((), |()| format!("{}: {}\n", one_line(&recruit.name), groups(&planned)))?;
+        out.show((), |()| format!("{}: {}\n", one_line(&recruit.name), groups(&planned, LEFT)))?;
     }
     let GateStatus { desk, .. } = client.get("/v1/gate")?;
     if let Some((link, fingerprint)) = desk.and_then(|it| it.trust_link.zip(it.fingerprint)) {
@@ -252,29 +286,51 @@ fn enrol(args: EnrolArgs, client: &Client, out: Output) -> Result<()> {
     bail!("no phone came, and the code is void now; run this again")
 }
 
-fn recruit(args: EnrolArgs, client: &Client, out: Output) -> Result<Recruit> {
+/// Adds to a refusal the flags that answer it.
+pub(super) fn with_flags(error: anyhow::Error, name: &str) -> anyhow::Error {
+    match error.downcast_ref::<Problem>().map(|it| &*it.error) {
+        Some("name_taken") => anyhow!("{error}; to go on all the same, give --again"),
+        Some("may_replace") => {
+            anyhow!("{error}. For that give --replaces {name:?}, and for another person --again")
+        }
+        _ => error,
+    }
+}
+
+fn recruit(args: EnrolArgs, client: &Client) -> Result<Recruit> {
     let EnrolArgs { name, roster, sheet, encoding, role, groups, replaces, again } = args;
+    let replaces = replaces.map(|it| lookup::device(client, &it)).transpose()?;
     let Some(path) = roster else {
         let groups = groups.iter().map(|it| Ok(lookup::group(client, it)?.to_string()));
         let (groups, role) = (groups.collect::<Result<_>>()?, role.unwrap_or_default());
-        let replaces = replaces.map(|it| lookup::device(client, &it)).transpose()?;
         return Ok(Recruit { name, role, groups, replaces, again, ..Recruit::default() });
     };
-    let options = serde_urlencoded::to_string(RosterOptions { sheet, encoding })?;
-    let read = || client.upload(&format!("/v1/desk/roster?{options}"), &mut File::open(&path)?);
-    let Recruits { people, notes } =
-        read().with_context(|| format!("can't use {}", path.display()))?;
-    notes.iter().for_each(|it| out.note(it));
-    let Some(found) = people.iter().find(|it| key(&it.name) == key(&name)) else {
-        let names = some_of(people.iter().map(|it| &it.name));
-        bail!("{name:?} is not among those on the roster who have only a phone: {names}")
-    };
-    Ok(Recruit { again, ..found.clone() })
+    let found = find(&read_roster(&path, RosterOptions { sheet, encoding }, client)?, &name)?;
+    Ok(Recruit { replaces, again, ..found })
 }
 
-fn groups(all: &[Placing]) -> String {
+pub(super) fn read_roster(
+    path: &Path,
+    options: RosterOptions,
+    client: &Client,
+) -> Result<Vec<Recruit>> {
+    let options = serde_urlencoded::to_string(options)?;
+    let read = || client.upload(&format!("/v1/desk/roster?{options}"), &mut File::open(path)?);
+    let Recruits { people } = read().with_context(|| format!("can't use {}", path.display()))?;
+    Ok(people)
+}
+
+pub(super) fn find(people: &[Recruit], name: &str) -> Result<Recruit> {
+    people.iter().find(|it| key(&it.name) == key(name)).cloned().with_context(|| {
+        let names = some_of(people.iter().map(|it| &it.name));
+        format!("{name:?} is not among those on the roster who have only a phone: {names}")
+    })
+}
+
+/// `left` follows each that the desk has not added them to.
+pub(super) fn groups(all: &[Placing], left: &str) -> String {
     let words = all.iter().map(|Placing { name, is_left, .. }| {
-        format!("{}{}", one_line(name), if *is_left { " (a member has to add them)" } else { "" })
+        format!("{}{}", one_line(name), if *is_left { left } else { "" })
     });
     if all.is_empty() { "no group".to_owned() } else { Vec::from_iter(words).join("; ") }
 }

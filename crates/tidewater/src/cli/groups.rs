@@ -10,11 +10,12 @@ use tidewater_core::{
 };
 
 use super::{
+    admit,
     args::{GroupCommand, Retry},
     disk::KeepTime,
-    lookup, organisation,
+    lookup,
+    organisation::{self, replacement, returning},
     output::{Output, short},
-    provision::admit,
     reach,
 };
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
             Staying,
         },
         node::{Me, Name},
-        organisation::{Returned, Returns},
+        organisation::{PutBack, Returned, Returns},
     },
     client::Client,
 };
@@ -40,6 +41,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
     let details = |group: &Group| details(&lookalikes.label_in_line(group.clone()), me);
     let view = |group: &str| client.get(&path(group, "")?).map(|it| lookalikes.label_in_line(it));
     let started = |update: Started| out.show(update, |it| format!("Started update {}.", it.update));
+    let done = |done: Done, word: &str| out.show(done, |_| word.to_owned());
     match command {
         GroupCommand::List => out.list(client.get("/v1/groups")?, "No groups yet.", summary),
         GroupCommand::Create { name } => {
@@ -48,11 +50,9 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::Show { group } => out.show(client.get(&path(&group, "")?)?, details),
         GroupCommand::Accept { group } => {
-            out.show(client.post(&path(&group, "/accept")?, ())?, |Done {}| "Accepted.".to_owned())
+            done(client.post(&path(&group, "/accept")?, ())?, "Accepted.")
         }
-        GroupCommand::Delete { group } => {
-            out.show(client.delete(&path(&group, "")?)?, |Done {}| "Deleted.".to_owned())
-        }
+        GroupCommand::Delete { group } => done(client.delete(&path(&group, "")?)?, "Deleted."),
         GroupCommand::Rename { group, name } => {
             out.show(client.put(&update(&group, "/name")?, Name { name })?, summary)
         }
@@ -67,7 +67,7 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
             out.show(client.post(&update(&group, "/admins/claim")?, ())?, summary)
         }
         GroupCommand::Add { group, cards } => add(&update(&group, "/members")?, cards, client, out),
-        GroupCommand::Admit { file, found } => admit::run(&file, &found, client, out),
+        GroupCommand::Admit { file } => admit::run(&file, client, out),
         GroupCommand::Remove { group, person, for_cause } => {
             started(remove(&path(&group, "")?, (&person, for_cause), retry, client)?)
         }
@@ -83,23 +83,27 @@ pub fn run(command: GroupCommand, retry: &Retry, client: &Client, out: Output) -
         }
         GroupCommand::PassOver { group, people, all: _ } => pass_over(group, &people, client, out),
         GroupCommand::BringBack { group, people } => {
-            let people = organisation::returning(client, &path(&group, "")?, &people)?;
+            let people = returning(client, &path(&group, "")?, &people)?;
             let returned = client.post(&update(&group, "/returns")?, Returns { people })?;
             out.show(returned, describe_return)
         }
+        GroupCommand::PutBack { group, no } => {
+            out.show(client.post(&update(&group, "/changed")?, PutBack { put_back: !no })?, details)
+        }
         GroupCommand::Confirm { group, lost, removed_as_lost } => {
-            let new =
-                organisation::replacement(client, &path(&group, "")?, &lost, removed_as_lost)?;
+            let new = replacement(client, &path(&group, "")?, &lost, removed_as_lost)?;
             started(client.put(&update(&group, &format!("/replacements/{new}"))?, ())?)
         }
         GroupCommand::Updates { group } => {
             let (updates, group) = (client.get(&path(&group, "/updates")?)?, view(&group)?);
             out.list(updates, "None yet.", |update| describe_update(&group, update))
         }
-        GroupCommand::Epochs { group } => {
-            out.list(client.get(&path(&group, "/epochs")?)?, "None yet.", describe_epoch)
-        }
+        GroupCommand::Epochs { group } => epochs(&path(&group, "/epochs")?, client, out),
     }
+}
+
+fn epochs(path: &str, client: &Client, out: Output) -> Result<()> {
+    out.list(client.get(path)?, "None yet.", describe_epoch)
 }
 
 fn everyone(people: &[String], client: &Client) -> Result<Vec<PersonId>> {
@@ -254,7 +258,7 @@ pub fn describe_unheard(group: &Group) -> Option<String> {
     match group {
         Group { is_in_doubt: true, unheard, .. } if !unheard.is_empty() => Some(format!(
             "Messages wait for an answer from {names}. This device has lost data, and they may know \
-             of a removal that it has forgotten. {way_on}"
+             of a removal or a message that it has forgotten. {way_on}"
         )),
         Group { is_alone: true, .. } => Some(format!(
             "Messages wait until any member answers, since a device that was put back from an image \
@@ -297,6 +301,12 @@ pub fn summary(group: &Group, me: PersonId) -> String {
     let claimant = group.authority.claimant.map(|person| name(group, person));
     notes.extend(
         claimant.map(|it| format!("{it} becomes an admin unless one answers within an hour")),
+    );
+    notes.extend(
+        group
+            .changed_by_lost
+            .as_ref()
+            .map(|_| "a lost device changed its settings: see `group show`".to_owned()),
     );
     let is_asked = group.may_bring_back
         || !group.replacements.is_empty()
@@ -395,13 +405,26 @@ fn questions(group: &Group) -> Vec<String> {
     for (people, what, answers) in questions.into_iter().filter(|it| !it.0.is_empty()) {
         text.push(format!("{what}: {}. {answers}?", names(group, people)));
     }
+    if let Some(changed) = &group.changed_by_lost {
+        let keep = changed.keep_s.map(|it| format!("messages were {}", KeepTime(Some(it))));
+        let admins = changed.admins.as_ref().map(|it| match &it[..] {
+            [] => "there were no admins".to_owned(),
+            all => format!("the admins were {}", names(group, all)),
+        });
+        let (by, was) = (name(group, changed.by), Vec::from_iter(keep.into_iter().chain(admins)));
+        text.push(format!(
+            "Before a change by the lost device of {by}, {}. If that was a thief's, `group put-back`; if not, add --no.",
+            was.join(", and ")
+        ));
+    }
     text
 }
 
 /// A person's name, and the start of their ID, since two may have one name.
 pub fn name(group: &Group, person: PersonId) -> String {
-    match group.members.iter().chain(&group.former).find(|member| member.id == person) {
-        Some(member) => format!("{} ({})", member.name, short(person)),
+    let listed = group.members.iter().chain(&group.former).find(|member| member.id == person);
+    match listed.map(|it| &it.name).or(group.unheard_names.get(&person)) {
+        Some(name) => format!("{name} ({})", short(person)),
         None => short(person),
     }
 }
@@ -457,6 +480,9 @@ fn describe_update(group: &Group, update: &UpdateReport) -> String {
         }
         UpdateState::Refused(Refusal::GroupFull) => "refused, because the group is full",
         UpdateState::Refused(Refusal::AlreadyDone) => "refused, because it was already done",
+        UpdateState::Refused(Refusal::Superseded) => {
+            "dropped, because you then asked for the opposite"
+        }
         UpdateState::Refused(Refusal::NotAnAdmin) => "refused, because only admins may do that now",
         UpdateState::Refused(Refusal::RemovedForCause) => {
             "refused, because they had been removed for cause"

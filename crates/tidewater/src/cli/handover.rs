@@ -137,7 +137,7 @@ pub fn forward(args: &ForwardArgs, client: &Client, out: Output) -> Result<()> {
     let send = || {
         client.post(
             &format!("{route}/forward"),
-            Forward { to, retry_key: None, language: Default::default() },
+            Forward { to, retry_key: None, first_try: false, language: Default::default() },
         )
     };
     chat::tell_accepted(&format!("/v1/groups/{to}"), with_file(&route, client, send)?, client, out)

@@ -15,7 +15,7 @@ use crate::{
     client::Client,
     config::Settings,
     folder::{Folder, rename_durably},
-    identity::{Damaged, Passphrase, Secret, is_locked, papers},
+    identity::{Passphrase, Secret, is_damage, is_locked, papers},
 };
 
 /// How long a backup waits for a node, which may be paused. Its file's papers are at most seconds older.
@@ -117,7 +117,7 @@ fn set_aside(
     // A locked secret that is damaged looks like a wrong passphrase.
     let is_useless = || match Secret::load(own, passphrase) {
         Ok(present) => present.identity().id() != identity.id() && opens_store(),
-        Err(error) => opens_store() || error.is::<Damaged>() && !folder.has_store(),
+        Err(error) => opens_store() || is_damage(&error) && !folder.has_store(),
     };
     ensure!(
         !folder.is_claimed() && is_useless(),

@@ -218,6 +218,12 @@ fn note_held_back(mail: &Mail, client: &Client, out: Output) -> Result<()> {
             mail.files_left_out.len()
         ));
     }
+    if mail.bag.as_ref().is_some_and(|it| it.is_withholding) {
+        out.note(
+            "This node has been restored, and may have forgotten a revocation. The messages that it carried \
+             before stay off sticks until it has heard two colleagues, and the officers that it knows.",
+        );
+    }
     let groups = if mail.held_back.is_empty() { Vec::new() } else { lookup::groups(client)? };
     for group in groups.iter().filter(|it| mail.held_back.contains(&it.id)) {
         let (name, id) = (isolated(&one_line(&group.name)), short(group.id));

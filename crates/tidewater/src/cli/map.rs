@@ -96,7 +96,7 @@ pub fn run(command: MapCommand, client: &Client, folder: &Folder, out: Output) -
             tell(shares, "You come off the maps of the members in reach.")
         }
         MapCommand::Here { position: Some(position) } => {
-            tell(somebody(locate(position, client)?)?, "Noted.")
+            tell(somebody(locate(position, client)?, client)?, "Noted.")
         }
         MapCommand::Here { position: None } => follow(folder, out),
         MapCommand::Mark { group, position, label, symbol } => {
@@ -138,7 +138,8 @@ fn show(group: GroupId, format: Option<Format>, client: &Client, out: Output) ->
         .members
         .iter()
         .map(|_| String::new())
-        .chain(map.markers.iter().map(|it| format!("  {}", it.id)));
+        .chain(map.markers.iter().map(|it| format!("  {}", it.id)))
+        .chain(std::iter::repeat(String::new()));
     let rows = Vec::from_iter(spots.iter().zip(ids));
     let listed = lines(&rows, |(it, id)| {
         let (name, age) = (isolated(&it.name), ago((now - it.unix_s) * 1000));
@@ -154,17 +155,19 @@ fn follow(folder: &Folder, out: Output) -> Result<()> {
     for line in io::stdin().lock().split(b'\n') {
         let trouble = match receiver::read(&encoding_rs::UTF_8.decode_with_bom_removal(&line?).0) {
             Ok(None) => continue,
-            Ok(Some(position)) => match Client::of(folder).and_then(|it| locate(position, &it)) {
-                Ok(shares) => {
-                    (outcome, noted) = (Ok(somebody(shares)?), String::new());
-                    continue;
+            Ok(Some(position)) => {
+                match Client::of(folder).and_then(|it| Ok((locate(position, &it)?, it))) {
+                    Ok((shares, client)) => {
+                        (outcome, noted) = (Ok(somebody(shares, &client)?), String::new());
+                        continue;
+                    }
+                    Err(error) => {
+                        let trouble = format!("{error:#}");
+                        outcome = Err(error);
+                        trouble
+                    }
                 }
-                Err(error) => {
-                    let trouble = format!("{error:#}");
-                    outcome = Err(error);
-                    trouble
-                }
-            },
+            }
             Err(advice) => advice.to_owned(),
         };
         if trouble != noted {
@@ -179,8 +182,11 @@ fn locate(position: Position, client: &Client) -> Result<Vec<LocationShare>> {
     client.put("/v1/location", Location { position, accuracy_m: None })
 }
 
-fn somebody(shares: Vec<LocationShare>) -> Result<Vec<LocationShare>> {
-    ensure!(!shares.is_empty(), "no group is told where you are; begin with `tidewater map share`");
+fn somebody(shares: Vec<LocationShare>, client: &Client) -> Result<Vec<LocationShare>> {
+    ensure!(
+        !shares.is_empty() || super::sos::is_raised(client)?,
+        "no group is told where you are; begin with `tidewater map share`"
+    );
     Ok(shares)
 }
 

@@ -1,5 +1,7 @@
 //! The command line. It exits with 0 on success, 1 on failure, and 2 on a mistake in the arguments.
 
+mod admit;
+mod alarms;
 mod args;
 mod atak;
 mod charter;
@@ -18,35 +20,43 @@ mod log;
 mod lookup;
 mod mail;
 mod map;
+mod orders;
 mod organisation;
 mod output;
+mod overview;
 mod phones;
 mod position;
+mod poster;
 mod provision;
 mod reach;
 mod read;
 mod receiver;
-mod register;
 mod remote;
 mod restored;
 mod share;
+mod sos;
 mod warnings;
 
 use std::{io, process::ExitCode};
 
 use anyhow::Result;
 use args::{Cli, Command};
-use clap::{CommandFactory, Parser};
+use clap::CommandFactory;
 use output::Output;
 
-use crate::{api, client::Client, daemon, folder::Folder};
+use crate::{
+    api,
+    client::Client,
+    daemon::{self, Duty},
+    folder::Folder,
+};
 
 /// Runs the program with this process's arguments.
 pub fn main() -> ExitCode {
     forbid_core_dumps();
-    let mut cli = Cli::parse();
+    let mut cli = overview::parse(std::env::args_os());
     if cli.command.is_none() {
-        cli = Cli::parse_from(std::env::args_os().chain(["node".into()]));
+        cli = overview::parse(std::env::args_os().chain(["node".into()]));
     }
     let out = Output { json: cli.json };
     run(cli, out).unwrap_or_else(|error| out.fail(&error))
@@ -65,7 +75,8 @@ fn forbid_core_dumps() {
 fn run(cli: Cli, out: Output) -> Result<ExitCode> {
     let folder = || cli.data.clone().map_or_else(Folder::of_user, |path| Ok(Folder::at(path)));
     match cli.command.expect("a missing command was filled in") {
-        Command::Node(flags) => daemon::run(folder()?, flags)?,
+        Command::Node(flags) => daemon::run(folder()?, flags, Duty::Node)?,
+        Command::Box { address, settings } => daemon::run(folder()?, settings, Duty::Box(address))?,
         Command::Remote(command) => {
             let folder = folder()?;
             remote::run(command, &Client::of(&folder)?, &folder, out)?;

@@ -50,10 +50,12 @@ fn reworded(text: &str) -> Option<String> {
     let labelled =
         r"^LAT(?:ITUDE?)?\.?[:= ]+([^;]+?)[,; ]+(?:LNG|LON|LONG|LONGITUDE?)\.?[:= ]+([^;]+)$";
     let minutes = r"^([-+]?\d\d?[° ]+\d\d?\.\d+)'? +([-+]?\d{1,3}[° ]+\d\d?\.\d+)'?$";
+    let seconds =
+        r#"^([-+]?\d\d?° ?\d\d?' ?\d\d?(?:\.\d+)?)" *([-+]?\d{1,3}° ?\d\d?' ?\d\d?(?:\.\d+)?)"$"#;
     let dashed =
         r"^(\d\d?(?:-\d\d){1,2}(?:\.\d+)? ?[NS])[,; ]*(\d{1,3}(?:-\d\d){1,2}(?:\.\d+)? ?[EWO])$";
     let pair = |pattern| parts(pattern, text).map(|it| format!("{}; {}", &it[1], &it[2]));
-    [link, labelled, minutes]
+    [link, labelled, minutes, seconds]
         .into_iter()
         .find_map(pair)
         .or_else(|| Some(pair(dashed)?.replace('-', " ")))
@@ -76,14 +78,18 @@ fn grid(text: &str) -> Option<(f64, f64)> {
     (is_in_band && is_in_zone).then_some((lat, lon))
 }
 
-/// The letters go after each angle, or before each. Spanish has O for west.
+/// The letters go after each angle, in either order, or before each, or after the longitude alone. Spanish has O for west.
 fn lettered(text: &str) -> Option<(f64, f64)> {
     let after = r"^(?<lat>[^A-Z]+)(?<ns>[NS])[,; ]*(?<lon>[^A-Z]+)(?<ew>[EWO])$";
     let before = r"^(?<ns>[NS])(?<lat>[^A-Z]+?)[,; ]*(?<ew>[EWO])(?<lon>[^A-Z]+)$";
-    let found = parts(after, text).or_else(|| parts(before, text))?;
+    let swapped = r"^(?<lon>[^A-Z]+)(?<ew>[EWO])[,; ]*(?<lat>[^A-Z]+)(?<ns>[NS])$";
+    let only_longitude = r"^(?<lat>[-+]?\d\d?\.\d+)°?[,; ]+(?<lon>\d{1,3}\.\d+)[° ]*(?<ew>[EWO])$";
+    let found =
+        [after, before, swapped, only_longitude].into_iter().find_map(|it| parts(it, text))?;
     let axis = |digits: &str, letter: &str| {
         let degrees = sexagesimal(&found[digits])?;
-        let is_below = "SWO".contains(&found[letter]);
+        let Some(letter) = found.name(letter) else { return Some(degrees) };
+        let is_below = "SWO".contains(letter.as_str());
         if is_below { Some(-degrees.abs()) } else { degrees.is_sign_positive().then_some(degrees) }
     };
     axis("lat", "ns").zip(axis("lon", "ew"))

@@ -30,7 +30,7 @@ use crate::{
         search::{Matches, Terms},
     },
     client::Client,
-    logbook::{Act, is_remarkable, name_then, time::Clock},
+    logbook::{Act, Language, is_remarkable, name_then, time::Clock},
     names::{isolated, unfenced},
 };
 
@@ -296,12 +296,13 @@ pub(super) fn describe(message: &Message) -> String {
     parts.extend(message.after_removal.then(|| "(PERHAPS SENT AFTER THEIR REMOVAL)".to_owned()));
     let left_out = message.left_out;
     parts.extend((left_out > 0).then(|| format!("(not sent to {left_out} of the members)")));
-    parts.extend(urgent.then(|| "(URGENT)".to_owned()));
+    parts.extend((*urgent && message.sos().is_none()).then(|| "(URGENT)".to_owned()));
     parts.extend(Act::all(message).filter_map(|act| match act {
         Act::Pins => Some("(THE BRIEF)".to_owned()),
         Act::Unpins => Some("(TAKES THE BRIEF DOWN)".to_owned()),
         Act::Marks(symbol) => Some(format!("(ON THE MAP: {symbol:?})")),
         Act::Unmarks => Some("(TAKES A MARKER OFF THE MAP)".to_owned()),
+        Act::Sos(_) => Some(format!("({})", act.words(Language::En))),
         // `corrections::describe` has these.
         Act::Unable | Act::Able | Act::Withdraws => None,
     }));

@@ -17,6 +17,7 @@ pub fn describe(warnings: &Warnings) -> Vec<(&'static str, bool, String)> {
         is_on_two_devices,
         on_two_devices,
         stopped_groups,
+        has_too_many_groups,
     } = warnings;
     let versions = other_versions.iter().map(|it| {
         let advice =
@@ -55,7 +56,13 @@ pub fn describe(warnings: &Warnings) -> Vec<(&'static str, bool, String)> {
                       Or move `store` out of it: the node then fetches what other members have";
         ("groups", true, format!("group {id} is stopped on this device: {advice}"))
     });
-    versions.chain(own_clock).chain(clocks).chain(own_twin).chain(twins).chain(stopped).collect()
+    let full = has_too_many_groups.then(|| {
+        let advice = "this device has too many groups that you have never opened, so invitations to more \
+                      wait; accept some with `tidewater group accept`, or delete them";
+        ("groups", true, advice.to_owned())
+    });
+    let of_groups = stopped.chain(full);
+    versions.chain(own_clock).chain(clocks).chain(own_twin).chain(twins).chain(of_groups).collect()
 }
 
 /// Follows a person's name.

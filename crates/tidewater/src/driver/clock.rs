@@ -2,6 +2,9 @@
 //!
 //! The standard library's and the runtime's stand still while the machine is suspended. So whatever
 //! ages, such as a receipt or a pairing code, goes by the time since boot, which does not.
+//!
+//! Linux may take the length of a suspend from the hardware clock, which can have been set. So the core is told
+//! of each before its time has that in it, and erases nothing for it.
 
 use std::{
     sync::LazyLock,
@@ -9,6 +12,7 @@ use std::{
 };
 
 use nix::time::{ClockId, clock_gettime};
+use tidewater_api::Stamp;
 use tidewater_core::{Instant, Now};
 
 /// Elsewhere the monotonic clock counts a suspend itself.
@@ -19,6 +23,16 @@ const SINCE_BOOT: ClockId = ClockId::CLOCK_BOOTTIME;
 
 fn since_boot() -> Duration {
     clock_gettime(SINCE_BOOT).expect("every system has this clock").into()
+}
+
+/// The machine's monotonic clock. Unlike [`std::time::Instant`], two processes can compare its readings.
+pub fn monotonic() -> Duration {
+    clock_gettime(ClockId::CLOCK_MONOTONIC).expect("every system has this clock").into()
+}
+
+/// The present moment, as clients are told of it.
+pub(super) fn stamp() -> Stamp {
+    Stamp { wall: SystemTime::now(), monotonic: monotonic() }
 }
 
 /// Like [`std::time::Instant::now`], but it counts a suspend. The two must never be compared.
@@ -47,10 +61,10 @@ impl Clock {
         }
     }
 
-    /// Reads both clocks.
+    /// Reads both clocks. A suspend counts once it has been [taken](Clock::take_sleep).
     pub fn now(self) -> Now {
         Now {
-            instant: Instant::default() + since_boot().saturating_sub(self.origin),
+            instant: Instant::default() + self.awake_origin.elapsed() + self.slept,
             unix_s: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()),
         }
     }

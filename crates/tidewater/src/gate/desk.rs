@@ -1,16 +1,17 @@
 //! Enrolment. Whoever runs the desk says who is next, and shows them a code. Their phone comes with it three times:
 //! to show its owner what it is for, with its card to be certified, and with its new card to be added.
+//! A phone that has come by the [poster] does the same with its ticket, once an officer has approved it.
 //!
-//! Each step is safe to repeat. The desk never has a phone's secret key.
+//! Each step is safe to repeat. The desk never has a phone's secret key. It founds no group, and goes by the
+//! IDs that a kit has given to a roster's.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Instant,
-};
+use std::{collections::VecDeque, net::IpAddr, time::Instant};
 
 use axum::http::StatusCode;
+use data_encoding::{BASE64, BASE64URL_NOPAD};
 use serde::{Deserialize, Serialize};
-use tidewater_api::{Problem, admission::Admission, rosters::Origins};
+use sha2::{Digest, Sha256};
+use tidewater_api::{Problem, admission::Admission};
 use tidewater_core::{
     GroupId, Node, Now, PersonId,
     api::{self, Error},
@@ -18,34 +19,29 @@ use tidewater_core::{
 };
 use utoipa::ToSchema;
 
-use super::Gate;
+use super::{
+    Gate, OpenDesk, poster,
+    requests::Requests,
+    seating::{open_groups, own_groups, seat},
+};
 use crate::{
     driver::unsleeping_now,
-    kit::{self, KitGroup, Taken},
+    interfaces::all_links,
+    kit::{self, RosterGroup},
     phones::{
         CODE_LIFETIME,
         pairings::{digest, secret},
     },
-    roster::{
-        Roster,
-        joins::{Clue, Join, Known, listed_as},
-        key, some_of,
-    },
+    provision::lists::{Join, PhoneSeat},
+    roster::{Roster, key, some_of},
 };
 
 const FILE: &str = "desk";
 /// The codes that are good at one time: a queue of people, each of whom takes some minutes.
 const MOST_OFFERS: usize = 64;
-
-/// The group that a roster's name stands for.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct RosterGroup {
-    /// As the roster has it.
-    pub name: String,
-    /// The group.
-    pub id: GroupId,
-}
+/// How much of a certificate's digest a code has, and how many addresses. More would make it harder to scan.
+const PIN_BYTES: usize = 16;
+const MOST_DIRECTIONS: usize = 4;
 
 /// Someone to enrol.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -56,21 +52,18 @@ pub struct Recruit {
     /// What they do. Only an organisation shows it.
     #[serde(default)]
     pub role: String,
-    /// Their groups, each by its name or its ID.
+    /// Their groups among the desk's own, each by its name or its ID.
     #[serde(default)]
     pub groups: Vec<String>,
-    /// Those of them that the desk is to found, unless it has done so before.
-    #[serde(default)]
-    pub founds: Vec<String>,
-    /// Those of them in which a roster has the desk's own user too, who may have founded them by hand.
-    #[serde(default)]
-    pub shares: Vec<String>,
-    /// The IDs of those that the desk has told by whom the roster lists in them.
+    /// Their groups by a kit's list, in which the desk need not be.
     #[serde(default)]
     pub ids: Vec<RosterGroup>,
-    /// Whether those names are a roster's. They then mean the roster's groups, whatever any is called now.
+    /// Those of `ids` of which they are to be an admin.
     #[serde(default)]
-    pub is_from_roster: bool,
+    pub admin_of: Vec<GroupId>,
+    /// Their groups of which the list has only a name. With any, they can be enrolled only as a replacement.
+    #[serde(default)]
+    pub without_id: Vec<String>,
     /// The revoked key that their phone replaces. Its groups then confirm the new one.
     #[serde(default)]
     pub replaces: Option<PersonId>,
@@ -79,15 +72,27 @@ pub struct Recruit {
     pub again: bool,
 }
 
+/// A device that has a recruit's name, and that no other has replaced.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Namesake {
+    /// Its key.
+    pub id: PersonId,
+    /// Whether the organisation has revoked it, so that a phone can replace it.
+    pub is_revoked: bool,
+}
+
 /// One of a recruit's groups.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Placing {
     /// Its name.
     pub name: String,
-    /// Its ID, if the desk knows it.
+    /// Its ID. Only a replacement's, or that of an enrolment by an earlier release, may lack that.
     pub id: Option<GroupId>,
     /// Whether the desk can't add to it, so that a member has to.
     pub is_left: bool,
+    /// Whether the roster marks them as one of its admins.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_admin: bool,
 }
 
 /// A code for one phone.
@@ -97,6 +102,8 @@ pub struct Offered {
     pub offer: String,
     /// It works for one phone, within ten minutes. Whoever uses it gets this name and these groups.
     pub link: String,
+    /// For how many seconds it works.
+    pub life_s: u64,
     /// Those groups.
     pub groups: Vec<Placing>,
 }
@@ -116,9 +123,9 @@ pub struct Enrolled {
     pub groups: Vec<Placing>,
     /// Whether it has come back to be added. Until then it has only its name.
     pub is_done: bool,
-    /// Whether the names of its groups are a roster's. Release 0.2.0 did not note that.
+    /// Whether it came by the poster. The desk then gives it the seats that are left, once it can.
     #[serde(default)]
-    pub is_from_roster: Option<bool>,
+    pub is_by_poster: bool,
 }
 
 /// What a phone sends.
@@ -130,6 +137,24 @@ pub(super) struct Application {
     /// Whether it has taken its admission, so that this card is the one for its groups.
     #[serde(default)]
     is_admitted: bool,
+    /// With the poster's code: a secret that the phone has drawn, and the name that its owner has typed.
+    ticket: Option<String>,
+    name: Option<String>,
+}
+
+/// What it is told.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum Answer {
+    /// Whose poster this is.
+    Poster {
+        organisation: Option<String>,
+    },
+    /// What to show the officer.
+    Waiting {
+        short_code: String,
+    },
+    Welcome(Welcome),
 }
 
 /// What it gets.
@@ -138,87 +163,76 @@ pub(super) struct Welcome {
     name: String,
     organisation: Option<String>,
     groups: Vec<Placing>,
+    /// Whether those wait for a member's confirmation.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_replacement: bool,
     /// Once it has shown a card.
     admission: Option<Admission>,
 }
 
-pub(super) type Offers = VecDeque<Offer>;
+/// Who is at the desk. Its lock is held for each step, and for each change to the desk's files.
+#[derive(Default)]
+pub(super) struct Queue {
+    offers: VecDeque<Offer>,
+    pub requests: Requests,
+}
 
 pub(super) struct Offer {
     digest: String,
     until: Instant,
     recruit: Recruit,
-    groups: Vec<Placing>,
+    pub groups: Vec<Placing>,
+    is_by_poster: bool,
     /// The one phone that has used it.
     taken: Option<(PersonId, Admission)>,
 }
 
+impl Queue {
+    pub fn hold(&mut self, offer: Offer) {
+        // An earlier code for them may have been seen by someone else.
+        self.offers.retain(|it| key(&it.recruit.name) != key(&offer.recruit.name));
+        self.offers.push_front(offer);
+        self.offers.truncate(MOST_OFFERS);
+    }
+}
+
 impl Recruit {
-    /// Those on a roster who have only a phone. No kit founds a group that has only such people.
-    ///
-    /// A desk that came from a kit is on the whole roster. One that lacks it may lack a group's other people too.
-    pub(crate) fn all_on(
-        roster: &mut Roster,
-        desk: Option<&str>,
-        known: &Known,
-        taken: Option<&Taken>,
-        enrolled: &[Enrolled],
-    ) -> Vec<Recruit> {
-        let desk = roster.people.iter().find(|it| Some(key(&it.name)) == desk.map(key));
-        let is_shared = |group: &&String| desk.is_some_and(|it| it.groups.contains(*group));
-        let mut in_kits = BTreeMap::<_, Vec<_>>::new();
-        for person in roster.people.iter().filter(|it| !it.has_only_phone) {
-            person
-                .groups
-                .iter()
-                .for_each(|it| in_kits.entry(it).or_default().push(listed_as(None, &person.name)));
-        }
-        let ids = in_kits
-            .iter()
-            .filter_map(|(&group, names)| Some((group, known.meant(group, Clue::Lists(names))?)));
-        // With no mark, a group that has the desk though the roster does not may be someone's private one.
-        let is_marked =
-            |id| known.origins.foundings.iter().any(|it| it.group == id && it.is_for_roster);
-        let ids = BTreeMap::from_iter(ids.filter(|(group, id)| is_shared(group) || is_marked(*id)));
-        let people = roster.people.iter().filter(|it| it.has_only_phone);
-        let is_whole = desk.is_some() || taken.is_none();
-        let may_be_new =
-            |group: &&String| !in_kits.contains_key(group) && taken.is_none_or(|it| !it.has(group));
-        // What the desk founded under 0.2.0 has no mark, and is known only by its enrolments.
-        let old =
-            enrolled.iter().filter(|it| it.is_from_roster.is_none()).flat_map(|it| &it.groups);
-        let old = BTreeSet::from_iter(old.filter(|it| it.id.is_some()).map(|it| key(&it.name)));
-        let is_sure = |group: &&String| is_whole || old.contains(&key(group));
-        let groups = people.clone().flat_map(|it| &it.groups);
-        let unsure = BTreeSet::from_iter(groups.filter(|it| may_be_new(it) && !is_sure(it)));
-        if !unsure.is_empty() {
-            roster.notes.push(format!(
-                "This roster lacks the desk's own row, and so may lack others. To have the desk found \
-                 any of these groups, give it the whole roster: {}.",
-                some_of(unsure)
-            ));
-        }
-        Vec::from_iter(people.map(|it| {
-            Recruit {
-                name: it.name.clone(),
-                role: it.role.clone(),
-                groups: it.groups.iter().cloned().collect(),
-                founds: it
-                    .groups
-                    .iter()
-                    .filter(|it| is_sure(it) && may_be_new(it))
-                    .cloned()
-                    .collect(),
-                shares: it.groups.iter().filter(is_shared).cloned().collect(),
-                ids: it
-                    .groups
-                    .iter()
-                    .filter_map(|it| Some(RosterGroup { name: it.clone(), id: *ids.get(it)? }))
-                    .collect(),
-                is_from_roster: true,
-                ..Recruit::default()
+    /// The people on a kit's list, in its order.
+    pub(crate) fn all_in(rows: &[PhoneSeat]) -> Vec<Recruit> {
+        let mut all = Vec::<Recruit>::new();
+        for PhoneSeat { name, role, group, group_id, is_admin } in rows {
+            let at = all.iter().rposition(|it| it.name == *name).unwrap_or_else(|| {
+                all.push(Recruit { name: name.clone(), role: role.clone(), ..Recruit::default() });
+                all.len() - 1
+            });
+            all[at].admin_of.extend(group_id.filter(|_| *is_admin));
+            match *group_id {
+                _ if group.is_empty() => {}
+                Some(id) => all[at].ids.push(RosterGroup { name: group.clone(), id }),
+                None => all[at].without_id.push(group.clone()),
             }
-        }))
+        }
+        all
+    }
+
+    pub(super) fn check_names(&self) -> Result<(), Error> {
+        api::check_name(&self.name)?;
+        let role = Some(&self.role).filter(|it| !it.is_empty());
+        let names = self.groups.iter().chain(self.ids.iter().map(|it| &it.name));
+        names.chain(&self.without_id).chain(role).try_for_each(|it| api::check_name(it))
+    }
+
+    /// Refuses them if their list lacks an ID.
+    pub(crate) fn check_ids(&self) -> Result<(), Problem> {
+        if self.without_id.is_empty() {
+            return Ok(());
+        }
+        let advice = format!(
+            "this desk's folder was not made from that roster, and it has no ID for {}. Give the roster to \
+             `tidewater provision`, with any --group-id that it asks for, and the desk the new kit's phones.csv",
+            some_of(&self.without_id)
+        );
+        Err(Problem::new(StatusCode::BAD_REQUEST, "bad_roster", advice))
     }
 }
 
@@ -229,6 +243,10 @@ impl Gate {
         Ok(read.map_err(super::Refusal::Failed)?.unwrap_or_default())
     }
 
+    pub(super) fn keep_enrolled(&self, all: &[Enrolled]) -> Result<(), Problem> {
+        Ok(self.write(FILE, |_| all)?)
+    }
+
     /// The seats that it has left to members of those groups, for the phones that may still have one.
     pub(crate) async fn joins(&self) -> Result<Vec<Join>, Problem> {
         let (mut phones, mut joins) = (self.enrolled()?, Vec::new());
@@ -236,94 +254,136 @@ impl Gate {
             phones.retain(|it| it.is_done && node.may_seat(it.id).is_ok());
             Ok(phones)
         });
-        let known = self.known().await?;
-        let ids = known.origins.kit.iter().filter(|_| known.organisation.is_none());
-        let desks_kit = Vec::from_iter(ids.filter_map(|it| Some(it.id?.to_string()))).join(";");
         for Enrolled { name, card, groups, .. } in &phones.await? {
             joins.extend(groups.iter().filter(|it| it.is_left).map(|group| Join {
                 group: group.name.clone(),
                 group_id: group.id,
                 name: name.clone(),
                 card: card.clone(),
-                desks_kit: desks_kit.clone(),
+                is_admin: group.is_admin,
                 ..Join::default()
             }));
         }
         Ok(joins)
     }
 
-    pub(crate) async fn user_name(&self) -> Result<Option<String>, Problem> {
-        Ok(self.camp.node.read(|node, _| Ok(node.name().map(str::to_owned))).await?)
+    /// A roster's list of phones. It has IDs only if this desk's own folder was made from that very roster.
+    pub(crate) fn list_of(&self, roster: &Roster) -> Vec<PhoneSeat> {
+        let ids = kit::load_ids(&self.folder, &self.identity, &roster.fingerprint());
+        let id_of = |name: &str| ids.iter().flatten().find(|it| it.name == name).map(|it| it.id);
+        PhoneSeat::of(&roster.people, id_of)
     }
 
-    pub(crate) async fn known(&self) -> Result<Known, Problem> {
-        let kit = self.kit()?;
-        Ok(self.camp.node.read(move |node, now| Ok(known(node, now, kit))).await?)
+    /// Refuses a list on which everyone lacks an ID, unless a lost device has yet to be replaced.
+    pub(crate) async fn check_list(&self, people: &[Recruit]) -> Result<(), Problem> {
+        let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
+        let mut lost = organisation.into_iter().flat_map(|it| it.lost);
+        let may_replace = lost.any(|it| it.replacements.is_empty());
+        if may_replace || people.iter().any(|it| it.without_id.is_empty()) {
+            return Ok(());
+        }
+        people.iter().try_for_each(Recruit::check_ids)
     }
 
-    pub(crate) fn taken(&self) -> Result<Option<Taken>, Problem> {
-        Ok(Taken::load(&self.folder, &self.identity).map_err(super::Refusal::Failed)?)
-    }
-
-    fn kit(&self) -> Result<Vec<KitGroup>, Problem> {
-        Ok(kit::load(&self.folder, &self.identity).map_err(super::Refusal::Failed)?)
+    /// The devices that have this name, those in use first.
+    pub async fn namesakes(&self, name: String) -> Result<Vec<Namesake>, Problem> {
+        let enrolled = self.enrolled()?;
+        Ok(self.camp.node.read(move |node, now| Ok(namesakes(node, now, &name, &enrolled))).await?)
     }
 
     /// Makes the code for one person's phone.
     pub async fn offer(&self, recruit: Recruit) -> Result<Offered, Problem> {
+        let (desk, code) = (self.open_desk_or_refuse()?, secret() + &self.directions());
+        let offer = self.plan(recruit, digest(&code), None).await?;
+        let groups = offer.groups.clone();
+        self.queue.lock().await.hold(offer);
+        let (link, life_s) = (format!("{}#enrol={code}", desk.link), CODE_LIFETIME.as_secs());
+        Ok(Offered { offer: digest(&code), link, life_s, groups })
+    }
+
+    pub(super) fn open_desk_or_refuse(&self) -> Result<OpenDesk, Problem> {
         let closed = || conflict("desk_closed", "the desk is closed; use `tidewater desk open`");
-        let desk = self.status().desk.ok_or_else(closed)?;
-        api::check_name(&recruit.name)?;
-        let role = Some(&recruit.role).filter(|it| !it.is_empty());
-        recruit.groups.iter().chain(role).try_for_each(|it| api::check_name(it))?;
-        let (enrolled, kit, asked) = (self.enrolled()?, self.kit()?, recruit.clone());
+        self.status().desk.ok_or_else(closed)
+    }
+
+    /// The offer for whoever has the secret with this digest. The key of a phone that has `applied` is known already.
+    pub(super) async fn plan(
+        &self,
+        recruit: Recruit,
+        digest: String,
+        applied: Option<PersonId>,
+    ) -> Result<Offer, Problem> {
+        self.open_desk_or_refuse()?;
+        recruit.check_names()?;
+        let (enrolled, asked) = (self.enrolled()?, recruit.clone());
         let plan = move |node: &Node, now| {
-            Ok(check(node, &asked, &enrolled)
-                .and_then(|()| place(node, now, &asked, &enrolled, kit)))
+            let mut namesakes = namesakes(node, now, &asked.name, &enrolled);
+            // It asks again if the desk has restarted before it could finish.
+            namesakes.retain(|it| Some(it.id) != applied);
+            Ok(check(node, &asked, &namesakes).and_then(|()| place(node, now, &asked)))
         };
         let groups = self.camp.node.read(plan).await??;
+        let (until, is_by_poster) = (unsleeping_now() + CODE_LIFETIME, applied.is_some());
+        Ok(Offer { digest, until, recruit, groups, is_by_poster, taken: None })
+    }
 
-        let (code, until) = (secret(), unsleeping_now() + CODE_LIFETIME);
-        let mut offers = self.offers.lock().await;
-        // An earlier code for them may have been seen by someone else.
-        offers.retain(|it| key(&it.recruit.name) != key(&recruit.name));
-        offers.push_front(Offer {
-            digest: digest(&code),
-            until,
-            recruit,
-            groups: groups.clone(),
-            taken: None,
+    /// The end of a code, for an app that has no certificate of ours and may not find our name: a dot, and in base 64
+    /// the start of the SHA-256 of the desk's certificate, followed by its IPv4 addresses. A plain desk has none.
+    pub(super) fn directions(&self) -> String {
+        let saved = self.saved();
+        let Some((saved, app)) =
+            saved.as_ref().and_then(|it| Some((it, it.keys.as_ref()?.app.as_ref()?)))
+        else {
+            return String::new();
+        };
+        let leaf = Sha256::digest(BASE64.decode(app.leaf.as_bytes()).unwrap_or_default());
+        let ips = match saved.address.ip() {
+            ip if ip.is_unspecified() => Vec::from_iter(all_links().iter().map(|it| it.ip)),
+            ip => vec![ip],
+        };
+        let ips = ips.into_iter().filter_map(|ip| match ip {
+            IpAddr::V4(ip) => Some(ip.octets()),
+            IpAddr::V6(_) => None,
         });
-        offers.truncate(MOST_OFFERS);
-        Ok(Offered { offer: digest(&code), link: format!("{}#enrol={code}", desk.link), groups })
+        let ips = Vec::from_iter(ips.take(MOST_DIRECTIONS).flatten());
+        format!(".{}", BASE64URL_NOPAD.encode(&[&leaf[..PIN_BYTES], &ips].concat()))
     }
 
     pub(super) async fn on_application(
         &self,
-        application: Application,
-    ) -> Result<Welcome, Problem> {
-        let (mut offers, code) = (self.offers.lock().await, digest(&application.code));
-        let Some(offer) =
-            offers.iter_mut().find(|it| it.digest == code && unsleeping_now() < it.until)
-        else {
+        Application { code, card, is_admitted, ticket, name }: Application,
+        from: IpAddr,
+    ) -> Result<Answer, Problem> {
+        let is_by_poster = poster::is_its_code(&code);
+        let Some(secret) = (if is_by_poster { ticket } else { Some(code) }) else {
+            self.check_poster()?;
+            return Ok(Answer::Poster { organisation: self.organisation().await? });
+        };
+        let (mut queue, code, now) = (self.queue.lock().await, digest(&secret), unsleeping_now());
+        let Queue { offers, requests } = &mut *queue;
+        let Some(offer) = offers.iter_mut().find(|it| it.digest == code && now < it.until) else {
+            if is_by_poster {
+                self.check_poster()?;
+                let request = self.request((&secret, card, name), from)?;
+                let short_code = request.code.clone();
+                requests.ask(now, request)?;
+                return Ok(Answer::Waiting { short_code });
+            }
             let advice = "this code is too old, or is another desk's; ask the desk for a new one";
             return Err(Problem::new(StatusCode::FORBIDDEN, "bad_desk_code", advice));
         };
         let mut admission = None;
-        if let Some(card) = application.card {
-            let (api::Contact { id, name, .. }, is_done) =
-                (read_card(&card)?, application.is_admitted);
+        if let Some(card) = card {
+            let (api::Contact { id, name, .. }, is_done) = (read_card(&card)?, is_admitted);
             // One key would have two people's groups. A card that has no name yet has the start of its ID.
             if name != format!("{id:?}")
                 && key(&name) != key(&offer.recruit.name)
                 && offer.taken.is_none()
             {
-                let advice =
-                    "this phone has another name already, and may be in that person's groups";
-                return Err(conflict("phone_has_owner", advice));
+                return Err(has_owner());
             }
             if offer.taken.is_none() {
-                offer.taken = Some((id, self.admit(offer, card.clone()).await?));
+                self.admit(offer, id, card.clone()).await?;
             }
             let Some((_, given)) = offer.taken.clone().filter(|it| it.0 == id) else {
                 let advice = "another phone has used this code; tell the desk at once";
@@ -336,135 +396,143 @@ impl Gate {
             let (name, groups, mut all) =
                 (offer.recruit.name.clone(), offer.groups.clone(), self.enrolled()?);
             all.retain(|it| it.offer != code);
-            let is_from_roster = Some(offer.recruit.is_from_roster);
-            all.push(Enrolled { offer: code, id, name, card, groups, is_done, is_from_roster });
-            self.write(FILE, |_| &all)?;
+            let is_by_poster = offer.is_by_poster;
+            all.push(Enrolled { offer: code, id, name, card, groups, is_done, is_by_poster });
+            self.keep_enrolled(&all)?;
+            if all.iter().any(|it| it.owed() > 0) {
+                self.is_owing.notify_one();
+            }
         }
-        let organisation = self.camp.node.read(|node, _| Ok(node.organisation())).await?;
         let (name, groups) = (offer.recruit.name.clone(), offer.groups.clone());
-        Ok(Welcome { name, organisation: organisation.map(|it| it.name), groups, admission })
+        let is_replacement = offer.recruit.replaces.is_some();
+        let organisation = self.organisation().await?;
+        Ok(Answer::Welcome(Welcome { name, organisation, groups, is_replacement, admission }))
     }
 
-    /// Certifies a card, and founds the groups that are new. Someone ahead in the queue may have founded them.
-    async fn admit(&self, offer: &mut Offer, card: String) -> Result<Admission, Problem> {
-        let (recruit, enrolled, kit) = (offer.recruit.clone(), self.enrolled()?, self.kit()?);
+    async fn organisation(&self) -> Result<Option<String>, Problem> {
+        Ok(self.camp.node.read(|node, _| Ok(node.organisation().map(|it| it.name))).await?)
+    }
+
+    /// Certifies a card, and keeps the offer for its key.
+    pub(super) async fn admit(
+        &self,
+        offer: &mut Offer,
+        id: PersonId,
+        card: String,
+    ) -> Result<(), Problem> {
+        let Recruit { name, role, replaces, .. } = offer.recruit.clone();
+        let groups = offer.groups.iter().filter_map(|it| it.id).collect();
         let act = move |node: &mut Node, now| {
-            node.may_seat(read_card(&card)?.id)?;
-            let mut groups = place(node, now, &recruit, &enrolled, kit)?;
-            let Recruit { name, role, replaces, .. } = recruit;
+            node.may_seat(id)?;
             let enrolment =
                 node.organisation().map(|_| node.certify(now, &card, (&name, &role), replaces));
-            let enrolment = enrolment.transpose()?;
-            for new in groups.iter_mut().filter(|it| it.id.is_none() && !it.is_left) {
-                new.id = Some(node.create_group_for_roster(now, &new.name)?);
-            }
-            let ids = groups.iter().filter_map(|it| it.id).collect();
-            Ok::<_, Problem>((Admission { name, enrolment, groups: ids }, groups))
+            Ok(Admission { name, enrolment: enrolment.transpose()?, groups })
         };
-        let admission;
-        (admission, offer.groups) =
-            self.camp.node.command(|node, now| Ok(act(node, now))).await??;
-        Ok(admission)
+        offer.taken = Some((id, self.camp.node.command(act).await?));
+        Ok(())
     }
 
     async fn add(&self, mut groups: Vec<Placing>, card: String) -> Result<Vec<Placing>, Problem> {
-        let act = move |node: &mut Node, now| {
-            let (person, cards) = (read_card(&card)?.id, [card]);
-            for group in &mut groups {
-                let Some(id) = group.id else { continue };
-                let after = node.admit(now, id, &cards).and_then(|_| node.group(now, id));
-                group.is_left = !after.is_ok_and(|it| it.members.iter().any(|it| it.id == person));
-            }
-            Ok(groups)
-        };
+        let act = move |node: &mut Node, now| seat(node, now, &card, &mut groups).map(|()| groups);
         Ok(self.camp.node.command(act).await?)
     }
 }
 
+/// In an organisation, only an officer enrols.
+pub(super) fn check_office(node: &Node) -> Result<(), Error> {
+    let may = node.organisation().is_none_or(|it| it.verified.is_some_and(|it| it.is_officer));
+    may.then_some(()).ok_or(Error::NotAnOfficer)
+}
+
 /// What would fail once the phone has come is refused before it is shown a code.
-fn check(node: &Node, recruit: &Recruit, enrolled: &[Enrolled]) -> Result<(), Problem> {
+fn check(node: &Node, recruit: &Recruit, namesakes: &[Namesake]) -> Result<(), Problem> {
+    check_office(node)?;
     let organisation = node.organisation();
-    if organisation.as_ref().is_some_and(|it| it.verified.as_ref().is_none_or(|it| !it.is_officer))
-    {
-        return Err(Error::NotAnOfficer.into());
-    }
     let is_lost = |id| organisation.iter().flat_map(|it| &it.lost).any(|it| it.person == id);
     if recruit.replaces.is_some_and(|it| !is_lost(it)) {
         return Err(Error::NotLost.into());
     }
-    let (colleagues, name) = (node.colleagues(), key(&recruit.name));
-    let known = colleagues.iter().map(|it| (it.id, &it.name));
-    let mut known = known.chain(enrolled.iter().map(|it| (it.id, &it.name)));
-    match known.find(|it| !recruit.again && key(it.1) == name && !is_lost(it.0)) {
-        Some((id, name)) => Err(conflict(
+    let name = &recruit.name;
+    match namesakes.first().filter(|_| !recruit.again) {
+        Some(Namesake { id, is_revoked: false }) => Err(conflict(
             "name_taken",
             format!(
                 "the device {:.8} is called {name} already. If it is lost, report that first; \
-                 for another person choose another name; to go on all the same, give --again",
+                 for another person choose another name",
                 id.to_string()
             ),
         )),
-        None => Ok(()),
+        Some(Namesake { id, .. }) if recruit.replaces.is_none() => Err(conflict(
+            "may_replace",
+            format!(
+                "the device {:.8} of {name} is lost. As its replacement, this phone gets its groups and their history",
+                id.to_string()
+            ),
+        )),
+        // Members confirm a replacement into the lost device's groups, so it needs no list.
+        _ if recruit.replaces.is_some() => Ok(()),
+        _ => recruit.check_ids(),
     }
 }
 
-fn known(node: &Node, now: Now, kit: Vec<KitGroup>) -> Known {
-    Known {
-        me: node.id(),
-        organisation: node.organisation().map(|it| it.id),
-        groups: node.groups().into_iter().filter_map(|id| node.group(now, id).ok()).collect(),
-        origins: Origins { kit, foundings: node.foundings() },
-    }
+/// Outside an organisation nothing replaces a lost device, so that is left out.
+fn namesakes(node: &Node, now: Now, name: &str, enrolled: &[Enrolled]) -> Vec<Namesake> {
+    let (colleagues, name) = (node.colleagues(), key(name));
+    let lost = node.organisation().map(|it| it.lost).unwrap_or_default();
+    // Another desk may have enrolled them.
+    let members = own_groups(node, now).into_iter().flat_map(|it| it.members);
+    let members = Vec::from_iter(members.filter(|it| it.verified.is_some() && it.id != node.id()));
+    let known = colleagues.iter().map(|it| (it.id, &it.name));
+    let known = known.chain(members.iter().map(|it| (it.id, &it.name)));
+    let known = known.chain(enrolled.iter().map(|it| (it.id, &it.name)));
+    let known = known.chain(lost.iter().filter_map(|it| Some((it.person, it.name.as_ref()?))));
+    let describe = |(id, _)| match lost.iter().find(|it| it.person == id) {
+        Some(lost) => lost.replacements.is_empty().then_some(Namesake { id, is_revoked: true }),
+        None => (node.may_seat(id) != Err(Error::ReportedLost))
+            .then_some(Namesake { id, is_revoked: false }),
+    };
+    let mut all = Vec::from_iter(known.filter(|it| key(it.1) == name).filter_map(describe));
+    all.sort_by_key(|it| (it.is_revoked, it.id));
+    all.dedup_by_key(|it| it.id);
+    all
 }
 
-/// Finds a recruit's groups among the node's. A request is never meant, since anyone can give one any name.
-fn place(
-    node: &Node,
-    now: Now,
-    recruit: &Recruit,
-    enrolled: &[Enrolled],
-    kit: Vec<KitGroup>,
-) -> Result<Vec<Placing>, Problem> {
-    let known = known(node, now, kit);
+/// Says which of a recruit's groups the desk can add to.
+fn place(node: &Node, now: Now, recruit: &Recruit) -> Result<Vec<Placing>, Problem> {
+    let (own, open) = (own_groups(node, now), open_groups(node, now));
+    let placing = |name: &String, id| Placing {
+        name: name.clone(),
+        id: Some(id),
+        is_left: !open.contains(&id),
+        is_admin: recruit.admin_of.contains(&id),
+    };
     let find = |typed: &String| {
-        // The desk may have deleted a group that it founded.
-        let counts = |it: &&Enrolled| {
-            !recruit.is_from_roster || it.is_from_roster.unwrap_or(recruit.founds.contains(typed))
-        };
-        let earlier = enrolled.iter().rev().filter(counts).flat_map(|it| &it.groups);
-        let earlier = earlier.filter(|it| key(&it.name) == key(typed)).find_map(|it| it.id);
-        let shared = known.meant(typed, Clue::HasUser).filter(|_| recruit.shares.contains(typed));
-        let first_hand = known.meant(typed, Clue::FoundedBy(&[node.id()]));
-        let told = recruit.ids.iter().find(|it| it.name == *typed).map(|it| it.id);
-        let id = first_hand.or(earlier).or(told).or(shared);
-        let is_new = id.is_none() && recruit.founds.contains(typed) && known.may_found();
-        let is_namesake = |it: &api::Group| key(&it.name) == key(typed);
-        let is_meant = |it: &&api::Group| match recruit.is_from_roster {
-            true => id == Some(it.id),
-            false => typed.parse().ok() == Some(it.id) || is_namesake(it),
-        };
-        let unclear = |what| {
-            Err(conflict(
+        let is_meant =
+            |it: &&api::Group| typed.parse().ok() == Some(it.id) || key(&it.name) == key(typed);
+        match Vec::from_iter(own.iter().filter(is_meant))[..] {
+            [group] => Ok(placing(&group.name, group.id)),
+            [] => Err(Error::UnknownGroup.into()),
+            _ => Err(conflict(
                 "ambiguous_group",
-                format!("this node is in {what}; rename one, or give its ID with --group"),
-            ))
-        };
-        match Vec::from_iter(known.own().filter(is_meant))[..] {
-            [group] => {
-                let admins = &group.authority.admins;
-                let is_left = !admins.is_empty() && !admins.contains(&node.id());
-                let name = if recruit.is_from_roster { typed } else { &group.name };
-                Ok(Placing { name: name.clone(), id: Some(group.id), is_left })
-            }
-            [] if typed.parse::<GroupId>().is_ok() => Err(Error::UnknownGroup.into()),
-            [] if is_new && !known.namesakes(typed).is_empty() => {
-                unclear(format!("a group called {typed}, which may not be the roster's"))
-            }
-            [] => Ok(Placing { name: typed.clone(), id, is_left: !is_new }),
-            _ => unclear(format!("several groups called {typed}")),
+                format!(
+                    "this node is in several groups called {typed}; rename one, or give its ID"
+                ),
+            )),
         }
     };
-    recruit.groups.iter().map(find).collect()
+    let listed = recruit.ids.iter().map(|it| Ok(placing(&it.name, it.id)));
+    let left = |name: &String| {
+        Ok(Placing { name: name.clone(), id: None, is_left: true, is_admin: false })
+    };
+    listed
+        .chain(recruit.without_id.iter().map(left))
+        .chain(recruit.groups.iter().map(find))
+        .collect()
+}
+
+pub(super) fn has_owner() -> Problem {
+    let advice = "this phone has another name already, and may be in that person's groups";
+    conflict("phone_has_owner", advice)
 }
 
 fn conflict(code: &str, advice: impl ToString) -> Problem {

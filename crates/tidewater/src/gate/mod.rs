@@ -9,7 +9,8 @@
 //! | `site` | What is served at those |
 //! | `guests`, `line`, `camp` | Who has which port; one guest's traffic; and what guests are told of the box |
 //! | `destinations` | Where that traffic may go |
-//! | `desk` | Enrolment |
+//! | `desk`, `seating` | Enrolment, and the seats that follow |
+//! | `poster`, `requests`, `matching` | One code for all; the phones that wait for an officer; and which rows they may be |
 
 mod allowance;
 mod camp;
@@ -18,9 +19,14 @@ mod destinations;
 mod guests;
 mod keys;
 mod line;
+mod matching;
 mod names;
+pub mod poster;
 mod refusal;
+mod requests;
+mod seating;
 mod site;
+pub(crate) mod team;
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -125,7 +131,9 @@ pub struct Gate {
     identity: Identity,
     camp: Camp,
     saved: Mutex<Option<Saved>>,
-    offers: tokio::sync::Mutex<desk::Offers>,
+    queue: tokio::sync::Mutex<desk::Queue>,
+    /// Says that a phone lacks a seat which the desk is to give later.
+    is_owing: tokio::sync::Notify,
     routers: Mutex<[Router; 2]>,
     site: watch::Sender<Option<Site>>,
     handout: watch::Sender<Option<Site>>,
@@ -142,14 +150,15 @@ impl Gate {
         discovery: Discovery,
         listen: SocketAddr,
     ) -> Arc<Gate> {
-        let (saved, offers, routers, site, handout, names) = Default::default();
+        let (saved, queue, is_owing, routers, site, handout, names) = Default::default();
         let (camp, held_port) = (Camp::new(node, discovery, listen), OnceLock::new());
         let gate = Gate {
             folder,
             identity,
             camp,
             saved,
-            offers,
+            queue,
+            is_owing,
             routers,
             site,
             handout,
@@ -161,6 +170,7 @@ impl Gate {
             tracing::warn!("phones are not served as before: {error}");
         }
         gate.resume_mail();
+        tokio::spawn(crate::api::vital::vital(gate.clone().give_owed_seats()));
         gate
     }
 
@@ -395,7 +405,7 @@ impl Gate {
     }
 
     fn read(&self) -> Result<Option<Saved>, Refusal> {
-        let present = self.path(FILE).metadata().ok().map(|it| Origin::of(&it));
+        let present = Origin::of(&self.path(FILE)).ok();
         let saved: Option<Saved> = sealed::load(&self.path(FILE), &self.identity, FILE)?;
         Ok(saved.map(|it| {
             if it.origin.is_none() || it.origin == present { it } else { it.distrusted() }

@@ -16,7 +16,7 @@ use axum::{
 
 use super::{
     Gate,
-    desk::{Application, Welcome},
+    desk::{Answer, Application},
     line::{self, MOST_FRAME_BYTES},
 };
 use crate::{
@@ -75,6 +75,10 @@ async fn open_line(
     }))
 }
 
-async fn enrol(State(gate): State<Arc<Gate>>, Json(body): Json<Application>) -> Reply<Welcome> {
-    Ok(Json(gate.on_application(body).await?))
+async fn enrol(
+    State(gate): State<Arc<Gate>>,
+    Extension(air): Extension<OverTheAir>,
+    Json(body): Json<Application>,
+) -> Reply<Answer> {
+    Ok(Json(gate.on_application(body, air.from).await?))
 }

@@ -1,5 +1,7 @@
 //! Follows the machine's network interfaces, so that the node and its card know where it is now.
 
+#[cfg(target_os = "linux")]
+mod asking;
 mod ranking;
 
 use std::{
@@ -9,14 +11,15 @@ use std::{
     time::Duration,
 };
 
-use netwatcher::{Interface, async_adapter::Tokio};
+use futures_util::FutureExt;
+use netwatcher::{AsyncWatch, Interface, async_adapter::Tokio};
 use ranking::Clues;
 use tidewater_core::{IpNet, SiteLabel, Surroundings};
 use tokio::sync::watch;
 
 use crate::{
     config::{Settings, site_name},
-    driver::{CallError, NodeHandle, rest},
+    driver::{CallError, NodeHandle, Socket, rest},
     phones::Phones,
     wifi::{self, Radio},
 };
@@ -57,12 +60,19 @@ impl Link {
     }
 }
 
+/// A link, and the name of its interface.
+type Named = (String, Link);
+
 /// The links that the node's socket is on, and what follows from them.
 #[derive(Clone)]
 pub struct Interfaces {
     listen: SocketAddr,
+    /// How the names of the interfaces that it may use begin. With none, it may use all.
+    allowed: Arc<[String]>,
     known: Arc<Mutex<Known>>,
     links: watch::Sender<Vec<Link>>,
+    /// Held while the node is told, since `links` has the old ones until its disk has synced.
+    telling: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// All that bears on the node's place, besides the links.
@@ -71,33 +81,45 @@ struct Known {
     address: Option<SocketAddr>,
     subnet: Option<IpNet>,
     site: Option<String>,
+    access_point: Option<[u8; 6]>,
     radios: Vec<Radio>,
     /// Where phones are served.
     phones: Option<IpAddr>,
 }
 
 impl Interfaces {
-    /// The links as they are now, for a socket that is bound to `listen`.
-    pub fn new(listen: SocketAddr, settings: &Settings, phones: &Phones) -> Interfaces {
+    /// The links as they are now, for a socket that is bound to `listen`. Paired phones are served at `phones`.
+    pub fn new(listen: SocketAddr, settings: &Settings, phones: Option<IpAddr>) -> Interfaces {
         let bound = SocketAddr::new(listen.ip().to_canonical(), listen.port());
         let known = Known {
             address: settings.advertise.or((!bound.ip().is_unspecified()).then_some(bound)),
             subnet: settings.subnet,
             site: site_name(settings.site.as_deref()),
+            access_point: None,
             radios: wifi::radios(),
-            phones: phones.served_at(),
+            phones,
         };
-        let links = links_of(netwatcher::list_interfaces().unwrap_or_default(), bound);
+        let links = links_of(list(), bound, &settings.interfaces);
         Interfaces {
             listen: bound,
+            allowed: settings.interfaces.clone().into(),
             known: Arc::new(known.into()),
             links: watch::Sender::new(links),
+            telling: Arc::default(),
         }
     }
 
     /// The links, now and after each change that the node has been told of.
     pub fn subscribe(&self) -> watch::Receiver<Vec<Link>> {
         self.links.subscribe()
+    }
+
+    /// Has the node's socket go by the links.
+    pub fn guide(&self, socket: &mut Socket) {
+        socket.follow(self.subscribe());
+        if !self.allowed.is_empty() {
+            socket.keep_to_links();
+        }
     }
 
     /// The addresses for the node's card.
@@ -113,50 +135,41 @@ impl Interfaces {
     /// Gives others this address from now on, whatever the links are.
     pub async fn choose(&self, node: &NodeHandle, address: SocketAddr) -> Result<(), CallError> {
         self.known().address = Some(address);
-        let links = self.links.borrow().clone();
-        self.tell(node, links, true).await
+        self.tell(node, None, true).await
     }
 
-    /// Goes by this subnet and site from now on. For one that is left out, it goes by the links.
+    /// Goes by this subnet, site and access point from now on. For one that is left out, it goes by the links.
     pub async fn place(
         &self,
         node: &NodeHandle,
         subnet: Option<IpNet>,
         site: Option<&str>,
+        access_point: Option<[u8; 6]>,
     ) -> Result<(), CallError> {
         self.known().subnet = subnet;
         self.known().site = site_name(site);
-        let links = self.links.borrow().clone();
-        self.tell(node, links, false).await
+        self.known().access_point = access_point;
+        tracing::debug!(?subnet, site, ?access_point, "the node is told its place");
+        self.tell(node, None, false).await
     }
 
     /// Tells the node of each change, for as long as it runs.
     pub async fn follow(self, node: NodeHandle, phones: Arc<Phones>) {
-        let mut watcher = match netwatcher::watch_interfaces_async::<Tokio>() {
-            Ok(watcher) => watcher,
-            Err(error) => {
-                return tracing::warn!(?error, "can't follow the links; restart after a change");
-            }
-        };
+        let mut watcher = netwatcher::watch_interfaces_async::<Tokio>().inspect_err(|error| {
+            tracing::info!(?error, "changes of the links are not announced, so they are polled");
+        });
         loop {
-            let mut links = self.links.borrow().clone();
-            let update = tokio::select! {
-                update = watcher.changed() => Some(update),
-                () = rest(LOOK_EVERY) => None,
+            let listed = match &mut watcher {
+                Ok(watcher) => next_change(watcher).await,
+                Err(_) => rest(LOOK_EVERY).map(|()| Some(list())).await,
             };
-            if let Some(mut update) = update {
-                let mut settled = std::pin::pin!(tokio::time::sleep(SETTLING));
-                loop {
-                    tokio::select! {
-                        later = watcher.changed() => update = later,
-                        () = &mut settled => break,
-                    }
-                }
-                links = links_of(update.interfaces, self.listen);
-            }
+            let links = match listed {
+                Some(all) => links_of(all, self.listen, &self.allowed),
+                None => self.links.borrow().clone(),
+            };
             let has_moved = links != *self.links.borrow();
             let is_news = self.look_around(&phones).await || has_moved;
-            while is_news && self.tell(&node, links.clone(), has_moved).await.is_err() {
+            while is_news && self.tell(&node, Some(links.clone()), has_moved).await.is_err() {
                 tokio::time::sleep(RETRY).await;
             }
         }
@@ -174,13 +187,16 @@ impl Interfaces {
         is_news
     }
 
+    /// Tells the node of new `links`, or else of the present ones again.
     /// A node that `has_moved` looks for everyone afresh, even if its addresses are the same.
     async fn tell(
         &self,
         node: &NodeHandle,
-        links: Vec<Link>,
+        links: Option<Vec<Link>>,
         has_moved: bool,
     ) -> Result<(), CallError> {
+        let _turn = self.telling.lock().await;
+        let links = links.unwrap_or_else(|| self.links.borrow().clone());
         let (this, new) = (self.clone(), links.clone());
         let told = node.command(move |node, now| {
             node.set_site(this.known().site.clone());
@@ -226,7 +242,8 @@ impl Known {
             Some(subnet) => vec![subnet.trunc()],
             None => Vec::from_iter(BTreeSet::from_iter(links.iter().filter_map(Link::subnet))),
         };
-        let access_point = || links.iter().find_map(|link| self.radio(link)?.joined);
+        let access_point =
+            || self.access_point.or_else(|| links.iter().find_map(|link| self.radio(link)?.joined));
         let site = self.site.as_ref().map(|name| SiteLabel::of(name.as_bytes()));
         Surroundings { subnets, site: site.or_else(|| access_point().map(|it| SiteLabel::of(&it))) }
     }
@@ -243,21 +260,53 @@ pub fn source_for(to: SocketAddr) -> Option<IpAddr> {
 
 /// All of this machine's links, whichever the node's socket is on.
 pub fn all_links() -> Vec<Link> {
-    links_of(netwatcher::list_interfaces().unwrap_or_default(), (Ipv6Addr::UNSPECIFIED, 0).into())
+    links_of(list(), (Ipv6Addr::UNSPECIFIED, 0).into(), &[])
 }
 
-/// Loopback counts only where there is nothing else, for nodes that share a machine.
-fn links_of(interfaces: HashMap<u32, Interface>, listen: SocketAddr) -> Vec<Link> {
+/// The links once a change has settled. None if it is time to look around first.
+async fn next_change(watcher: &mut AsyncWatch) -> Option<Vec<Named>> {
+    let mut update = tokio::select! {
+        update = watcher.changed() => update,
+        () = rest(LOOK_EVERY) => return None,
+    };
+    let mut settled = std::pin::pin!(tokio::time::sleep(SETTLING));
+    loop {
+        tokio::select! {
+            later = watcher.changed() => update = later,
+            () = &mut settled => return Some(flatten(update.interfaces)),
+        }
+    }
+}
+
+fn list() -> Vec<Named> {
+    let all = netwatcher::list_interfaces().map(flatten).ok();
+    #[cfg(target_os = "linux")]
+    let all = all.or_else(|| asking::addresses().ok());
+    all.unwrap_or_default()
+}
+
+fn flatten(interfaces: HashMap<u32, Interface>) -> Vec<Named> {
+    Vec::from_iter(interfaces.into_iter().flat_map(|(index, Interface { name, ips, .. })| {
+        ips.into_iter()
+            .map(move |it| (name.clone(), Link { index, ip: it.ip, prefix: it.prefix_len }))
+    }))
+}
+
+/// With `allowed` they are in its order, and then in that of their names. Loopback counts only where there is nothing
+/// else, for nodes that share a machine.
+fn links_of(mut all: Vec<Named>, listen: SocketAddr, allowed: &[String]) -> Vec<Link> {
+    all.sort_by_key(|&(_, link)| link);
+    if !allowed.is_empty() {
+        let rank = |name: &str| allowed.iter().position(|it| name.starts_with(it));
+        all.retain(|(name, _)| rank(name).is_some());
+        all.sort_by_key(|(name, _)| (rank(name), name.clone()));
+    }
     let is_heard = |link: &Link| match listen.ip() {
         ip if ip.is_unspecified() => ip.is_ipv6() || link.ip.is_ipv4(),
         ip => ip == link.ip,
     };
-    let all = interfaces.into_iter().flat_map(|(index, interface)| {
-        interface.ips.into_iter().map(move |it| Link { index, ip: it.ip, prefix: it.prefix_len })
-    });
-    let (local, mut links): (Vec<_>, Vec<_>) =
-        all.filter(is_heard).partition(|link| link.ip.is_loopback());
-    links.sort();
+    let (local, links): (Vec<_>, Vec<_>) =
+        all.into_iter().map(|it| it.1).filter(is_heard).partition(|link| link.ip.is_loopback());
     if links.is_empty() { local } else { links }
 }
 
@@ -269,11 +318,30 @@ mod tests {
     fn a_node_is_labelled_by_its_site_or_else_by_the_access_point_of_a_link_that_it_uses() {
         let radio = |index| Radio { index, joined: Some([index as u8; 6]), ..Radio::default() };
         let radios = vec![radio(1), radio(2)];
-        let mut known = Known { address: None, subnet: None, site: None, radios, phones: None };
+        let mut known = Known {
+            address: None,
+            subnet: None,
+            site: None,
+            access_point: None,
+            radios,
+            phones: None,
+        };
         let on = |index| [Link { index, ip: [10, 0, 0, 7].into(), prefix: 32 }];
         assert_eq!(known.surroundings(&on(3)), Surroundings::default());
         assert_eq!(known.surroundings(&on(2)).site, Some(SiteLabel::of(&[2; 6])));
+        known.access_point = Some([9; 6]);
+        assert_eq!(known.surroundings(&on(3)).site, Some(SiteLabel::of(&[9; 6])));
         known.site = site_name(Some(" North Camp"));
         assert_eq!(known.surroundings(&on(2)).site, Some(SiteLabel::of(b"north camp")));
+    }
+
+    #[test]
+    fn only_the_allowed_interfaces_count_and_in_the_order_of_the_list() {
+        let link = |index| Link { index, ip: [10, index as u8, 0, 7].into(), prefix: 24 };
+        let names = ["ap0", "rmnet0", "wlan1", "wlan0"].map(str::to_owned);
+        let all = Vec::from_iter(names.into_iter().zip((1..).map(link)));
+        let of = |allowed: &[_]| links_of(all.clone(), ([0; 4], 0).into(), allowed);
+        assert_eq!(of(&[]), [1, 2, 3, 4].map(link));
+        assert_eq!(of(&["wlan".into(), "ap".into()]), [4, 3, 1].map(link));
     }
 }

@@ -126,7 +126,7 @@ impl Phones {
             let was_sealed = saved.is_sealed;
             let saved = saved.opened(identity).context("it is another identity's")?;
             phones.serve_if(!saved.pairings.phones.is_empty(), &saved)?;
-            let is_copy = saved.origin != Some(Origin::of(&phones.path.metadata()?));
+            let is_copy = saved.origin != Some(Origin::of(&phones.path)?);
             anyhow::Ok((is_copy, was_sealed, saved))
         };
         match phones.path.exists().then(restore).transpose() {

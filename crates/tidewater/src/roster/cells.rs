@@ -63,14 +63,7 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
     }
     for group in &groups {
         check_name(group)?;
-        let is_tick = read_yes(group, "").is_ok() && (*group != "1" || may_name_a_group);
-        let is_mark = group.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c));
-        if is_tick
-            || is_mark
-            || FILLERS.contains(
-                &key(group).trim_matches(['(', ')', '[', ']', '<', '>', '-', '?', '*', ' ']),
-            )
-        {
+        if is_filler(group) && (*group != "1" || may_name_a_group) {
             return Err(format!(
                 "{group:?} looks like a tick or a filler, and all who have it would share a group; write a group's name, or nothing"
             ));
@@ -89,8 +82,37 @@ pub fn read_groups(cell: &str, may_name_a_group: bool) -> Result<Vec<&str>, Stri
     Ok(groups)
 }
 
+/// Whether a cell names nothing: it is empty, a yes or a no, a mark, or a word such as "none".
+pub fn is_filler(cell: &str) -> bool {
+    let word = key(cell);
+    read_yes(cell, "").is_ok()
+        || cell.chars().all(|c| c.is_ascii_punctuation() || MARKS.contains(c))
+        || FILLERS.contains(&word.trim_matches(['(', ')', '[', ']', '<', '>', '-', '?', '*', ' ']))
+}
+
+/// Whether it is a yes, written or drawn.
+pub fn is_tick(cell: &str) -> bool {
+    read_yes(cell, "") == Ok(true) || cell.starts_with(['✓', '✔', '☑', '✅', '√'])
+}
+
+pub fn is_sum(name: &str) -> bool {
+    SUMS.contains(&key(name).trim_end_matches(|c: char| !c.is_alphabetic()))
+}
+
+/// Those of a row's `groups` that a cell makes its person an admin of: all for a yes, or those that it names.
+pub fn read_admin<'a>(cell: &'a str, groups: &[&'a str]) -> Result<Vec<&'a str>, String> {
+    if let Ok(is_admin) = read_yes(cell, "") {
+        return Ok(if is_admin { groups.to_vec() } else { Vec::new() });
+    }
+    let is_on_row = |named: &&str| groups.iter().any(|it| key(it) == key(named));
+    read_groups(cell, false).ok().filter(|it| it.iter().all(is_on_row)).ok_or(format!(
+        "{cell:?} does not say where they are an admin; write yes, no, or some of this row's \
+         groups. If the column is for something else, give it another heading"
+    ))
+}
+
 pub fn check_person(name: &str) -> Result<(), String> {
-    if SUMS.contains(&key(name).trim_end_matches(|c: char| !c.is_alphabetic())) {
+    if is_sum(name) {
         return Err(format!("{name:?} looks like a sum, and not a person; take the row out"));
     }
     check_name(name)

@@ -10,13 +10,14 @@ pub enum Kind {
     Site,
     Role,
     Officer,
+    Admin,
     PhoneOnly,
 }
 
 impl Kind {
     /// Whether it says who gets a key, a seat or an office.
     pub fn gives_rights(self) -> bool {
-        matches!(self, Kind::Name | Kind::Groups | Kind::Officer)
+        matches!(self, Kind::Name | Kind::Groups | Kind::Officer | Kind::Admin)
     }
 }
 
@@ -69,9 +70,15 @@ impl Headings {
         let hidden = Vec::from_iter(lower.hidden_cells.iter().copied().filter(gives_rights));
         hidden.iter().for_each(|&at| kinds[at] = None);
         let mut rivals = None;
-        for kind in
-            [Kind::Name, Kind::Address, Kind::Site, Kind::Role, Kind::Officer, Kind::PhoneOnly]
-        {
+        for kind in [
+            Kind::Name,
+            Kind::Address,
+            Kind::Site,
+            Kind::Role,
+            Kind::Officer,
+            Kind::Admin,
+            Kind::PhoneOnly,
+        ] {
             // "Name" goes before "Name (next of kin)", wherever they are.
             let columns = Vec::from_iter((0..kinds.len()).filter(|&at| kinds[at] == Some(kind)));
             let has_hint = |at: usize| texts[at].contains(['(', '[']);
@@ -178,6 +185,7 @@ fn kind_of(heading: &str) -> Option<Kind> {
         "site" => Kind::Site,
         "role" => Kind::Role,
         "officer" => Kind::Officer,
+        "admin" | "admin of" => Kind::Admin,
         "phone only" | "phone-only" => Kind::PhoneOnly,
         _ => {
             let numbered = word.trim_end_matches(|c: char| c.is_ascii_digit());

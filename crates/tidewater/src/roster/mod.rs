@@ -1,12 +1,14 @@
 //! Who is on a roster, and in which groups. It finds every mistake at once, each by its row.
 //!
-//! [`sheet`] reads the cells, and [`headings`] says what each column is for.
+//! [`sheet`] reads the cells, and [`headings`] says what each column is for. Where the headings are a team's own,
+//! [`guess`] and the user say that, and [`untidy`] rewrites the rows to fit.
 
 mod cells;
+mod guess;
 mod headings;
-pub mod joins;
 mod looks;
 pub mod sheet;
+pub mod untidy;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -15,9 +17,10 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use cells::{check_name, check_person, read_address, read_groups, read_yes};
+use cells::{check_name, check_person, read_address, read_admin, read_groups, read_yes};
 use headings::{Headings, Kind};
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use sheet::{Row, Table};
 use tidewater_core::api::MAX_MEMBERS;
 use unicode_normalization::UnicodeNormalization;
@@ -40,6 +43,8 @@ pub struct Person {
     pub has_only_phone: bool,
     /// Each as it was first spelled.
     pub groups: BTreeSet<String>,
+    /// Those of them in which the roster marks this person as an admin.
+    pub admin_of: BTreeSet<String>,
 }
 
 /// The whole file, checked.
@@ -77,14 +82,11 @@ impl Roster {
         reader.finish()
     }
 
-    /// Only those who get a folder.
-    pub fn without_phones(mut self) -> Roster {
-        let names = some_of(self.people.extract_if(.., |it| it.has_only_phone).map(|it| it.name));
-        if !names.is_empty() {
-            self.notes
-                .push(format!("With only a phone, so left to `tidewater desk enrol`: {names}."));
-        }
-        self
+    /// The same for two files only if they list the same people, with the same groups.
+    pub fn fingerprint(&self) -> String {
+        let rows = BTreeSet::from_iter(self.people.iter().map(|it| (&it.name, &it.groups)));
+        let text = serde_json::to_vec(&rows).expect("it is only text");
+        data_encoding::HEXLOWER.encode(&Sha256::digest(text))
     }
 }
 
@@ -127,12 +129,18 @@ fn choose<'a>(tables: &'a [Table], sheet: Option<&str>) -> Result<(&'a Table, He
     bail!("no row has the headings Name and Groups; row {} has {}", row.number, some_of(cells))
 }
 
+struct Mistake {
+    row: usize,
+    text: String,
+    column: Option<usize>,
+}
+
 struct Reader<'a> {
     /// The cells that list groups.
     listings: Vec<(&'a Row, usize)>,
     headings: &'a Headings,
     roster: Roster,
-    mistakes: Vec<String>,
+    mistakes: Vec<Mistake>,
     /// By the key of each name: the person's place, and their rows.
     named: HashMap<String, (usize, Vec<&'a Row>)>,
     /// By the key of each group: its first spelling, and how many it has.
@@ -142,6 +150,8 @@ struct Reader<'a> {
     unread: BTreeSet<usize>,
     /// The rows that each remark is about.
     remarks: BTreeMap<&'static str, Vec<usize>>,
+    /// The rows that the user has called the same person as an earlier one. None where nobody can be asked.
+    same_people: Option<&'a BTreeSet<usize>>,
 }
 
 impl<'a> Reader<'a> {
@@ -156,16 +166,24 @@ impl<'a> Reader<'a> {
             addresses: HashMap::new(),
             unread: BTreeSet::new(),
             remarks: BTreeMap::new(),
+            same_people: None,
         }
     }
 
     fn mistake(&mut self, row: &Row, mistake: impl AsRef<str>) {
-        self.mistakes.push(format!("  row {}: {}", row.number, mistake.as_ref()));
+        self.mistakes.push(Mistake {
+            row: row.number,
+            text: mistake.as_ref().to_owned(),
+            column: None,
+        });
     }
 
     fn mistake_in(&mut self, row: &Row, column: usize, mistake: impl Display) {
-        let column = self.headings.describe(column);
-        self.mistake(row, format!("{mistake}. That is in column {column}"));
+        self.mistakes.push(Mistake {
+            row: row.number,
+            text: mistake.to_string(),
+            column: Some(column),
+        });
     }
 
     fn remark(&mut self, row: &Row, remark: &'static str) {
@@ -217,11 +235,22 @@ impl<'a> Reader<'a> {
         {
             self.mistake(row, format!("row {first} has {address} already"));
         }
+        let mut on_row = Vec::new();
         for at in self.lists(row) {
             self.listings.push((row, at));
             let groups = read_groups(row.cell(at), self.headings.may_name_a_group(at));
+            on_row.extend(groups.iter().flatten());
             let seated = groups.and_then(|all| all.iter().try_for_each(|it| self.seat(place, it)));
             seated.unwrap_or_else(|mistake| self.mistake_in(row, at, mistake));
+        }
+        let Some(at) = self.headings.column(Kind::Admin) else { return };
+        match read_admin(row.cell(at), &on_row) {
+            Ok(marked) => {
+                let spelled =
+                    marked.iter().filter_map(|it| Some(self.groups.get(&key(it))?.0.clone()));
+                self.roster.people[place].admin_of.extend(spelled);
+            }
+            Err(mistake) => self.mistake_in(row, at, mistake),
         }
     }
 
@@ -259,7 +288,7 @@ impl<'a> Reader<'a> {
             ),
             address: self.checked(row, cell(Kind::Address).map(read_address).transpose()),
             site: cell(Kind::Site).map(str::to_owned),
-            groups: BTreeSet::new(),
+            ..Person::default()
         }
     }
 
@@ -299,7 +328,7 @@ impl<'a> Reader<'a> {
         let differs = |other: &Row, at: usize| {
             let [one, other] = [row, other].map(|it| key(it.cell(at)));
             match kinds[at] {
-                Some(Kind::Groups) => false,
+                Some(Kind::Groups | Kind::Admin) => false,
                 // An empty cell says no.
                 Some(Kind::Officer | Kind::PhoneOnly) => read_yes(&one, "") != read_yes(&other, ""),
                 _ => !one.is_empty() && !other.is_empty() && one != other,
@@ -318,10 +347,13 @@ impl<'a> Reader<'a> {
         if known.role.is_empty() {
             known.role = person.role;
         }
-        if let Some((first, column)) = difference.filter(|_| !person.name.is_empty()) {
+        let is_settled = self.same_people.is_some_and(|it| it.contains(&row.number));
+        if let Some((first, column)) = difference.filter(|_| !person.name.is_empty() && !is_settled)
+        {
+            let advice = if self.same_people.is_some() { "say so" } else { "keep one row" };
             let mistake = format!(
-                "row {first} has {} too, and they differ in column {}. If that is one person, keep \
-                 one row; if two, give them names that differ",
+                "row {first} has {} too, and they differ in column {}. If that is one person, \
+                 {advice}; if two, give them names that differ",
                 person.name,
                 self.headings.describe(column)
             );
@@ -346,7 +378,13 @@ impl<'a> Reader<'a> {
 
     fn finish(self) -> Result<Roster> {
         let Reader { headings, mut roster, mistakes, named, mut unread, remarks, .. } = self;
-        ensure!(mistakes.is_empty(), "put these right, and try again:\n{}", mistakes.join("\n"));
+        let mistakes =
+            String::from_iter(mistakes.into_iter().map(|Mistake { row, text, column }| {
+                let place =
+                    column.map(|it| format!(". That is in column {}", headings.describe(it)));
+                format!("\n  row {row}: {text}{}", place.unwrap_or_default())
+            }));
+        ensure!(mistakes.is_empty(), "put these right, and try again:{mistakes}");
         ensure!(
             !roster.people.is_empty(),
             "it lists nobody; write a row for each person below the headings"

@@ -1,6 +1,6 @@
 //! Reads the cells of a table as a spreadsheet program saves it: as a workbook, or as text.
 
-use std::{io::Cursor, ops::RangeInclusive};
+use std::{collections::BTreeSet, io::Cursor, ops::RangeInclusive};
 
 use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, Dimensions, Range, Reader, SheetType, SheetVisible, Sheets};
@@ -52,11 +52,20 @@ impl Row {
     pub fn cell(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", String::as_str)
     }
+
+    /// What it says, each text once.
+    pub fn texts(&self) -> BTreeSet<&str> {
+        self.cells.iter().map(String::as_str).filter(|it| !it.is_empty()).collect()
+    }
+}
+
+pub fn is_workbook(bytes: &[u8]) -> bool {
+    WORKBOOK_MARKS.iter().any(|mark| bytes.starts_with(mark))
 }
 
 /// Every table that the file may be meant as. Only their headings can tell which it is.
 pub fn read(bytes: &[u8], encoding: Option<&'static Encoding>) -> Result<Vec<Table>> {
-    if WORKBOOK_MARKS.iter().any(|mark| bytes.starts_with(mark)) {
+    if is_workbook(bytes) {
         return read_workbook(bytes).context(
             "it can't be read as a workbook. It may be damaged, have a password, or be an .xlsb; save \
              it again as .xlsx, .ods or CSV UTF-8",

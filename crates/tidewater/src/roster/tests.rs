@@ -34,6 +34,16 @@ fn groups_are_gathered_from_each_persons_line() {
 }
 
 #[test]
+fn an_admin_is_one_in_all_of_a_rows_groups_or_in_those_that_it_names() {
+    let rows = "Name,Admin,Groups\nAna,yes,Boats;Vans\nAna,,All\nBen,vans,Boats;Vans\nCy,no,Boats";
+    let marked = read(rows).people.into_iter().map(|it| Vec::from_iter(it.admin_of).join(" "));
+    assert_eq!(Vec::from_iter(marked), ["Boats Vans", "Vans", ""]);
+    assert!(
+        refusal(format!("{rows}\nDi,Vans,Boats")).contains("row 6: \"Vans\" does not say where")
+    );
+}
+
+#[test]
 fn a_mistake_is_reported_with_its_row() {
     let crowd: String = (1..=501).map(|port| format!("P{port},192.0.2.1:{port},all\n")).collect();
     for (rows, line) in [

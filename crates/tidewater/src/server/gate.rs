@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
+use anyhow::{Context, ensure};
 use axum::{
     Extension,
     body::Bytes,
@@ -21,13 +22,14 @@ use crate::{
     driver::CallError,
     gate::{
         Gate, GateStatus,
-        desk::{Enrolled, Offered, Recruit},
+        desk::{Enrolled, Namesake, Offered, Recruit},
     },
     roster::{Roster, sheet},
+    tables::from_csv,
 };
 
 /// A workbook of 12,000 people, with many columns and a logo.
-const MOST_ROSTER_BYTES: usize = 32 << 20;
+pub(super) const MOST_ROSTER_BYTES: usize = 32 << 20;
 
 type Own = Extension<Arc<Gate>>;
 
@@ -40,6 +42,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(open_desk, close_desk))
         .with(route!(renew_desk))
         .with(route!(list_enrolled, offer_enrolment))
+        .with(route!(namesakes))
         .with(route!(left_joins))
         .map(|handlers| handlers.route_layer(middleware::from_fn(refuse_phones)))
 }
@@ -93,13 +96,19 @@ pub struct RosterOptions {
     pub encoding: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Named {
+    /// A recruit's name.
+    name: String,
+}
+
 /// The people on a roster who have only a phone.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Recruits {
     /// Each as `POST /v1/desk/enrolments` takes them.
     pub people: Vec<Recruit>,
-    /// What was not read as it stands, or may not be meant.
-    pub notes: Vec<String>,
 }
 
 /// Whether this node is a gate or a desk.
@@ -162,6 +171,13 @@ async fn offer_enrolment(own: Own, Json(recruit): Json<Recruit>) -> Reply<Offere
     Ok(Json(own.offer(recruit).await?))
 }
 
+/// The devices that a phone of this name may be meant to replace, those in use first.
+#[utoipa::path(get, path = "/v1/desk/namesakes", tag = "gate", params(Named),
+    responses((status = OK, body = [Namesake])))]
+async fn namesakes(own: Own, Query(Named { name }): Query<Named>) -> Reply<Vec<Namesake>> {
+    Ok(Json(own.namesakes(name).await?))
+}
+
 /// The seats that the desk could not give, as a file for `tidewater group admit`.
 #[utoipa::path(get, path = "/v1/desk/joins", tag = "gate",
     responses((status = OK, body = String, content_type = "text/csv")))]
@@ -171,7 +187,7 @@ async fn left_joins(own: Own) -> Result<impl IntoResponse, Problem> {
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], rows))
 }
 
-/// Reads a roster, as a workbook or CSV, and keeps nothing of it.
+/// Reads a kit's `phones.csv`, or a roster, and keeps nothing. Only that of this desk's own kit gives IDs.
 #[utoipa::path(post, path = "/v1/desk/roster", tag = "gate", params(RosterOptions),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = OK, body = Recruits)))]
@@ -180,20 +196,33 @@ async fn read_roster(
     Query(options): Query<RosterOptions>,
     bytes: Result<Bytes, BytesRejection>,
 ) -> Reply<Recruits> {
-    let (desk, known, taken) = (own.user_name().await?, own.known().await?, own.taken()?);
-    let enrolled = own.enrolled()?;
+    let desk = own.clone();
     let read = move || {
         let encoding = options.encoding.as_deref().map(sheet::encoding).transpose();
-        let tables = sheet::read(&bytes?, encoding.map_err(anyhow::Error::msg)?)?;
-        let mut roster = Roster::read(&tables, options.sheet.as_deref())?;
-        let people =
-            Recruit::all_on(&mut roster, desk.as_deref(), &known, taken.as_ref(), &enrolled);
-        anyhow::ensure!(
-            !people.is_empty(),
-            "nobody on this roster has only a phone; write yes for them in a column Phone only"
-        );
-        Ok(Json(Recruits { people, notes: roster.notes }))
+        let (bytes, encoding) = (bytes?, encoding.map_err(anyhow::Error::msg)?);
+        let of_roster = || {
+            let roster = Roster::read(&sheet::read(&bytes, encoding)?, options.sheet.as_deref())?;
+            let rows = desk.list_of(&roster);
+            ensure!(
+                !rows.is_empty(),
+                "nobody on it has only a phone; write yes for them in a column Phone only"
+            );
+            Ok(rows)
+        };
+        let headings = bytes.split(|it| *it == b'\n').next().unwrap_or_default();
+        let rows = match from_csv(&bytes) {
+            Ok(rows) if !rows.is_empty() => rows,
+            Err(error) if String::from_utf8_lossy(headings).contains("group_id") => of_roster()
+                .or(Err(error))
+                .context("this phones.csv is not as its kit has it; use the kit's own file")?,
+            _ => of_roster()?,
+        };
+        anyhow::Ok(Recruit::all_in(&rows))
     };
     let read = spawn_blocking(read).await.map_err(|_| CallError::Stopping)?;
-    read.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, "bad_roster", format!("{error:#}")))
+    let people = read.map_err(|error| {
+        Problem::new(StatusCode::BAD_REQUEST, "bad_roster", format!("{error:#}"))
+    })?;
+    own.check_list(&people).await?;
+    Ok(Json(Recruits { people }))
 }

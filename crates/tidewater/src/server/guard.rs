@@ -34,7 +34,8 @@ const BODY_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(super) struct Tokens {
     pub local: Arc<LocalKeys>,
-    pub phones: Arc<Phones>,
+    /// A box that is not set up has none.
+    pub phones: Option<Arc<Phones>>,
 }
 
 /// Lets through only requests that carry a token.
@@ -46,7 +47,7 @@ pub(super) async fn require_token(
     let offered = text(request.headers(), header::AUTHORIZATION).and_then(|v| v.split_once(' '));
     let offered = offered.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let is_right = offered.is_some_and(|(_, offered)| match request.extensions().get() {
-        Some(OverTheAir { .. }) => tokens.phones.admits(offered),
+        Some(OverTheAir { .. }) => tokens.phones.as_ref().is_some_and(|it| it.admits(offered)),
         None => tokens.local.admit(offered),
     });
     if !is_right {

@@ -8,6 +8,8 @@ pub mod page;
 mod parcels;
 mod pass;
 pub mod phones;
+pub mod poster;
+pub(crate) mod setup;
 mod tiles;
 
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use axum::{
 };
 
 use crate::{
-    api::{self, Context, Routes},
+    api::{self, Routes},
     driver::Health,
     folder::Endpoint,
     phones::Phones,
@@ -34,6 +36,7 @@ pub fn routes() -> Routes {
     api::routes()
         .merge(phones::routes())
         .merge(gate::routes())
+        .merge(poster::routes())
         .merge(metrics::routes())
         .merge(tiles::routes())
 }
@@ -45,7 +48,7 @@ pub fn router(
     (endpoint, port): (&Endpoint, u16),
 ) -> Router {
     let local = Arc::new(pass::LocalKeys::new(endpoint, port));
-    let tokens = guard::Tokens { local, phones: phones.clone() };
+    let tokens = guard::Tokens { local, phones: Some(phones.clone()) };
     let pair: MethodRouter<_> = post(phones::redeem).layer(DefaultBodyLimit::max(MAX_CODE_BYTES));
     let leave: MethodRouter<_> =
         post(parcels::leave).layer(DefaultBodyLimit::max(parcels::MAX_PARCEL_BYTES));
@@ -65,11 +68,7 @@ pub fn router(
             Extension(health),
             Extension(tiles::MapFile(crate::tiles::path_in(device.folder.path()).into())),
         ))
-        .with_state(Arc::new(Context {
-            node: device.node.clone(),
-            identity: device.identity.clone(),
-            host: Arc::new(device),
-        }))
+        .with_state(Arc::new(device.into_context()))
 }
 
 #[cfg(test)]

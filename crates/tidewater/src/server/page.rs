@@ -68,6 +68,12 @@ impl Site {
         Ok(site)
     }
 
+    /// The page that sets up a new box, in place of the app.
+    pub(super) fn for_setup() -> Site {
+        let page = ("text/html", include_str!("../../../../web/setup.html").into());
+        Site { policy: policy("", ""), more: BTreeMap::from([("index.html".to_owned(), page)]) }
+    }
+
     /// Adds the service worker, told which files to keep, and a version that changes with any of them.
     fn new(policy: String, mut more: BTreeMap<String, (&'static str, Bytes)>) -> Site {
         let mut version = Sha256::new_with_prefix(&policy);
@@ -127,10 +133,11 @@ pub(super) async fn serve(method: Method, uri: Uri) -> Response {
 /// Other ports of this machine may frame it, as the demo does; framed, it uses no stored token.
 fn policy(more_scripts: &str, more_hosts: &str) -> String {
     format!(
-        "default-src 'none'; script-src 'self'{more_scripts}; style-src 'self' {}; img-src 'self' blob:; \
+        "default-src 'none'; script-src 'self'{more_scripts}; style-src 'self' {} {}; img-src 'self' blob:; \
         media-src blob:; connect-src 'self'{more_hosts}; manifest-src 'self'; base-uri 'none'; form-action 'none'; \
         frame-ancestors http://127.0.0.1:*; require-trusted-types-for 'script'; trusted-types worker default",
-        *logbook::page::STYLE_SOURCE
+        *logbook::page::STYLE_SOURCE,
+        *crate::handout::poster::STYLE_SOURCE
     )
 }
 

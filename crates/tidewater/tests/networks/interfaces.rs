@@ -170,3 +170,37 @@ fn a_node_knows_the_netmasks_of_its_links_as_they_change_unless_it_is_told_its_p
     assert_eq!(node.put("/v1/me/place", json!({}))["site"], Value::Null);
     assert!(subnets().contains("10.2.0.0/24"));
 }
+
+/// Android's rules: each interface has a table of its own, and what names no interface goes by mobile data.
+#[test]
+fn a_phone_whose_routes_all_lead_to_mobile_data_keeps_to_its_wifi_in_either_family() {
+    need!("nft");
+    for (lease, ip, subnet, gateway) in [
+        (Lease::Ipv4, "ip -4", "10.1.0.0/24", "10.1.0.1"),
+        (Lease::Ipv6, "ip -6", "fd00:1::/64", "fd00:1::1"),
+    ] {
+        let (router, carrier, host) = (Host::router(), Host::new(), Host::new());
+        let [here, there] = [1, 2].map(|number| Wifi::new(&router, number, lease));
+        Wifi::new(&carrier, 9, lease).join_by(&host, "rmnet0");
+        here.join_by(&host, "wlan0");
+        let mut phone = Node::start(host);
+        phone.kill();
+        phone.host.sh(&format!(
+            "{ip} route add {subnet} dev wlan0 table 100
+            {ip} route add default via {gateway} dev wlan0 table 100
+            {ip} route add default dev rmnet0 table 200
+            {ip} rule add priority 10 iif lo oif wlan0 lookup 100
+            {ip} rule add priority 20 iif lo lookup 200
+            nft 'add table inet t; add chain inet t out {{ type filter hook output priority 0; }}; \
+                add rule inet t out oifname rmnet0 meta l4proto udp counter'"
+        ));
+        phone.configure("interfaces = ['wlan']");
+
+        team(&[&phone, &here.node(), &there.node()]);
+        let card = phone.get::<Value>("/v1/me/address");
+        assert_eq!(card["addresses"].as_array().unwrap().len(), 1, "{card}");
+        assert_eq!(card["subnets"][0], subnet);
+        assert!(!["10.9.", "fd00:9:"].iter().any(|it| card.to_string().contains(it)), "{card}");
+        assert!(phone.host.sh("nft list ruleset").contains("counter packets 0 "));
+    }
+}

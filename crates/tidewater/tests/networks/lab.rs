@@ -237,6 +237,12 @@ impl Node {
         node
     }
 
+    /// Starts it again with these settings.
+    pub fn configure(&mut self, settings: &str) {
+        std::fs::write(self.data.join("config.toml"), settings).unwrap();
+        self.restart();
+    }
+
     pub fn kill(&mut self) {
         self.process = None;
     }

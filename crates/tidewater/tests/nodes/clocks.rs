@@ -1,12 +1,19 @@
 //! Devices whose wall clocks are behind, or are set, and devices that are suspended.
 
-use std::{process::Command, thread::sleep, time::Duration};
+use std::{
+    io::{BufRead, BufReader},
+    process::Command,
+    thread::sleep,
+    time::Duration,
+};
 
 use serde_json::{Value, json};
 
+use tidewater::driver::monotonic;
 use tidewater_core::api::DeliveryState;
 
 use crate::{
+    cost::follow_events,
     harness::{Node, eventually, succeeds},
     shim::Shimmed,
 };
@@ -27,6 +34,17 @@ fn setting_the_clocks_erases_no_saved_message_before_its_time() {
     sleep(Duration::from_secs(40));
     let left = [a, b, c].map(|node| node.in_app(group).len());
     assert_eq!(left, [4; 3], "messages on each node, 40 s into the 600 that they are kept for");
+}
+
+#[test]
+fn the_stream_dates_an_event_by_the_monotonic_clock_whatever_the_wall_clock_says() {
+    let (shimmed, before) = (Shimmed::with_clock(-3600), monotonic());
+    let lines = BufReader::new(follow_events(&shimmed.node)).lines().map(Result::unwrap);
+    shimmed.node.found(&[]);
+    let mut stamps =
+        lines.filter_map(|it| it.strip_prefix(": durable_by_monotonic ")?.parse().ok());
+    let stamp = Duration::from_micros(stamps.next().unwrap());
+    assert!(before < stamp && stamp < monotonic());
 }
 
 /// With `starts_again`, the correction is found waiting at a start, and so is a leftover.
@@ -151,20 +169,19 @@ print(link.getresponse().status)";
     }
 }
 
-/// The others have erased that epoch by then, and would never take the message.
+/// A hardware clock that is set forward during a suspend looks just like a long one.
 #[test]
-fn messages_expire_during_a_suspend_and_nothing_is_sealed_under_their_epoch_afterwards() {
+fn nothing_expires_by_a_suspend_and_nothing_is_sealed_under_the_old_epoch_afterwards() {
     let nodes = [(); 3].map(|()| Shimmed::start());
     let [a, b, c] = nodes.each_ref().map(|it| &it.node);
     let group = a.found(&[b, c]);
     a.cli(&["group", "keep", "ops", "1h"]);
-    a.await_saved(group, a.send(group, "for an hour"));
-    nodes.iter().for_each(|node| node.control("slept", 1800));
-    a.await_saved(group, a.send(group, "half an hour later"));
-    assert_eq!(b.inbox(), ["for an hour", "half an hour later"]);
+    let first = a.send(group, "for an hour");
+    a.await_saved(group, first);
 
     nodes.iter().for_each(|node| node.control("slept", 4 * 3600));
-    eventually("they are erased", || b.inbox().is_empty());
-    a.await_saved(group, a.send(group, "awake again"));
-    b.await_inbox(&["awake again"]);
+    let second = a.send(group, "awake again");
+    a.await_saved(group, second);
+    b.await_inbox(&["for an hour", "awake again"]);
+    assert_ne!(a.delivery(group, first).epoch, a.delivery(group, second).epoch);
 }

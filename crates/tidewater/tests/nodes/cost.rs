@@ -6,6 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater::api::alarms::Alarms;
+
 use crate::{harness::Node, shim::Shimmed};
 
 /// So many that most are not asked for a receipt.
@@ -33,11 +35,16 @@ fn syncs_for_a_message<T>(client: impl Fn(&Node) -> T) -> (f32, f32) {
     (syncs as f32 / texts.len() as f32, lazy / texts.len() as f32)
 }
 
-fn follow_events(node: &Node) -> TcpStream {
+fn request(node: &Node, path: &str) -> TcpStream {
     let endpoint = node.api.endpoint();
     let mut stream = TcpStream::connect(endpoint.url.trim_start_matches("http://")).unwrap();
     let headers = format!("Host: localhost\r\nAuthorization: Bearer {}", endpoint.token);
-    write!(stream, "GET /v1/events/stream HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    write!(stream, "GET {path} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    stream
+}
+
+pub fn follow_events(node: &Node) -> TcpStream {
+    let mut stream = request(node, "/v1/events/stream");
     let mut status = [0; 12];
     stream.read_exact(&mut status).unwrap();
     assert_eq!(&status, b"HTTP/1.1 200");
@@ -47,6 +54,15 @@ fn follow_events(node: &Node) -> TcpStream {
 #[test]
 fn of_readers_with_no_client_only_those_who_give_a_receipt_sync_for_each_message() {
     let (syncs, lazy) = syncs_for_a_message(|_| ());
+    assert!((2.0..5.0 + lazy).contains(&syncs), "{syncs} syncs, of which {lazy} may be lazy");
+}
+
+#[test]
+fn so_it_is_while_each_has_a_client_that_waits_for_alarms() {
+    let (syncs, lazy) = syncs_for_a_message(|node| {
+        let Alarms { tag, .. } = node.api.get("/v1/alarms").unwrap();
+        request(node, &format!("/v1/alarms?after={tag}&wait_s=300"))
+    });
     assert!((2.0..5.0 + lazy).contains(&syncs), "{syncs} syncs, of which {lazy} may be lazy");
 }
 

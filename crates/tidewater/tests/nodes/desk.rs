@@ -16,18 +16,22 @@ use crate::{
     organisation::Office,
 };
 
-fn open(desk: &Node) {
+pub fn open(desk: &Node) {
     desk.cli(&[&["desk", "open", "--plain"], &ANY_PORT[..]].concat());
+    eventually("it listens", || std::net::TcpStream::connect(address(desk)).is_ok());
 }
 
-fn apply(desk: &Node, body: Value) -> Value {
+pub fn apply(desk: &Node, body: Value) -> Value {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
-    let request = ureq::Agent::from(config).post(format!("http://{}/enrol", address(desk)));
-    request.send_json(body).unwrap().body_mut().read_json().unwrap()
+    let (agent, url) = (ureq::Agent::from(config), format!("http://{}/enrol", address(desk)));
+    // A desk gives up on a step that takes ten seconds, and a phone then repeats it.
+    let mut answers =
+        std::iter::repeat_with(|| agent.post(&url).send_json(&body).unwrap()).take(30);
+    answers.find(|it| it.status() != 408).unwrap().body_mut().read_json().unwrap()
 }
 
 /// Runs `tidewater desk enrol`, and brings it a phone.
-fn enrol(desk: &Node, args: &[&str]) -> Node {
+pub fn enrol(desk: &Node, args: &[&str]) -> Node {
     let mut command = tidewater(&desk.data);
     command.args(["desk", "enrol", "--json"]).args(args).stdout(Stdio::piped());
     let (mut process, phone) = (Process(command.spawn().unwrap()), Node::start());
@@ -49,7 +53,7 @@ fn enrol(desk: &Node, args: &[&str]) -> Node {
 }
 
 #[track_caller]
-fn has_just(phone: &Node, names: &[&str]) {
+pub fn has_just(phone: &Node, names: &[&str]) {
     eventually("it has its groups, and no request", || {
         let mut groups: Vec<Group> = phone.api.get("/v1/groups").unwrap();
         groups.sort_by_key(|it| it.name.clone());
@@ -81,8 +85,14 @@ fn one_roster_makes_the_kit_and_enrols_the_phones_each_with_its_own_groups() {
     };
     refuses(&desk, "Ana", "the desk is closed");
     [&desk, &doc].into_iter().for_each(open);
-    refuses(&doc, "Ana", "this takes an officer");
+    let list = office.0.path().join("kit/phones.csv").display().to_string();
+    let by_list = ["desk", "enrol", "Ana", "--roster", &list];
+    fails_saying(tidewater(&doc.data).args(by_list), "this takes an officer");
     refuses(&desk, "Doc", "who have only a phone: Ana, Ben");
+
+    fs::write(&roster, rows.replace("x,scouts", "x,Command")).unwrap();
+    refuses(&desk, "Ben", "not made from that roster");
+    fs::write(&roster, rows.replace('\n', "\r\n")).unwrap();
 
     let [ana, ben] = ["ana", "Ben"].map(|name| enrol(&desk, &[name, "--roster", &roster]));
     has_just(&ana, &["Boats", "Scouts"]);
@@ -98,9 +108,10 @@ fn one_roster_makes_the_kit_and_enrols_the_phones_each_with_its_own_groups() {
 
     refuses(&desk, "Ana", "is called Ana already");
     desk.cli(&["lost", "Ana", "--since", "1s"]);
-    let heir = enrol(&desk, &["Ana", "--replaces", "Ana"]);
+    refuses(&desk, "Ana", "give --replaces \"Ana\"");
+    let successor_key = enrol(&desk, &["Ana", "--roster", &list, "--replaces", "Ana"]);
     eventually("her group is asked to confirm the new phone", || {
-        ben.api.text("/v1/groups").unwrap().contains(&heir.me().id.to_string())
+        ben.api.text("/v1/groups").unwrap().contains(&successor_key.me().id.to_string())
     });
 }
 
@@ -144,8 +155,86 @@ fn a_desk_takes_no_namesake_for_a_rosters_group_and_leaves_no_seat_for_a_lost_ph
     assert!(desk.cli(&["desk", "list"]).contains("Ana: Boats; Medical (a member has to add them)"));
     has_just(&lost, &["River"]);
     desk.cli(&["lost", &lost.me().id.to_string()]);
-    let new = enrol(&desk, &["Ana", "--roster", &roster, "--again"]);
+    let new = enrol(&desk, &["Ana", "--roster", &roster]);
     let joins = desk.api.text("/v1/desk/joins").unwrap();
     let listed = joins.split(',').filter_map(|it| Some(tidewater_core::read_card(it).ok()?.id));
     assert_eq!(Vec::from_iter(listed), [new.me().id]);
+}
+
+/// An officer's open desk, in Boats. Its kit is made from `rows`.
+pub fn desk_of(office: &Office, rows: &str) -> Node {
+    fs::write(office.0.path().join("people.csv"), rows).unwrap();
+    succeeds(&mut office.run(&["provision", "people.csv", "--out", "kit", "--charter", "relief"]));
+    let desk = start_with_program(&office.0.path().join("kit/0001-chief"), &office.0);
+    open(&desk);
+    desk
+}
+
+#[test]
+fn any_roster_enrols_those_who_need_no_groups_id_and_seats_nobody_by_a_name() {
+    let office = Office::open();
+    let desk = desk_of(&office, "Name,Officer,Groups\nChief,yes,Boats");
+    let _lost = enrol(&desk, &["Ana"]);
+    desk.cli(&["lost", "Ana", "--since", "1s"]);
+    let roster = office.0.path().join("other.csv").display().to_string();
+    let refuses = |args: &[&str], words| {
+        let mut command = tidewater(&desk.data);
+        fails_saying(command.args(["desk", "enrol", "--roster", &roster]).args(args), words);
+    };
+    fs::write(&roster, "Name,Phone only,Groups\nAna,yes,Boats\nBen,yes,Boats").unwrap();
+    refuses(&["Ana"], "give --replaces");
+    refuses(&["Ana", "--again"], "no ID for Boats");
+    refuses(&["Ben"], "no ID for Boats");
+    let _successor_key = enrol(&desk, &["Ana", "--roster", &roster, "--replaces", "Ana"]);
+    assert!(desk.cli(&["desk", "list"]).contains("Ana: Boats (a member has to add them)"));
+
+    fs::write(&roster, "Name,Role,Phone only,Groups\nBen,,yes,Boats\nCy,cook,yes,").unwrap();
+    let cy = enrol(&desk, &["Cy", "--roster", &roster]);
+    assert!(cy.cli(&["org", "show"]).contains("cook"));
+    let groups: Vec<Group> = desk.api.get("/v1/groups").unwrap();
+    assert_eq!(groups[0].members.len(), 1);
+
+    // One row that lacks an ID does not spoil a kit's list for the others.
+    let list = format!("name,role,group,group_id\nBen,,Vans,\nDi,,Boats,{}", groups[0].id);
+    fs::write(&roster, list).unwrap();
+    refuses(&["Ben"], "no ID for Vans");
+    has_just(&enrol(&desk, &["Di", "--roster", &roster]), &["Boats"]);
+}
+
+#[test]
+fn a_desks_own_roster_may_have_the_headings_of_a_list_and_its_faults_are_named() {
+    let office = Office::open();
+    let rows = "name,role,group,officer,phone only\nChief,,Boats,yes,\nAna,,Boats,,yes";
+    let desk = desk_of(&office, rows);
+    let roster = office.0.path().join("people.csv").display().to_string();
+    has_just(&enrol(&desk, &["Ana", "--roster", &roster]), &["Boats"]);
+
+    fs::write(&roster, b"Name,Phone only\nJos\xe9,yes").unwrap();
+    let enrol = ["desk", "enrol", "José", "--roster", &roster];
+    fails_saying(tidewater(&desk.data).args(enrol), "--encoding");
+    fs::write(&roster, "name,role,group,group_id\nJosé,,Boats,af3c").unwrap();
+    fails_saying(tidewater(&desk.data).args(enrol), "not as its kit has it");
+}
+
+#[test]
+fn a_phone_that_the_roster_marks_is_an_admin_whether_the_desk_adds_it_or_a_member_does() {
+    let office = Office::open();
+    let [roster, joins, list] = ["people.csv", "joins.csv", "kit/phones.csv"]
+        .map(|it| office.0.path().join(it).display().to_string());
+    let rows = "Name,Officer,Admin,Phone only,Groups\nChief,yes,,,Boats;Vans\nDoc,,yes,,Medical\n\
+                Ana,,Boats;Medical,yes,Boats;Medical;Vans";
+    fs::write(&roster, rows).unwrap();
+    let made = office.run(&["provision", &roster, "--out", "kit", "--charter", "relief"]).output();
+    assert!(made.unwrap().status.success());
+    let [desk, doc] = ["kit/0001-chief", "kit/0002-doc"]
+        .map(|it| start_with_program(&office.0.path().join(it), &office.0));
+    open(&desk);
+    let ana = enrol(&desk, &["Ana", "--roster", &list]);
+    desk.cli(&["desk", "joins", &joins]);
+    doc.cli(&["group", "admit", &joins]);
+    has_just(&ana, &["Boats", "Medical", "Vans"]);
+    crate::harness::eventually("she is an admin where she is marked", || {
+        let groups: Vec<Group> = ana.api.get("/v1/groups").unwrap();
+        groups.iter().all(|it| it.authority.admins.len() == if it.name == "Vans" { 1 } else { 2 })
+    });
 }

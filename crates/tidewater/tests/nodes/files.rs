@@ -150,3 +150,28 @@ fn deleting_a_group_takes_its_files_off_the_disk() {
     });
     eventually("the file is gone", || boat.data.join("files").read_dir().unwrap().count() == 0);
 }
+
+#[test]
+fn twelve_of_the_largest_files_at_once_take_the_memory_of_a_few() {
+    let (node, peer) = (Node::start(), Node::start());
+    let group = node.found(&[&peer]);
+    drop(peer);
+    let (bytes, before) = (noise(MAX_FILE_BYTES), crate::pressure::peak_memory_kib(&node));
+    let body = json!({ "name": "ramp", "bytes": BASE64.encode(&bytes) }).to_string();
+    let (line, endpoint) = (format!("POST /v1/groups/{group}/files"), node.api.endpoint());
+    let (host, token) = (endpoint.url.trim_start_matches("http://"), &endpoint.token);
+    let send = || {
+        let (mut stream, mut answer) = (TcpStream::connect(host).unwrap(), String::new());
+        let head = format!("host: {host}\r\nauthorization: Bearer {token}\r\nconnection: close");
+        write!(stream, "{line} HTTP/1.1\r\n{head}\r\ncontent-length: {}\r\n\r\n", body.len())
+            .unwrap();
+        stream.write_all(body.as_bytes()).unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    let answers =
+        std::thread::scope(|all| [(); 12].map(|()| all.spawn(send)).map(|it| it.join().unwrap()));
+    assert!(answers.iter().all(|it| it.starts_with("HTTP/1.1 200")), "{answers:?}");
+    let growth_kib = crate::pressure::peak_memory_kib(&node) - before;
+    assert!(growth_kib < 100_000, "peak memory grew by {growth_kib} KiB");
+}

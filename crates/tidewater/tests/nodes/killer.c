@@ -1,4 +1,5 @@
 // Kills its process just before the write, rename, mkdir, unlink or fsync whose number is in KILL_AT.
+// With KILL_SKIPS_SYNCS it counts no fsync, which changes nothing that the next process can see.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <signal.h>
@@ -21,4 +22,8 @@ COUNTED(int, rename, (const char *from, const char *to), (from, to))
 COUNTED(int, mkdir, (const char *path, mode_t mode), (path, mode))
 COUNTED(int, unlink, (const char *path), (path))
 COUNTED(ssize_t, write, (int file, const void *bytes, size_t length), (file, bytes, length))
-COUNTED(int, fsync, (int file), (file))
+
+int fsync(int file) {
+    if (!getenv("KILL_SKIPS_SYNCS")) count();
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(file);
+}

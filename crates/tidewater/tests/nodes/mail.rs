@@ -85,7 +85,8 @@ fn two_who_are_never_awake_together_talk_through_a_box_with_one_tap_after_a_rest
         node
     });
     let bundles = || the_box.api.get::<Mail>("/v1/mail").unwrap().bag.unwrap().bytes;
-    for (node, text) in [(&base, "three"), (&boat, "four")] {
+    // Shorthand leaves capitals as long as they are.
+    for (node, text) in [(&base, "THREE"), (&boat, "FOUR")] {
         thread::sleep(NAP);
         signal(node, Signal::CONT);
         let before = bundles();
@@ -95,13 +96,13 @@ fn two_who_are_never_awake_together_talk_through_a_box_with_one_tap_after_a_rest
     }
 
     signal(&base, Signal::CONT);
-    base.await_inbox(&["here", "two", &"four".repeat(3000)]);
+    base.await_inbox(&["here", "two", &"FOUR".repeat(3000)]);
     assert!(
         base.group(parted.group).unwrap().members.iter().all(|it| it.last_heard_ms_ago.is_none())
     );
     drop(base);
     signal(&boat, Signal::CONT);
-    boat.await_inbox(&["one", &"three".repeat(3000)]);
+    boat.await_inbox(&["one", &"THREE".repeat(3000)]);
     assert!(the_box.events().is_empty());
 }
 

@@ -1,6 +1,6 @@
 //! Orders, roll calls and direct messages, from the command line.
 
-use crate::harness::{Node, eventually, fails_saying, tidewater};
+use crate::harness::{Node, PRIVATE, eventually, fails_saying, succeeds, tidewater};
 
 fn named<const N: usize>(names: [&str; N]) -> [Node; N] {
     names.map(|name| {
@@ -108,4 +108,62 @@ fn a_name_that_runs_from_right_to_left_is_fenced_in_a_line_and_can_be_typed_eith
     base.await_inbox(&["2 boats"]);
     assert!(base.cli(&["read"]).ends_with("\u{2068}فريق\u{2069}: 2 boats"));
     assert_eq!(base.cli(&["direct", "فريق"]), base.cli(&["direct", "\u{2068}فريق\u{2069}"]));
+}
+
+#[test]
+fn an_admin_and_a_relief_list_anothers_order_and_call_it_off_and_a_box_is_not_asked() {
+    let office = crate::organisation::Office::open();
+    let rows = "Name,Role,Officer,Groups\nNorth,box,yes,Boats\nChief,,yes,Boats\nDay,,,Boats\nAna,,,Boats\nNight,,,Vans";
+    std::fs::write(office.0.path().join("people.csv"), rows).unwrap();
+    succeeds(&mut office.run(&["provision", "people.csv", "--out", "kit", "--charter", "relief"]));
+    let [north, chief, mut day, ana, night] =
+        ["0001-north", "0002-chief", "0003-day", "0004-ana", "0005-night"]
+            .map(|it| Node::start_in(&office.0.path().join("kit").join(it), &PRIVATE));
+    for member in [&chief, &day, &ana] {
+        north.cli(&["group", "add", "Boats", &member.me().card]);
+    }
+    let has_boats = |node: &Node| {
+        eventually("it has the group", || node.cli(&["group", "list"]).contains("Boats"));
+    };
+    [&chief, &day, &ana].into_iter().for_each(has_boats);
+    let give = |text| day.cli(&["send", "Boats", text, "--acknowledge", "everyone"]);
+    let [first, second] = ["clear the ford", "fuel up"].map(give);
+    [&north, &chief, &ana].iter().for_each(|it| it.await_inbox(&["clear the ford", "fuel up"]));
+    let orders = |node: &Node| node.cli(&["orders", "--wait", "0"]);
+    assert_eq!(orders(&ana).matches("(WAITS FOR YOU)").count(), 2);
+    assert_eq!(north.cli(&["alarms"]), "Nothing rings.");
+    fails_saying(tidewater(&north.data).args(["acknowledge", "Boats", &first]), "has asked you");
+    ana.cli(&["acknowledge", "Boats", &first]);
+    fails_saying(tidewater(&ana.data).args(["cancel", "Boats", &first]), "an admin, or a relief");
+
+    chief.cli(&["group", "add", "Boats", &night.me().card]);
+    has_boats(&night);
+    eventually("the sender knows them", || day.cli(&["group", "show", "Boats"]).contains("Night"));
+    day.cli(&["hand-over", "Boats", "Night", "--hours", "8"]);
+    eventually("the relief has both", || {
+        orders(&night).contains(&first) && orders(&night).contains(&second)
+    });
+    day.kill();
+    for overseer in [&north, &chief, &night] {
+        let is_counted =
+            |line: &str| line.starts_with(&first) && line.contains("1 of 2 acknowledged");
+        eventually("it has her answer", || orders(overseer).lines().any(is_counted));
+        let roll = overseer.cli(&["roll-call", "Boats", &first, "--wait", "0"]);
+        assert!(
+            roll.contains("Acknowledged by 1: Ana") && roll.contains("acknowledged by 1: Chief"),
+            "{roll}"
+        );
+    }
+
+    let off = night.cli(&["cancel", "Boats", &first, "the water is down"]);
+    fails_saying(tidewater(&night.data).args(["cancel", "Boats", &off]), "give the order anew");
+    chief.cli(&["cancel", "Boats", &second]);
+    day.start_again();
+    for node in [&north, &chief, &day, &ana, &night] {
+        eventually("no order is open", || orders(node) == "No order is open.");
+    }
+    assert!(ana.read().contains(&format!("(CALLS OFF {})", &first[..8])));
+    assert!(!ana.cli(&["alarms"]).contains("fuel up"));
+    let log = ana.cli(&["log", "--json"]);
+    assert!(log.contains(&format!("WITHDRAWN SINCE (see {})", &off[..8])), "{log}");
 }

@@ -48,7 +48,8 @@ impl Office {
         let sheet = format!("Address,Name,Role,Officer,Groups\n{rows}");
         fs::write(self.0.path().join("people.csv"), sheet).unwrap();
         let args = ["provision", "people.csv", "--out", name, "--charter", "relief", "--json"];
-        let made: Value = serde_json::from_str(&succeeds(&mut self.run(&args))).unwrap();
+        let made: Value =
+            serde_json::from_str(&succeeds(self.run(&args).arg("--no-admins"))).unwrap();
         let mut sockets = sockets.into_iter();
         let nodes = std::array::from_fn(|place| {
             let mut flags = PRIVATE;

@@ -34,7 +34,7 @@ fn set_disk_full(node: &Node, is_full: bool) {
     prlimit(Some(Pid::from_child(&node.process.0)), Resource::Fsize, limit).unwrap();
 }
 
-fn peak_memory_kib(node: &Node) -> u64 {
+pub fn peak_memory_kib(node: &Node) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", node.process.0.id())).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim_end_matches("kB").trim().parse().unwrap()

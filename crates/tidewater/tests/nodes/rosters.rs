@@ -64,6 +64,16 @@ pub fn chartered(kit: &str) -> [&str; 6] {
     ["--charter", "relief", "--passphrase-file", "words", "--out", kit]
 }
 
+/// Writes a group's ID into each row of a list that has only that group.
+pub fn write_id(file: &str, id: GroupId) {
+    let text = fs::read_to_string(file).unwrap();
+    let rows = text.lines().skip(1).map(|row| {
+        let [group, _, rest] = row.splitn(3, ',').collect::<Vec<_>>()[..] else { panic!("{row}") };
+        format!("\n{group},{id},{rest}")
+    });
+    fs::write(file, text.lines().next().unwrap().to_owned() + &String::from_iter(rows)).unwrap();
+}
+
 fn names(people: &Value) -> Vec<&str> {
     people.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap()).collect()
 }
@@ -181,7 +191,7 @@ fn a_wholly_renamed_officer_gets_no_second_kit() {
 }
 
 #[test]
-fn a_register_without_a_list_of_groups_is_extended_by_their_names() {
+fn a_register_without_a_list_of_groups_founds_none_of_them_again() {
     let office = Office::open();
     let mut roster = Roster::in_folder(office.0.path());
     roster.write(&["Base,,All"]);
@@ -193,6 +203,7 @@ fn a_register_without_a_list_of_groups_is_extended_by_their_names() {
     let base = roster.start(0, &first["people"][0]);
     let luis = roster.start(1, &second["people"][0]);
     assert_eq!(waits(&luis).len(), 1);
+    write_id(&roster.joins("kit2"), group(&first, 0));
     base.cli(&["group", "admit", &roster.joins("kit2")]);
     luis.await_membership(group(&first, 0));
     assert_eq!(waits(&luis), [""; 0]);

@@ -9,7 +9,7 @@ use tidewater_core::{GroupId, api::Group};
 use crate::{
     harness::{Node, eventually, fails_saying, refusal, succeeds, tidewater},
     organisation::Office,
-    rosters::{Roster, chartered, group, has_group},
+    rosters::{Roster, group, has_group, write_id},
 };
 
 fn refuses(node: &Node, args: &[&str], words: &str) {
@@ -25,6 +25,11 @@ fn sizes(node: &Node) -> Vec<usize> {
     let mut sizes = Vec::from_iter(groups.iter().map(|it| it.members.len()));
     sizes.sort_unstable();
     sizes
+}
+
+/// A kit whose groups any member may add to.
+fn chartered(kit: &str) -> Vec<&str> {
+    [&crate::rosters::chartered(kit)[..], &["--no-admins"]].concat()
 }
 
 /// Ana, Ben and the officer Base, who are in one group.
@@ -70,20 +75,24 @@ fn a_rosters_new_group_is_founded_once_and_is_no_other_of_its_name() {
 }
 
 #[test]
-fn a_group_whose_id_no_register_has_is_known_by_its_founder() {
+fn a_group_whose_id_no_register_has_gains_nobody_until_the_user_gives_that() {
     let office = Office::open();
     let (roster, [_ana, ben, _base]) = team(&office);
     fs::remove_file(office.0.path().join("relief/groups.csv")).unwrap();
+    let all = ben.api.get::<Vec<Group>>("/v1/groups").unwrap()[0].id;
     ben.cli(&["group", "rename", "All", "Camp"]);
     create(&ben, "all");
     roster.write(&["Ana,,All", "Ben,,All", "Base,yes,All", "Luis,,All"]);
-    roster.made(&chartered("kit2"));
+    assert!(roster.made(&chartered("kit2"))["notes"][0].as_str().unwrap().contains("--group-id"));
+    refuses(&ben, &["group", "admit", &roster.joins("kit2")], "none of those groups");
+    assert_eq!(sizes(&ben), [1, 3]);
+    write_id(&roster.joins("kit2"), all);
     ben.cli(&["group", "admit", &roster.joins("kit2")]);
     assert_eq!(sizes(&ben), [1, 4]);
 }
 
 #[test]
-fn a_replacement_founds_the_group_that_a_roster_gives_to_the_lost_device() {
+fn a_group_that_was_planned_for_a_lost_device_is_made_by_hand() {
     let (office, spare) = (Office::open(), Node::start());
     let (roster, [_ana, ben, base]) = team(&office);
     base.cli(&["lost", "Ana", "--since", "0s"]);
@@ -92,6 +101,8 @@ fn a_replacement_founds_the_group_that_a_roster_gives_to_the_lost_device() {
     eventually("it knows whom it replaces", || spare.cli(&["org", "show"]).contains("in use"));
     roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"]);
     roster.made(&chartered("kit2"));
+    refuses(&spare, &["group", "admit", &roster.joins("kit2")], "none of those groups");
+    write_id(&roster.joins("kit2"), create(&spare, "Medics"));
     spare.cli(&["group", "admit", &roster.joins("kit2")]);
     eventually("he is in it", || has_group(&ben, "Medics"));
     assert_eq!(sizes(&spare), [2]);
@@ -219,7 +230,7 @@ fn forget_groups(office: &Office) {
 }
 
 #[test]
-fn a_group_whose_id_no_register_has_is_known_though_most_of_its_people_are_not_in_yet() {
+fn an_id_that_is_given_once_serves_every_later_kit() {
     let office = Office::open();
     let (roster, [ana, _ben, _base]) = team(&office);
     let mut rows = vec!["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"];
@@ -227,14 +238,37 @@ fn a_group_whose_id_no_register_has_is_known_though_most_of_its_people_are_not_i
     roster.made(&chartered("kit2"));
     ana.cli(&["group", "admit", &roster.joins("kit2")]);
     forget_groups(&office);
+    let groups: Vec<Group> = ana.api.get("/v1/groups").unwrap();
+    let id =
+        format!("--group-id=medics={}", groups.iter().find(|it| it.name == "Medics").unwrap().id);
+    let with = |kit, flag| [chartered(kit), Vec::from_iter(flag)].concat();
+    let slip = id.replace("medics", "Medic");
+    fails_saying(&mut roster.provision(&with("kit3", Some(&*slip))), "has no group \"Medic\"");
     rows[2] = "Base,yes,All;Medics";
-    for (kit, newcomer) in [("kit3", "Di,,Medics"), ("kit4", "Cy,,Medics")] {
+    for (kit, newcomer, flag) in [("kit3", "Di,,Medics", Some(&*id)), ("kit4", "Cy,,Medics", None)]
+    {
         rows.push(newcomer);
         let text = format!("Name,Officer,Groups\n{}", rows.join("\n"));
         fs::write(office.0.path().join("people.csv"), text).unwrap();
-        roster.made(&chartered(kit));
+        roster.made(&with(kit, flag));
     }
     assert!(ana.cli(&["group", "admit", &roster.joins("kit4")]).contains("invited Cy"));
+}
+
+#[test]
+fn the_kit_that_is_given_a_missing_id_adds_those_whom_the_last_could_not() {
+    let office = Office::open();
+    let (roster, [ana, _ben, _base]) = team(&office);
+    forget_groups(&office);
+    roster.write(&["Ana,,All", "Ben,,All", "Base,yes,All", "Luis,,All"]);
+    roster.made(&chartered("kit2"));
+    ana.cli(&["group", "remove", "All", "Ben"]);
+    let id = format!("--group-id=All={}", ana.api.get::<Vec<Group>>("/v1/groups").unwrap()[0].id);
+    roster.made(&[chartered("kit3"), vec![&*id]].concat());
+    assert!(ana.cli(&["group", "admit", &roster.joins("kit3")]).contains("invited Luis;"));
+    assert_eq!(roster.made(&[chartered("kit4"), vec![&*id]].concat())["to_add"], json!({}));
+    let register = fs::read_to_string(office.0.path().join("relief/register.csv")).unwrap();
+    assert!(!register.contains("All;All"));
 }
 
 /// Ana founds a roster's group, and is replaced. The file is run again before the new device is in any group.
@@ -304,7 +338,7 @@ fn a_card_that_is_given_twice_counts_once() {
 }
 
 #[test]
-fn a_group_of_phones_that_gains_a_laptop_is_founded_only_on_the_users_word() {
+fn a_later_group_of_phones_is_founded_once_by_the_desk_and_can_gain_a_laptop() {
     let office = Office::open();
     let (roster, [ana, _ben, base]) = team(&office);
     for (kit, own) in [("kit2", "All"), ("kit3", "All;Boats")] {
@@ -313,8 +347,9 @@ fn a_group_of_phones_that_gains_a_laptop_is_founded_only_on_the_users_word() {
         roster.made(&chartered(kit));
     }
     refuses(&base, &["group", "admit", &roster.joins("kit3")], "none of those groups");
-    for _ in 0..2 {
-        base.cli(&["group", "admit", &roster.joins("kit3"), "--found", "boats"]);
+    refuses(&ana, &["group", "admit", &roster.joins("kit2")], "none of those groups");
+    for kit in ["kit2", "kit3", "kit2", "kit3"] {
+        base.cli(&["group", "admit", &roster.joins(kit)]);
     }
     eventually("she is in it", || has_group(&ana, "Boats"));
     assert_eq!(sizes(&base), [2, 3]);
@@ -335,21 +370,35 @@ fn someone_who_comes_as_another_goes_gets_a_folder_on_the_users_word() {
 }
 
 #[test]
-fn a_later_kit_founds_a_group_with_phones_only_on_the_users_word() {
-    let office = Office::open();
-    let (roster, _nodes) = team(&office);
-    let rows = "Name,Phone only,Groups\nCy,,Boats;Vans\nPia,yes,Boats;Vans";
-    fs::write(office.0.path().join("people.csv"), rows).unwrap();
-    let with = |more: &[&'static str]| [&chartered("kit2")[..], more].concat();
-    fails_saying(&mut roster.provision(&with(&[])), "already: Boats, Vans.");
-    fails_saying(&mut roster.provision(&with(&["--at-desk", "Bots"])), "has no group \"Bots\"");
-    fails_saying(&mut roster.provision(&with(&["--at-desk", "boats"])), "already: Vans.");
-    let made = roster.made(&with(&["--at-desk", "boats", "--not-at-desk"]));
-    assert_eq!(made["to_add"], json!({ "Boats": ["Cy"] }));
+fn a_group_of_phones_is_founded_only_by_a_desk_that_the_user_has_named() {
+    let dir = TempDir::new().unwrap();
+    let roster = Roster::in_folder(dir.path());
+    let rows = "Name,Phone only,Groups\nCy,,Vans\nBase,,\nPia,yes,Boats;Vans";
+    fs::write(dir.path().join("people.csv"), rows).unwrap();
+    fails_saying(&mut roster.provision(&["--out", "kit"]), "everyone in Boats has only a phone");
+    fails_saying(&mut roster.provision(&["--out", "kit", "--desk", "Pia"]), "needs a folder");
+    let made = roster.made(&["--out", "kit", "--desk", "base"]);
+    assert_eq!([0, 1].map(|it| &made["groups"][it]["founder"]), ["Base", "Cy"]);
+    let [boats, vans] = [0, 1].map(|it| group(&made, it));
     assert_eq!(
-        (&made["groups"][0]["name"], &made["groups"][1]["is_a_desks"]),
-        (&json!("Vans"), &json!(true))
+        Vec::from_iter(
+            fs::read_to_string(dir.path().join("kit/phones.csv")).unwrap().lines().skip(1)
+        ),
+        [format!("Pia,,Boats,{boats},false"), format!("Pia,,Vans,{vans},false")]
     );
+}
+
+#[test]
+fn a_founder_that_has_lost_its_data_founds_nothing() {
+    let office = Office::open();
+    let (roster, [mut ana, _ben, _base]) = team(&office);
+    roster.write(&["Ana,,All;Medics", "Ben,,All;Medics", "Base,yes,All"]);
+    roster.made(&chartered("kit2"));
+    ana.kill();
+    fs::remove_dir_all(ana.data.join("store")).unwrap();
+    ana.start_again();
+    refuses(&ana, &["group", "admit", &roster.joins("kit2")], "none of those groups");
+    assert!(!has_group(&ana, "Medics"));
 }
 
 #[test]

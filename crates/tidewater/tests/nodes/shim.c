@@ -5,6 +5,7 @@
 //   bad-NAME    "OFFSET": every read of the file NAME fails that covers this byte, as on a bad sector.
 //   clock       Seconds to add to the wall clock.
 //   slept       Seconds to add to it and to the time since boot, as a suspend does.
+//   ran         Seconds to add to those and to the monotonic clock, as if the node had run for so long.
 //   hang        "1": no sync ends until it is "0".
 //   full        "1": no file in the folder `data` can grow by a block, as on a full disk.
 //   syncs       Gets the path of each file or folder that is synced.
@@ -14,10 +15,13 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/futex.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -86,8 +90,26 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (clock == CLOCK_REALTIME && read_control("clock", &seconds, &unused)) time->tv_sec += seconds;
     int counts_sleep = clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME;
     if (counts_sleep && read_control("slept", &seconds, &unused)) time->tv_sec += seconds;
+    if ((counts_sleep || clock == CLOCK_MONOTONIC) && read_control("ran", &seconds, &unused)) time->tv_sec += seconds;
     errno = saved;
     return result;
+}
+
+// Rust's threads wait until a time on the monotonic clock, and the kernel's lacks what `ran` has added.
+long syscall(long number, ...) {
+    long arguments[6], seconds, unused;
+    va_list list;
+    va_start(list, number);
+    for (int at = 0; at < 6; at++) arguments[at] = va_arg(list, long);
+    va_end(list);
+    struct timespec until;
+    int is_timed = number == SYS_futex && (arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET && arguments[3];
+    if (is_timed && read_control("ran", &seconds, &unused)) {
+        until = *(struct timespec *)arguments[3];
+        until.tv_sec = until.tv_sec > seconds ? until.tv_sec - seconds : 0;
+        arguments[3] = (long)&until;
+    }
+    return REAL(syscall)(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
 }
 
 static void begin_sync(int fd) {

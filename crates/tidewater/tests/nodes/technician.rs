@@ -11,7 +11,7 @@ use std::{
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater::{config::Settings, discovery::Nearby};
-use tidewater_core::api::Event;
+use tidewater_core::{api::Event, identity::Card};
 
 use crate::harness::{Node, PRIVATE, Process, eventually, fails_saying, succeeds, tidewater};
 
@@ -195,7 +195,9 @@ fn people_nearby_are_found_until_they_switch_discovery_off() {
     let seen = || a.api.get::<Vec<Nearby>>("/v1/nearby").unwrap().into_iter().find(|n| n.id == id);
     eventually("it is found", || seen().is_some());
     b.cli(&["name", "Shelter"]);
-    eventually("its new card is found", || seen().is_some_and(|near| near.card == b.me().card));
+    // Any node on this machine may pass for its router, which a beacon does not name.
+    let card = || Card::of(Card::from_text(&b.me().card).unwrap().profile).to_text();
+    eventually("its new card is found", || seen().is_some_and(|near| near.card == card()));
 
     b.cli(&["discovery", "off"]);
     eventually("it is gone", || seen().is_none());

@@ -26,7 +26,7 @@ use tidewater_core::{
 use tidewater_store::Store;
 
 /// Only there to end a test that hangs.
-const PATIENCE: Duration = Duration::from_secs(90);
+const PATIENCE: Duration = Duration::from_secs(300);
 const SETUP: &str = "TIDEWATER_WIRETAP";
 /// Tells an answer from what the test runner prints.
 const ANSWER: &str = "answer: ";

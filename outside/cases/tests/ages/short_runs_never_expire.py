@@ -1,5 +1,5 @@
 """S7. A group keeps messages for a day. One member's node runs for 9 minutes at a time, and is stopped cleanly. After
-three days of running it must have erased a message. The minutes pass as suspends, which count as running. Control: 11
+three days of running it must have erased a message. The minutes pass as leaps of all its clocks. Control: 11
 minutes at a time."""
 
 import time
@@ -16,7 +16,7 @@ need(lambda: phone.texts())
 a.stop()
 b.stop()
 for _ in range(all_s // run_s):
-    phone.suspend(run_s)
+    phone.run_on(run_s)
     phone.view(group)
     time.sleep(0.02)
     phone.stop()

@@ -1,6 +1,6 @@
 """S2. A large file's holders are destroyed one at a time, three hours apart, and each is to be replaced within 90
 minutes. The other members are all in reach of each other, and are restarted once an hour (as phones are, or nodes on
-batteries). Hours pass as suspends of a minute, for all nodes together. Control: nobody is restarted."""
+batteries). Hours pass in leaps of a minute, for all nodes together. Control: nobody is restarted."""
 
 import random
 import time
@@ -25,7 +25,7 @@ for victim in first:
     live.remove(victim)
     for minute in range(180 if victim is not first[-1] else 0):
         for n in live:
-            n.suspend(60)
+            n.run_on(60)
         for n in live:
             n.get("/v1/me")
         time.sleep(0.08)

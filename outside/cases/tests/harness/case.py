@@ -57,7 +57,8 @@ def until(condition, limit_s=20, step_s=0.1):
 
 
 def need(condition, limit_s=60, what="the set-up did not come about in time"):
-    answer = until(condition, limit_s, 0.05)
+    """Waits for a set-up. No verdict rests on how long that takes, so it allows for a machine five times slower."""
+    answer = until(condition, 5 * limit_s, 0.05)
     assert answer, what
     return answer
 

@@ -15,9 +15,10 @@ def charter(*words):
 
 
 def provision(roster, out, has_charter=True, words=()):
+    """Its groups have no admins, so that a story can have any member add and remove."""
     (ROOT / f"{out}.csv").write_text(roster)
     signer = ["--charter", "relief", "--passphrase-file", "words"] if has_charter else []
-    return run("provision", f"{out}.csv", "--out", out, *signer, *words)
+    return run("provision", f"{out}.csv", "--out", out, "--no-admins", *signer, *words)
 
 
 def folder_of(kit, name):
@@ -25,16 +26,20 @@ def folder_of(kit, name):
     return found
 
 
+def write_id(file, group):
+    with open(ROOT / file, newline="") as text:
+        rows = list(csv.DictReader(text))
+    with open(ROOT / file, "w", newline="") as text:
+        writer = csv.DictWriter(text, rows[0])
+        writer.writeheader()
+        writer.writerows(it | {"group_id": group} for it in rows)
+
+
 def admit_with_id(node, file, group):
     """Runs `group admit`. If that asks which group is meant, and offers this one, its ID is written in the file."""
     done = show(node.cli("group", "admit", file))
     if "group_id" in done.stdout and group in done.stdout:
-        with open(ROOT / file, newline="") as text:
-            rows = list(csv.DictReader(text))
-        with open(ROOT / file, "w", newline="") as text:
-            writer = csv.DictWriter(text, rows[0])
-            writer.writeheader()
-            writer.writerows(it | {"group_id": group} for it in rows)
+        write_id(file, group)
         show(node.cli("group", "admit", file))
 
 
@@ -44,7 +49,8 @@ def organisation(rows, charter_too=True, more=""):
     if charter_too:
         ok(charter("create", "Relief"))
     lines = [f"{name},{HOST}:{port[name]},{'yes' if office else ''},{groups},\n" for name, office, groups in rows]
-    ok(provision("name,address,officer,groups,phone only\n" + "".join(lines) + more, "kit", charter_too))
+    roster = "name,address,officer,groups,phone only\n" + "".join(lines) + more
+    ok(provision(roster, "kit", charter_too, ["--desk", rows[0][0]]))
     nodes = {name: Node(data=folder_of("kit", name), port=port[name]) for name in port}
     need(lambda: all(nodes[name].is_in(it) for name, _, groups in rows for it in groups.split(";") if it))
     return list(nodes.values())
@@ -86,3 +92,17 @@ def enrol(desk, *words):
     phone.name = me["name"]
     assert command.wait(20) == 0
     return phone
+
+
+def refuses_roster(desk, roster):
+    """Whether a desk will enrol nobody from that file."""
+    return desk.ask("POST", "/v1/desk/roster", (ROOT / roster).read_bytes())[0] == 400
+
+
+def enrol_later(desk, roster, *names):
+    """Enrols phones that the desk's own kit did not have. It takes their roster only by way of a kit."""
+    (ROOT / "late.csv").write_text(roster)
+    assert refuses_roster(desk, "late.csv")
+    ok(provision(roster, "late"))
+    desk.do("group", "admit", "late/joins.csv")
+    return [enrol(desk, it, "--roster", "late/phones.csv") for it in names]

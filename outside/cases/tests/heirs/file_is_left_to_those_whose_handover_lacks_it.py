@@ -49,7 +49,7 @@ need(lambda: is_whole_at(late))
 go(leavers)
 until(lambda: not have_files(leavers), 40)
 for it in day + leavers + late:
-    it.suspend(600)
+    it.run_on(600)
 need(lambda: not any(it.has(second) for it in late), 120)
 last.start()
 need(lambda: last.has(first) and last.fetch(g, first))

@@ -18,7 +18,7 @@ time.sleep(1)
 def let_pass(seconds):
     for _ in range(seconds // 300):
         for it in nodes:
-            it.suspend(300)
+            it.run_on(300)
             it.get("/v1/me")
         time.sleep(3)
 

@@ -1,5 +1,6 @@
 """I47. X acknowledges A's order, and A sees that. X's device is lost, and A is wiped. Since Z3 the revocation leaves
-the acknowledgement. Confirming the replacement must leave it too. Control: A only restarts."""
+the acknowledgement, as doubted. Confirming the replacement must leave it too. Control: A only restarts,
+and it counts."""
 
 import time
 
@@ -12,9 +13,9 @@ order = a.send(g, "Close the sluice", acknowledge="mentioned", mentions=[x.id])
 path = f"/v1/groups/{g}/messages/{order}"
 
 
-def acknowledged():
+def acknowledged(kind="acknowledged"):
     status, it = a.ask("POST", path + "/roll-call")
-    return status == 200 and it["acknowledged"]
+    return status == 200 and it.get(kind)
 
 
 need(lambda: x.has(order) and a.state(g, order) == "saved")
@@ -32,7 +33,8 @@ x.stop()
 o.do("lost", x.id, "--since", f"{int(time.time() - lost_at)}s")
 need(lambda: not a.lists(g, x))
 time.sleep(3)
-need(acknowledged, 1)
+kind = "acknowledged" if CONTROL else "doubted"
+need(lambda: acknowledged(kind), 1)
 confirm(b, g, replace(o, x))
 time.sleep(5)
-verdict(unless(acknowledged(), "the acknowledgement that had arrived before the loss is gone, and X is awaited"))
+verdict(unless(acknowledged(kind), "the acknowledgement that had arrived before the loss is gone, and X is awaited"))

@@ -1,5 +1,6 @@
 """Z3. A gives X an order, and hears nothing from then until after X's device is lost. X acknowledges well before the
-loss, and the officer revokes with the true time. The roll call must still have that. Control: A hears it at once."""
+loss, and the officer revokes with the true time. The roll call must have that, as doubted. Control: A hears it
+at once, and it counts."""
 
 import signal
 import time
@@ -24,4 +25,5 @@ need(lambda: a.post(path + "/roll-call")["acknowledged"], 30)
 o.post("/v1/organisation/revocations", {"person": x.id, "age_s": int(time.time() - lost_at)})
 need(lambda: not a.lists(g, x))
 time.sleep(5)
-verdict(unless(a.post(path + "/roll-call")["acknowledged"], "the owner's acknowledgement is gone"))
+kept = a.post(path + "/roll-call").get("acknowledged" if CONTROL else "doubted")
+verdict(unless(kept, "the owner's acknowledgement is gone"))

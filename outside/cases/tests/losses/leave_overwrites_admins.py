@@ -32,8 +32,8 @@ else:
     need(lambda: dan.id in dan.view(g)["authority"]["admins"])
     cy.post(f"/v1/groups/{g}/leave")
 for n in range(3):
-    eve.call("PUT", f"/v1/groups/{g}/name", {"name": f"Ops {n}"})
-need(lambda: ben.view(g)["name"] == "Ops 2")
+    ben.call("PUT", f"/v1/groups/{g}/name", {"name": f"Ops {n}"})
+need(lambda: eve.view(g)["name"] == "Ops 2")
 ben.post(f"/v1/groups/{g}/leave")
 need(lambda: not eve.lists(g, ben))
 time.sleep(2)

@@ -1,6 +1,7 @@
 """Z3. X acknowledges A's order, and A sees that. Later X's device is lost. A's folder is put back from a copy made
 before the answer (--wipe: A is wiped; --off: A was off from the order until after the loss), and gets the answer. The
-officer revokes with the true time. The roll call must still have X's acknowledgement. Control: A only restarts."""
+officer revokes with the true time. The roll call must still have X's acknowledgement, as doubted. Control: A only
+restarts, and it counts."""
 
 import sys
 import time
@@ -43,4 +44,5 @@ o.post("/v1/organisation/revocations", {"person": x.id, "age_s": int(time.time()
 need(lambda: not a.lists(g, x))
 time.sleep(5)
 say({k: len(v) for k, v in call().items() if isinstance(v, list)})
-verdict(unless(call()["acknowledged"], "the owner's acknowledgement, from 30 s before the loss, is gone"))
+kept = call().get("acknowledged" if CONTROL else "doubted")
+verdict(unless(kept, "the owner's acknowledgement, from 30 s before the loss, is gone"))

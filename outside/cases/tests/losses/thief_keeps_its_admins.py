@@ -1,6 +1,6 @@
 """Z1. Admins are Ana and Cy (--open: none). Ana's device is stolen. The members restart. Within a minute the thief
 makes itself the only admin (--max: with Max; --puppet: and a puppet), ends expiry and removes Ben. The officer
-revokes, with the true time. The admins must be put back. Control: nobody restarts."""
+revokes, with the true time. One tap must put the admins back. Control: nobody restarts."""
 
 import sys
 import time
@@ -37,6 +37,11 @@ time.sleep(8)
 base.do("lost", ana.id, "--since", f"{int(time.time() - lost_at)}s")
 need(lambda: not cy.lists(g, ana))
 time.sleep(15)
+asked = [it for it in (mx, cy) if it.view(g).get("changed_by_lost")]
+if asked:
+    asked[0].do("group", "put-back", g)
+    need(lambda: cy.view(g)["keep_s"] == mx.view(g)["keep_s"] == 86400)
+    time.sleep(2)
 view = cy.view(g)
 admins = [it for it in (*rest, pup) if it.id in view["authority"]["admins"]]
 say(view["authority"], "admins_lost:", view.get("admins_lost"), cy.members(g))

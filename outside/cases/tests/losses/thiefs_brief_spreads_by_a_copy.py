@@ -4,7 +4,7 @@ heal all must have the true brief. Control: Ben adds the relief after the heal."
 import time
 
 from harness.air import Air
-from harness.case import CONTROL, need, verdict
+from harness.case import CONTROL, need, until, verdict
 from harness.node import Node, agree
 
 air = Air()
@@ -26,4 +26,5 @@ need(lambda: relief.brief(g))
 air.heal()
 need(lambda: agree(g, rest) and ana.has(fake))
 time.sleep(25)
+until(lambda: all(it.brief(g) == ["True"] for it in rest), 275)
 verdict([f"{it}'s brief is {it.brief(g)}" for it in rest if it.brief(g) != ["True"]])

@@ -1,5 +1,6 @@
 """W5. Under the earlier release Ben reports Eve's device lost. It turns up, Cy adds it again, and all talk. After the
-upgrade Ben's messages must still go out. Control: Ben had removed her with `group remove`."""
+upgrade he may be asked once, and `found` must then let his messages go.
+Control: Ben had removed her with `group remove`."""
 
 import sys
 
@@ -21,11 +22,11 @@ for it in nodes:
 for it in nodes:
     it.start(PROGRAM)
 m = ben.send(g, "Evacuate", urgent=True)
-is_read = cy.comes_to_read("Evacuate", 40)
-show(ben.cli("doctor"))
-show(ben.cli("group", "show", g))
-faults = unless(is_read, f"40 s after the upgrade Ben's urgent message is {ben.state(g, m)}")
-if faults:
+if not CONTROL:
+    need(lambda: ben.view(g)["questions"] == [eve.id])
+    show(ben.cli("group", "show", g))
     show(ben.cli("found", eve.id))
-    faults += unless(cy.comes_to_read("Evacuate", 15), "and `found` does not release it")
-verdict(faults)
+faults = unless(cy.comes_to_read("Evacuate", 15), f"Ben's urgent message is {ben.state(g, m)}")
+ben.restart()
+ben.send(g, "Again")
+verdict(faults + unless(cy.comes_to_read("Again", 15), "he is asked again"))

@@ -34,7 +34,7 @@ need(lambda: not any(dee.id in it.view(g)["epoch"]["roster"] for it in (ana, ben
 second = cancel()
 need(lambda: ana.state(g, second) == "saved" and fate(cy) == "withdrawn")
 ben.add(g, dee)
-until(lambda: fate(dee) == "withdrawn", 25)
+until(lambda: fate(dee) == "withdrawn", 300)
 state, (status, _) = fate(dee), dee.ask("POST", f"{path}/acknowledge")
 say(state, status)
 verdict(

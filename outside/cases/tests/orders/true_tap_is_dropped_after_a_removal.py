@@ -1,6 +1,6 @@
 """I304. Tom acknowledges Ana's order while they are apart, and is then removed for cause by Ben, whom neither hears.
-The tap reaches Ana, and then the removal does. It was made by a member, and must stay. Control: it reaches her before
-Ben removes him."""
+The tap reaches Ana, and then the removal does. It was made by a member, and must stay, as doubted. Control: it reaches
+her before Ben removes him, and counts."""
 
 import time
 
@@ -16,8 +16,8 @@ path = f"/v1/groups/{g}/messages/{order}"
 need(lambda: all(it.has(order) for it in nodes))
 
 
-def is_counted():
-    return tom.id in ana.post(f"{path}/roll-call")["acknowledged"]
+def is_counted(kind="acknowledged"):
+    return tom.id in ana.post(f"{path}/roll-call").get(kind, [])
 
 
 def meet():
@@ -36,4 +36,5 @@ meet()
 air.heal()
 need(lambda: not ana.lists(g, tom))
 until(lambda: not is_counted(), 10)
-verdict(unless(is_counted(), "an acknowledgement from before the removal is dropped"))
+is_kept = is_counted("acknowledged" if CONTROL else "doubted")
+verdict(unless(is_kept, "an acknowledgement from before the removal is dropped"))

@@ -14,7 +14,7 @@ G = f"/v1/groups/{g}"
 
 def hours(count, who):
     for it in who:
-        it.suspend(int(count * 3600))
+        it.run_on(int(count * 3600))
     time.sleep(8)
 
 

@@ -15,9 +15,9 @@ if "--no-charter" in sys.argv:
     roster = "kit.csv"
 else:
     desk, cy = organisation([("Desk", True, ""), ("Cy", False, "")])
-    ports, roster = {it: free_port() for it in ("Ana", "Ben")}, "kit2.csv"
+    ports, roster = {it: free_port() for it in ("Ana", "Ben")}, "kit2/phones.csv"
     rows = "".join(f"{it},{HOST}:{ports[it]},,Boats,\n" for it in ports) + "Pia,,,Boats,yes\n"
-    ok(provision((ROOT / "kit.csv").read_text() + rows, "kit2", words=["--not-at-desk"]))
+    ok(provision((ROOT / "kit.csv").read_text() + rows, "kit2"))
     ana, ben = (Node(data=folder_of("kit2", it), port=ports[it]) for it in ports)
     need(lambda: ben.is_in("Boats"))
 boats, private = ana.view("Boats")["id"], desk.found("Boats", cy)

@@ -1,5 +1,5 @@
 """I482. Boat is Ana and Lou. Ana removes Lou for cause in a split. Lou adds Pal, leaves, and is added again by Pal.
-Ana's backup is put back, and she is asked about Lou. The split heals. She has not answered, so Lou must not read her.
+Ana's backup is put back, and she waits to hear Lou. The split heals. Lou must be out, and must not read her.
 Control: Lou adds Pal, and keeps his seat."""
 
 import time
@@ -25,10 +25,11 @@ if not CONTROL:
     pal.add(boat, lou)
 time.sleep(12)
 ana.stop(), ana.restore(), ana.start()
-need(lambda: ana.view(boat).get("questions") == [lou.id], 20)
+need(lambda: ana.view(boat).get("unheard") == [lou.id], 20)
 air.heal()
-need(lambda: ana.lists(boat, pal), 30)
+need(lambda: not ana.view(boat)["is_in_doubt"], 60)
 ana.send(boat, "secret")
 has_read = lou.comes_to_read("secret", 15)
 show(ana.cli("group", "show", "Boat"))
-verdict(unless(not has_read, "Lou, whom Ana has removed for cause, reads her"))
+faults = unless(not has_read, "Lou, whom Ana has removed for cause, reads her")
+verdict(faults + unless(not ana.lists(boat, lou) and not ana.lists(boat, pal), "Lou or his guest has a seat"))

@@ -1,6 +1,6 @@
 """I302. Ana's message is saved, and she is removed. Her folder is put back from before both. She hears of the removal,
-and then nobody. A retry must get the ID or `busy`: a refusal says that nothing was sent. Control: she is only
-restarted."""
+and then nobody. A retry must get the ID or `busy`: a refusal says that nothing was sent. A first try must be refused.
+Control: she is only restarted."""
 
 import time
 
@@ -29,4 +29,8 @@ end = time.monotonic() + 45
 while (answer := ana.ask("POST", f"/v1/groups/{g}/messages", request))[0] == 429 and time.monotonic() < end:
     time.sleep(0.2)
 say(answer)
-verdict(unless(answer[0] == 429 or answer[1] == {"id": sent}, f"the retry of a saved message gets {answer}"))
+faults = unless(answer[0] == 429 or answer[1] == {"id": sent}, f"the retry of a saved message gets {answer}")
+first = ana.ask("POST", f"/v1/groups/{g}/messages", {"text": "New", "retry_key": "new", "first_try": True})
+faults += unless(first[1].get("error") == "not_a_member", f"a first try gets {first}")
+typed = ana.cli("send", g, "New", "--retry-key", "typed", "--first-try").stderr
+verdict(faults + unless("member" in typed, f"a typed first try gets {typed!r}"))

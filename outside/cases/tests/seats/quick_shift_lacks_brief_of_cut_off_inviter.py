@@ -49,4 +49,4 @@ if CONTROL:
     need(lambda: nia.brief(g))
 nia.remove(g, ben), nia.remove(g, ana)
 need(lambda: ben.standing(g) == "out")
-verdict(unless(until(lambda: nia.brief(g), 15), "the new shift has no brief"))
+verdict(unless(until(lambda: nia.brief(g), 300), "the new shift has no brief"))

@@ -1,8 +1,7 @@
-"""I83. Boats has only phones, none enrolled yet, and gains Cy, who has a laptop. `group admit` asks for --found.
-The same command is then run on the next member's node, for its groups. There must be one Boats. Control: the second
-run has no --found."""
+"""I83. Boats has only phones, none enrolled yet, and gains Cy, who has a laptop.
+`group admit` is run on each member's node, twice. There must be one Boats. Control: once."""
 
-from harness.case import CONTROL, HOST, ROOT, say, show, unless, until, verdict
+from harness.case import CONTROL, HOST, ROOT, show, unless, until, verdict
 from harness.node import Node, free_port
 from harness.office import folder_of, organisation, provision
 
@@ -10,13 +9,8 @@ desk, ana = organisation([("Desk", True, "All"), ("Ana", False, "All;Medics")], 
 port = free_port()
 show(provision((ROOT / "kit.csv").read_text() + f"Cy,{HOST}:{port},,All;Boats;Medics,\n", "kit2"))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
-line = ["group", "admit", "kit2/joins.csv"]
-more = ["--found", "Boats"] * ("--found" in show(desk.cli(*line)).stdout)
-show(desk.cli(*line, *more))
-show(ana.cli(*line))
-if not CONTROL:
-    show(ana.cli(*line, *more))
+for it in [desk, ana] * (1 if CONTROL else 2):
+    show(it.cli("group", "admit", "kit2/joins.csv"))
 until(lambda: False, 8)
-say([it.read_text() for it in (ROOT / "kit2").glob("found*")])
 count = sum(it["name"] == "Boats" for it in cy.groups())
 verdict(unless(count == 1, f"Cy is in {count} groups Boats"))

@@ -10,7 +10,7 @@ boats, rows = ana.view("Boats")["id"], (ROOT / "kit.csv").read_text().splitlines
 (ROOT / "kit2.csv").write_text("".join(rows if CONTROL else rows[:1]) + "Pia,,,Boats,yes\n")
 show(run("provision", "kit2.csv", "--out", "kit2", "--earlier", "kit"))
 open_desk(desk)
-pia = enrol(desk, "Pia", "--roster", "kit2.csv")
+pia = enrol(desk, "Pia", "--roster", "kit2/phones.csv")
 show(desk.cli("desk", "list"))
 if not show(desk.cli("desk", "joins", "left.csv")).returncode:
     admit_with_id(ana, "left.csv", boats)

@@ -13,13 +13,13 @@ Ana,,,All;Medics;Boats,
 Cy,{HOST}:{port},,All;Medics;Boats,
 Pia,,,All;Medics;Boats,yes
 """
-ok(show(provision(roster, "kit2", words=[] if CONTROL else ["--not-at-desk"])))
+ok(show(provision(roster, "kit2")))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 for node in cy, ana:
     show(node.cli("group", "admit", "kit2/joins.csv"))
 need(lambda: all(it.is_in("Medics") for it in (base, ana, cy)) and ana.is_in("Boats"))
 open_desk(base)
-pia = enrol(base, "Pia", "--roster", "kit2.csv")
+pia = enrol(base, "Pia", "--roster", "kit2/phones.csv")
 faults = unless(until(lambda: pia.is_in("Medics"), 40), "the desk is in Medics and did not add the phone")
 base.do("desk", "joins", "j.csv")
 show(ana.cli("group", "admit", "j.csv"))

@@ -14,5 +14,5 @@ if not CONTROL:
 base.start()
 need(lambda: base.is_in("Everyone") and not base.view("Everyone")["is_in_doubt"])
 open_desk(base)
-pia = enrol(base, "Pia", "--roster", "kit.csv")
+pia = enrol(base, "Pia", "--roster", "kit/phones.csv")
 verdict(unless(until(lambda: pia.is_in("Everyone"), 40), "the phone gets no group"))

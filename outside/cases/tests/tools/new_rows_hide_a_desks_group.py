@@ -1,20 +1,17 @@
 """I443. A desk has founded Boats for Pia's phone. A later kit is made from only its new row, Cy in Boats, as the guide
-allows, by someone who gives --at-desk only if asked.
-There must not be two Boats. Control: the whole roster is given."""
+allows. There must not be two Boats. Control: the whole roster is given."""
 
 from harness.case import CONTROL, HOST, ROOT, need, ok, show, unless, verdict
 from harness.node import Node, free_port
-from harness.office import enrol, folder_of, open_desk, organisation, provision
+from harness.office import enrol_later, folder_of, open_desk, organisation, provision
 
 desk, ana = organisation([("Desk", True, "All"), ("Ana", False, "All")])
 open_desk(desk)
 port, roster = free_port(), (ROOT / "kit.csv").read_text() + "Pia,,,Boats,yes\n"
-(ROOT / "now.csv").write_text(roster)
-pia = enrol(desk, "Pia", "--roster", "now.csv")
+[pia] = enrol_later(desk, roster, "Pia")
 need(lambda: pia.is_in("Boats"))
 roster = (roster if CONTROL else roster.splitlines(True)[0]) + f"Cy,{HOST}:{port},,Boats,\n"
-if "--at-desk" in show(provision(roster, "kit2")).stderr:
-    ok(show(provision(roster, "kit2", words=["--at-desk", "Boats"])))
+ok(show(provision(roster, "kit2")))
 cy = Node(data=folder_of("kit2", "Cy"), port=port)
 desk.cli("group", "admit", "kit2/joins.csv")
 need(lambda: cy.is_in("Boats"))

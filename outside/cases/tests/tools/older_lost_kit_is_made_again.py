@@ -15,7 +15,8 @@ for name in ("Ana", "Cy", "Ben") if CONTROL else ("Ana", "Ben", "Cy"):
     ok(provision(roster, name))
 [cy] = csv.DictReader((ROOT / "Cy/people.csv").read_text().splitlines())
 ok(charter("revoke", "Ben", "--since", "1s"))
-if not CONTROL and "delete its people's rows from `register.csv`" in (PROJECT / "docs/field-guide.md").read_text():
+advice = PROJECT / "crates/tidewater/src/cli/help/provision.txt"
+if not CONTROL and "delete its people's rows from `register.csv`" in advice.read_text():
     register = ROOT / "relief/register.csv"
     register.write_text("".join(it for it in register.read_text().splitlines(True) if not it.startswith("Ben,")))
 else:

@@ -1,10 +1,10 @@
 """O18. Ana's device has been lost and replaced by the guide's steps. A later roster has a new group with Ana first.
-No node will found it, her own included, and giving the roster again makes nothing. Control: her device was never
-lost."""
+Only her old device could found it, so `group admit` must say what to do, and that must work. Control: her device was
+never lost."""
 
 from harness.case import CONTROL, HOST, need, ok, show, until, verdict
 from harness.node import Node, free_port
-from harness.office import charter, folder_of, provision
+from harness.office import charter, folder_of, provision, write_id
 
 port = {name: free_port() for name in ["Ana", "Ben", "Base"]}
 
@@ -28,8 +28,11 @@ if not CONTROL:
     need(lambda: ana.is_in("Everyone"))
 ok(provision(roster("Everyone;Medics", port), "kit2"))
 for node in ana, ben, base:
-    show(node.cli("group", "admit", "kit2/joins.csv"))
-show(provision(roster("Everyone;Medics", reversed(port)), "kit3"))
+    said = show(node.cli("group", "admit", "kit2/joins.csv")).stdout
+if not CONTROL and "create the group" in said:
+    write_id("kit2/joins.csv", ben.found("Medics"))
+    ben.do("group", "admit", "kit2/joins.csv")
+    need(lambda: base.is_in("Medics"))
 verdict(
     []
     if until(lambda: ben.is_in("Medics"), 10)

@@ -28,7 +28,7 @@ for node in nodes:
 for node in nodes:
     node.start(PROGRAM)
 cy = Node(data=folder_of("kit3", "Cy"), port=port["Cy"])
-again = show(ana.cli("group", "admit", "kit2/joins.csv"))
+show(ana.cli("group", "admit", "kit2/joins.csv"))
 for node in dee, ben:
     if CONTROL:
         show(node.cli("group", "admit", "kit3/joins.csv"))
@@ -37,5 +37,5 @@ for node in dee, ben:
 verdict(
     unless(until(lambda: cy.is_in("Medics"), 40), "no node puts Cy into Medics")
     + unless(not dee.lists(own, cy), "Cy is in Dee's private group")
-    + unless(again.returncode == 0 and len(ana.groups()) == 3, "kit2's file can't be run again")
+    + unless(len(ana.groups()) == 3, "kit2's file founds its groups again")
 )

@@ -1,5 +1,6 @@
 """I85. Under 0.2.0 the desk founds Boats for Pia, from a list of those with only a phone. It is upgraded, and enrols
-Quim from the same list. He must be put in that Boats. Control: the desk stays on 0.2.0."""
+Quim from the same list, by the upgrade's steps.
+He must be put in that Boats. Control: the desk stays on 0.2.0."""
 
 import gzip
 import os
@@ -15,9 +16,9 @@ for name in ("node.js.gz", "node_bg.wasm.gz"):
     (ROOT / name).write_bytes(gzip.compress(b""))
 
 
-def enrol(name, program):
+def enrol(name, program, roster="phones.csv"):
     office.PROGRAM, office.Node = program, lambda: Node(program=program)
-    return office.enrol(desk, name, "--roster", "phones.csv")
+    return office.enrol(desk, name, "--roster", roster)
 
 
 (ROOT / "kit.csv").write_text(f"name,address,officer,groups\nDesk,{HOST}:{port},yes,All\n")
@@ -33,7 +34,9 @@ for it in desk, pia:
     it.stop()
     it.start(program)
 until(lambda: False, 3)
-quim = enrol("Quim", program)
+if not CONTROL:
+    ok(run("provision", "phones.csv", "--out", "kit2", "--charter", "relief", *WORDS, "--group-id", f"Boats={boats}"))
+quim = enrol("Quim", program, "phones.csv" if CONTROL else "kit2/phones.csv")
 if not until(lambda: quim.is_in(boats), 10):
     show(desk.cli("desk", "joins", "joins.csv"))
     show(desk.cli("group", "admit", "joins.csv"))

@@ -59,6 +59,8 @@ pub struct Entry {
     pub unable: bool,
     /// On a page, whether the order's sender has yet to confirm that answer.
     pub answer_waits: bool,
+    /// On a page, for the user's own message that is not saved: whether a box or a courier holds it.
+    pub is_with_carrier: bool,
     /// On a page, for the user's own message: members who can't read it, and whose joins came only while it was on its way.
     pub left_out: Vec<PersonId>,
     /// For the user's own latest orders on a page, how many have acknowledged them.
@@ -251,6 +253,7 @@ impl Stub {
             answered: false,
             unable: false,
             answer_waits: false,
+            is_with_carrier: false,
             left_out: Vec::new(),
             tally: None,
         }

@@ -7,7 +7,7 @@ use rusqlite::{Result, params};
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId, PersonId,
-    api::{Acknowledgement, Fate, Message, Succession},
+    api::{Acknowledgement, Fate, Message, SosStep, Succession},
 };
 use utoipa::ToSchema;
 
@@ -23,6 +23,9 @@ use super::{
 const MOST_PINNED: usize = 20;
 /// The same for the user's own orders, each of which takes a line above the conversation.
 const MOST_ORDERS: usize = 2;
+
+/// How far back a conversation is searched for open orders.
+const MOST_LOOKED_AT: usize = 200;
 
 /// Why a message is pinned.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -51,11 +54,13 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
     };
     let is_named =
         content.mentions.iter().try_fold(false, |is, &it| is_me(it).map(|it| is || it))?;
-    let asks_me = content.asks(me) || content.acknowledge.is_some() && is_named;
+    let asks_me = (content.asks(me) || content.acknowledge.is_some() && is_named) && !is_box(db)?;
     // A thief with a removed member's device does not get to give orders, or to raise the alarm.
     let is_heeded = !message.after_removal && !is_me(message.sender)?;
     let for_me = is_heeded && (asks_me || is_named);
     let pin = match content.acknowledge {
+        // An SOS stays in view by the node's own word, for as long as it is open.
+        _ if message.sos().is_some() => None,
         Some(_) if message.sender == me => Some(Pin::Asking),
         Some(_) if is_heeded && asks_me => Some(Pin::Asked),
         _ => (is_heeded && content.urgent).then_some(Pin::Urgent),
@@ -69,7 +74,8 @@ pub(super) fn note(db: &Index, conv: i64, arrival: i64, message: &Message) -> Re
     };
     let asks = content.acknowledge.is_some();
     if asks || content.urgent || !content.mentions.is_empty() {
-        let urgent = content.urgent && !message.after_removal && !is_void;
+        let is_sequel = message.sos().is_some_and(|it| it.step != SosStep::Raise);
+        let urgent = content.urgent && !message.after_removal && !is_void && !is_sequel;
         let sql = "UPDATE entry SET urgent = ?, asks = ?, for_me = ?, pin = iif(answered, NULL, ?)
             WHERE arrival = ?";
         db.sql(sql)?.execute(params![
@@ -89,6 +95,9 @@ fn settle_earlier(db: &Index, conv: i64, message: &Message) -> Result<()> {
         for entry in replaced_by(db, group_of(db, conv)?, message)? {
             clear(db, entry.arrival)?;
         }
+    }
+    if message.call_off().is_some() {
+        review(db, conv)?;
     }
     match message.answer().filter(|_| message.sender == db.me) {
         Some(answer) => on_answered(db, conv, answer.of),
@@ -122,12 +131,16 @@ fn outcome(db: &Index, conv: i64, message: &Message) -> Result<(bool, bool)> {
     Ok((fate.as_ref().is_some_and(Fate::is_void), can.is_some()))
 }
 
+fn is_box(db: &Index) -> Result<bool> {
+    db.is_box.as_ref().map_or(Ok(false), |ask| ask().map_err(node_error))
+}
+
 fn group_of(db: &Index, conv: i64) -> Result<GroupId> {
     db.sql("SELECT grp FROM conversation WHERE number = ?")?
         .query_one([conv], |row| row.get(0).map(GroupId))
 }
 
-fn is_earlier(db: &Index, arrival: i64) -> Result<bool> {
+pub(super) fn is_earlier(db: &Index, arrival: i64) -> Result<bool> {
     let Some(hindsight) = &db.hindsight else { return Ok(false) };
     let mut cursor = db.sql("SELECT what FROM entry WHERE arrival = ?")?;
     hindsight(cursor.query_one([arrival], |row| row.get(0).map(i64::cast_unsigned))?)
@@ -227,6 +240,14 @@ pub(super) fn keep_most_pressing(all: &mut [Conversation]) {
     if let Some(&least) = ranks.iter().rev().nth(MOST_PINNED - 1) {
         all.iter_mut().for_each(|it| it.pinned.retain(|entry| rank(entry) >= least));
     }
+}
+
+/// Anyone's latest orders.
+pub(super) fn last_orders(db: &Index, conv: i64) -> Result<Vec<Entry>> {
+    let selection = format!(
+        "entry e INDEXED BY in_order WHERE e.conv = ? AND e.asks ORDER BY e.clock DESC LIMIT {MOST_LOOKED_AT}"
+    );
+    select(db, &selection, [conv])
 }
 
 /// The user's latest orders that they are still following.

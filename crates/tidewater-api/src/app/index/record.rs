@@ -51,6 +51,7 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             Happening::Epoch(_)
             | Happening::Standing(Standing::Joining)
             | Happening::Parted(_)
+            | Happening::Briefed
             | Happening::Asked => {}
             Happening::Standing(_)
             | Happening::Named(_)
@@ -103,6 +104,7 @@ fn judged(db: &Index, conv: i64, message: &Message) -> Result<()> {
         .filter(|_| message.after_removal)
         .into_iter()
         .flat_map(|it| it.replaced())
+        .chain(message.call_off().map(|it| it.of))
     {
         if let Some(older) = entry::of_message(db, conv, id)?
             && let Some(it) = older.what.message()

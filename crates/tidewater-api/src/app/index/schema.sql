@@ -53,3 +53,7 @@ CREATE TABLE applied (conv INTEGER, id BLOB, pending INTEGER NOT NULL, PRIMARY K
 
 -- The lost devices that this one replaces in each group. What was meant for them there is meant for the user.
 CREATE TABLE forebear (conv INTEGER, id BLOB, PRIMARY KEY (conv, id)) WITHOUT ROWID;
+
+-- The alarms that have had a tap, by the ends of their IDs. No ID outlasts its message.
+CREATE TABLE silenced (id BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TRIGGER unsilence AFTER DELETE ON entry BEGIN DELETE FROM silenced WHERE id = old.id; END;

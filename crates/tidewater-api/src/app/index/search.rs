@@ -49,6 +49,8 @@ pub struct Search {
     pub only: Option<Only>,
     /// The `before` of the last answer, to go on from there.
     pub before: Option<i64>,
+    /// Among what was handed over: how many to give of each group. The default is 50.
+    pub most_shared: Option<u16>,
 }
 
 impl Search {

@@ -476,6 +476,22 @@ fn an_order_is_pinned_once_it_is_cleared_of_its_mark() {
 }
 
 #[test]
+fn a_marked_message_rings_only_once_it_is_cleared_and_no_more_in_its_turn_once_it_is_silenced() {
+    let urgent = saying(2, "dam", Content { urgent: true, ..Content::default() });
+    let mention = saying(3, "you", Content { mentions: vec![ME], ..Content::default() });
+    let suspect = |it: &Message| Happening::Ahead(Message { after_removal: true, ..it.clone() });
+    let mut fixture = Fixture::with([suspect(&urgent), suspect(&mention)]);
+    let ringing = |it: &Fixture| texts(&it.index.ringing(GROUP, false).unwrap());
+    assert!(ringing(&fixture).is_empty());
+    assert!(fixture.index.chimes(GROUP, true, 0).unwrap().is_empty());
+    fixture.add([Happening::Cleared(urgent.clone())]);
+    assert_eq!(ringing(&fixture), ["dam"]);
+    fixture.index.silence(&[urgent.id], &[]).unwrap();
+    fixture.add([Happening::Shown(urgent)]);
+    assert_eq!((ringing(&fixture), fixture.pinned()), (vec![], vec!["dam".to_owned()]));
+}
+
+#[test]
 fn no_scrap_of_a_draft_is_left_in_the_files_once_it_is_empty_or_its_group_deleted() {
     let folder = tempfile::tempdir().unwrap();
     let db = Connection::open(folder.path().join("index")).unwrap();

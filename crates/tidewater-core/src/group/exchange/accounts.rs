@@ -77,18 +77,19 @@ pub fn permit_if(
     let mut stakes = BTreeMap::new();
     let shelves = mail.archive.shelves_for((records, keyring), cx.me, None);
     copies::may_all_go(shelves.filter_map(|shelf| shelf.roster(records, keyring)).map(|roster| {
-        let others = keyring.heirs.with(&roster).filter(|&it| it != cx.me);
+        let others = keyring.successor_keys.with(&roster).filter(|&it| it != cx.me);
         others.map(|it| *stakes.entry(it).or_insert_with(|| stake(it))).collect()
     }))
 }
 
-/// A lost device reads nothing more. But what it was owed passes to its heir, who may yet be confirmed.
+/// A lost device reads nothing more. But what it was owed passes to its successor key, who may yet be confirmed.
 pub fn stake_of_revoked(cx: &Context, common: &Common, lost: PersonId) -> Stake {
     let book = &common.keys.book;
-    let awaits_heir = (book.is_revoked(lost) || book.organisation() == cx.organisation.id())
+    let awaits_successor_key = (book.is_revoked(lost)
+        || book.organisation() == cx.organisation.id())
         && book.replacements().all(|(_, old)| old != lost)
         && !deletions::has_deleted(cx, common, lost);
-    if awaits_heir { Stake::MayRead } else { Stake::Settled }
+    if awaits_successor_key { Stake::MayRead } else { Stake::Settled }
 }
 
 /// Voids what these people have said that they keep, until they say it again. They may have lost a disk since.

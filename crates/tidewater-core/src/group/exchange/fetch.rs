@@ -19,17 +19,15 @@ use crate::{
         common::Common,
         offers::{self, Strangers},
         presence::Presence,
-        recovery::{advance, newest, past},
-        unvouched::{self, Unvouched},
+        recovery::{advance, newest, past, retries},
     },
     ids::PersonId,
     ledger::{pages::Bookmark, pass::Pass},
-    messages::{Arrival, appeals, sealed::Sealed, tally::Tally},
+    messages::{Arrival, sealed::Sealed, tally::Tally},
     seam::{Demand, GroupOutput, GroupView, View},
     sync::{Sync, Want, latest::Latest, ledgers::Sighting, named::Names, pull::Pull},
-    time::Instant,
     tuning,
-    wire::{Answer, Batch, Choice, Request, Wanted, Which},
+    wire::{Answer, Batch, Request, Wanted, Which},
 };
 
 /// What is to become of a lead that has answered.
@@ -60,9 +58,8 @@ pub struct Fetch {
     early: Option<(PersonId, Proof)>,
     /// Whether the last roster could not be decoded, so that the next is asked for in full.
     is_explicit: bool,
-    /// The senders to whom this node, as an heir, has turned for a key in this run.
+    /// The senders to whom this node, as a successor key, has turned for a key in this run.
     asked_senders: BTreeSet<PersonId>,
-    unvouched: Unvouched,
 }
 
 impl Fetch {
@@ -72,20 +69,14 @@ impl Fetch {
             early: None,
             is_explicit: false,
             asked_senders: BTreeSet::new(),
-            unvouched: Unvouched::default(),
         }
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
-        self.unvouched.deadline()
-    }
-
-    /// About how many bytes the proof that waits for its ledger takes, and the messages that wait.
+    /// About how many bytes the proof that waits for its ledger takes.
     pub fn weight(&self) -> u64 {
         let lists =
             |it: &Proof| size_of_val(&it.header.ledger[..]) + size_of_val(&it.roster.serials[..]);
         self.early.as_ref().map_or(0, |(_, proof)| lists(proof) as u64)
-            + self.unvouched.weight() as u64
     }
 
     /// Learns the proof that has waited for its ledger, once that is here.
@@ -97,9 +88,8 @@ impl Fetch {
         }
     }
 
-    /// Takes up the messages that have waited, and returns the heads that this node is to enter next.
+    /// Returns the heads that this node is to enter next.
     pub fn poll(&mut self, cx: &mut Context, common: &mut Common) -> Vec<epochs::Want> {
-        self.unvouched.poll(cx, common);
         let trip = cx.view().trips(1);
         let mut heads = common.keys.wants(cx.now, trip);
         heads.truncate(if common.keys.claims.target(cx.now, trip).is_some() {
@@ -168,11 +158,15 @@ impl Fetch {
                 advance::on_given(cx, common, peer, (&proof, &profiles, notices))
             }
             (&mut Want::Assent(head), answer) => common.advance.on_assent(peer, head, &answer),
-            (Want::Latest(latest), answer) => self.on_latest(cx, common, peer, latest, answer),
-            (Want::Word { after, until }, Answer::Messages(batch)) => {
-                *after = unvouched::on_copies(cx, common, peer, (*after, *until), &batch);
-                Yield::More
+            (Want::Sent(_), Answer::Messages(batch)) => match self.take(cx, common, peer, &batch) {
+                None => Yield::Retry,
+                Some((1.., false)) if batch.finished == 0 => Yield::More,
+                Some(_) => Yield::Spent,
+            },
+            (Want::Sent(question), answer) => {
+                retries::on_answer(cx, common, peer, question, answer)
             }
+            (Want::Latest(latest), answer) => self.on_latest(cx, common, peer, latest, answer),
             (Want::Names { .. }, Answer::Fallen(offer)) => {
                 self.strangers.hear_out(cx, common, &offer);
                 Yield::Spent
@@ -239,13 +233,13 @@ impl Fetch {
                 Some(names) => ask_by_name(cx, &mut common.keys, &names, true),
                 None => Request::Latest(latest.choice),
             },
-            Want::Word { after, until } => {
-                let page = common.mail.inbox.appeals.page(&cx.records, *after);
-                *until = page.last().copied();
-                until.as_ref()?;
-                let removals = appeals::removals(&cx.records, &keys.book, &page);
-                Request::Word(Names(page.into_iter().collect()).encode(), removals)
-            }
+            Want::Sent(question) => match &mut question.sent {
+                Some(names) => {
+                    names.keep_lacking(common.shared(cx, peer));
+                    ask_by_name(cx, &mut common.keys, names, true)
+                }
+                None => common.sync.retries.request(question),
+            },
             Want::Names { .. } => Request::Names(keys.asker(&mut cx.local(), true)),
         })
     }
@@ -278,7 +272,7 @@ impl Fetch {
         missing.is_none()
     }
 
-    /// A holder gives an heir the key only if it has held the epoch's ledger. Of a branch that has fallen,
+    /// A holder gives a successor key the key only if it has held the epoch's ledger. Of a branch that has fallen,
     /// perhaps none but the sender has, who may be no neighbour.
     fn turn_to_sender(
         &mut self,
@@ -323,12 +317,8 @@ impl Fetch {
                 && !roster.lists(cx.me)
                 && common.keys.keyring.is_reader(roster, cx.me)
             {
-                // This peer's door is shut to the heir, and to ask again would not open it.
+                // This peer's door is shut to the successor key, and to ask again would not open it.
                 self.turn_to_sender(cx, common, peer, (&known, sealed));
-                continue;
-            }
-            if self.unvouched.leaves(cx, common, peer, (&known, sealed)) {
-                is_refused = true;
                 continue;
             }
             let Common { keys, mail, .. } = common;
@@ -441,7 +431,6 @@ fn ask_by_name(cx: &mut Context, keys: &mut Keys, names: &Names, is_explicit: bo
 /// A member has named some messages. Those that are not here are wanted.
 pub fn on_tip(cx: &mut Context, common: &mut Common, peer: PersonId, names: &[Wanted]) {
     let mut names = Names::decode(names);
-    unvouched::on_tip(cx, common, peer, &names);
     if names.keep_lacking(common.shared(cx, peer)) {
         common.emit(cx, GroupOutput::Fetch(peer, Want::Named(names)));
     }
@@ -465,7 +454,6 @@ pub fn readiness(
         Want::Advance(head) => common.seats(cx.me) && common.advance.lacks(*head),
         Want::Assent(head) => common.advance.question(*head).is_some(),
         Want::Names { is_first: false } => common.lacks_a_name(peer),
-        Want::Word { after, .. } => unvouched::has_more_to_ask(cx, common, peer, after),
         _ => true,
     };
     if is_needed { Readiness::Now } else { Readiness::Never }
@@ -504,12 +492,10 @@ pub fn is_open(cx: &Context, common: &Common) -> impl Fn(&Want) -> bool + Copy +
     let awaits_ledger = awaits_first_ledger(common);
     move |want| match want {
         Want::Messages(_) if awaits_ledger => false,
-        Want::Messages(_) | Want::Named(_) | Want::Word { .. } | Want::Names { .. } if yields => {
-            false
-        }
+        Want::Messages(_) | Want::Named(_) | Want::Names { .. } if yields => false,
         // A ledger that is apart keeps the keys unsettled, and only the past can link it.
         Want::Past if yields && !is_past_pressing => false,
-        Want::Messages(_) | Want::Named(_) | Want::Word { .. } | Want::Latest(_) => takes_messages,
+        Want::Messages(_) | Want::Named(_) | Want::Latest(_) | Want::Sent(_) => takes_messages,
         // It takes up the disk as messages do, and a joiner's key must not wait behind it.
         Want::Past => takes_messages && (has_head || is_out || is_past_pressing),
         Want::Places(..) => has_head,
@@ -533,14 +519,14 @@ pub fn is_needed(
             *digest != keys.leaves.digest(&keys.book) && !sync.spent_leaves.contains(digest)
         }
         Want::Head(tag) => heads.iter().any(|it| it.epoch == *tag && it.holders.contains(&peer)),
+        Want::Sent(question) => question.ids == sync.retries.asked(),
         Want::Past => keys.book.may_get_past_of(peer),
-        &Want::Latest(Latest { choice: Choice::Retried(id), .. }) => sync.retries.awaits(id),
         Want::Epoch(_)
         | Want::Places(..)
         | Want::Latest(_)
         | Want::Advance(_)
         | Want::Assent(_) => true,
-        Want::Messages(_) | Want::Named(_) | Want::Word { .. } | Want::Names { .. } => true,
+        Want::Messages(_) | Want::Named(_) | Want::Names { .. } => true,
     }
 }
 

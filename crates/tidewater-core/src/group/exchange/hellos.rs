@@ -13,7 +13,7 @@ use crate::{
     },
     identity::{Profile, Signed},
     ids::{GroupId, PersonId, Run},
-    room::Footing,
+    room::ConsentLevel,
     seam::{Class, GroupOutput, GroupView, Output},
     sync::{Want, ledgers::Sighting},
     time::{Instant, earliest},
@@ -96,8 +96,8 @@ impl Hellos {
     }
 
     /// Whether this node has the ledgers of the members in reach, or has done listening.
-    pub fn is_abreast(&self) -> bool {
-        self.listening().is_none_or(Listening::is_abreast)
+    pub fn is_caught_up(&self) -> bool {
+        self.listening().is_none_or(Listening::is_caught_up)
     }
 
     /// Whether this node needs answers to its hellos even when nothing differs.
@@ -126,7 +126,8 @@ impl Hellos {
         hello: &Hello,
     ) {
         let ledger = Sighting { peer, digest: Some(hello.ledger), seat: hello.seat };
-        if common.knows(peer) && reminders::shows_held_ledger(cx, common, hello) {
+        let (book, heads) = (&common.keys.book, reminders::heads_of(hello));
+        if common.knows(peer) && reminders::shows_held_ledger(cx, book, hello.ledger, heads) {
             common.sync.ledgers.on_change(hello.ledger, true);
             self.presence.on_held(peer);
         }
@@ -135,7 +136,7 @@ impl Hellos {
             common.advance.on_hello(ledger, hello.head, common.knows(peer));
         }
         self.hear_clock(cx, common, peer, hello);
-        if common.is_prospect() {
+        if common.is_pending_group() {
             return;
         }
         if let Some(reminder) = hello.reminder.as_ref().filter(|_| common.knows(peer)) {
@@ -172,9 +173,6 @@ impl Hellos {
 
         if is_member && hello.ledger == common.keys.book.digest() {
             on_level(cx, common, reports, peer, hello.head);
-            if hello.echo == Some(self.hearing.challenge()) {
-                common.losses.on_level(cx, peer);
-            }
         } else if !is_member && hello.seat.is_none() && common.is_dismissed && common.knows(peer) {
             common.told_out.insert(peer);
         }
@@ -235,7 +233,7 @@ impl Hellos {
             pool: self.listening().and_then(|it| it.pool(keys.book.seats().standing())),
             // Its own ledger may show one who is parted nothing amiss, so it is told.
             you_stand: common.seats(peer) && !self.presence.is_parted(peer),
-            is_wanted: common.quota.footing() != Footing::Request,
+            is_wanted: common.quota.consent_level() != ConsentLevel::Request,
             is_following: false,
             ledger: keys.book.digest(),
             leaves: keys.leaves.digest(&keys.book),
@@ -293,9 +291,10 @@ fn on_level(
         reports.review(cx, &common.keys, Some(Witness { head }));
     }
     let book = &common.keys.book;
-    if !common.seats(cx.me) && book.has_to_tell(&cx.records, cx.me) {
-        let untold = Talk::Untold(book.to_tell(&cx.records, cx.me));
-        cx.emit(Output::Say(peer, Class::Keys, common.id, untold));
+    if !common.seats(cx.me) {
+        for page in book.to_tell(&cx.records, cx.me) {
+            cx.emit(Output::Say(peer, Class::Keys, common.id, Talk::Untold(page)));
+        }
     }
     accounts::on_level(common, peer);
 }
@@ -309,14 +308,6 @@ fn vouches_for_unsynced(cx: &Context, common: &Common, peer: PersonId) -> bool {
             && common.mail.has_unsynced_for(&cx.records, &common.keys, peer)
 }
 
-/// Whether the member who has said this is to be asked for its word on the messages that are marked here.
-/// One who has fewer may have yet to fetch them.
-pub fn wants_word(common: &Common, peer: PersonId, hello: &Hello) -> bool {
-    common.seats(peer)
-        && common.mail.inbox.appeals.awaits(peer)
-        && hello.tally.count >= common.mail.archive.total_for(peer).count
-}
-
 /// Notes what an outsider holds. That may close an account, and so let the last copy of a message go.
 fn compare_accounts(cx: &mut Context, common: &mut Common, peer: PersonId, hello: &Hello) {
     let (is_out, is_outsider) = (!common.seats(cx.me), common.is_outsider(cx, peer));
@@ -324,8 +315,9 @@ fn compare_accounts(cx: &mut Context, common: &mut Common, peer: PersonId, hello
     let (theirs, mine) = (hello.tally, mail.archive.total_for(peer));
     if theirs == mine && cx.lives.has_lost_one() {
         crate::messages::repeats::on_level(&mut cx.records, *id, peer);
+        sync.retries.account_for(peer);
     }
-    if !keys.keyring.heirs.forebears(peer).is_empty() {
+    if !keys.keyring.successor_keys.former_keys(peer).is_empty() {
         crate::epochs::unproven::on_hello(&mut cx.records, *id, peer, theirs == mine);
     }
     // One who has yet to hear that this node is out may speak of what is not on its disk.

@@ -6,7 +6,6 @@
 //! | [`hellos`] | Two members compare what they have. |
 //! | [`fetch`] | One asks for what it lacks. |
 //! | [`questions`] | The other answers, if the asker may know. |
-//! | [`unvouched`] | Some messages are better had from a member. |
 //! | [`accounts`] | Who may still be owed messages that this node holds. |
 
 pub(super) mod accounts;
@@ -15,4 +14,3 @@ pub(super) mod fetch;
 pub(super) mod hellos;
 pub(super) mod pushes;
 pub(super) mod questions;
-pub(super) mod unvouched;

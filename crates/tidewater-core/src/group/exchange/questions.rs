@@ -13,7 +13,7 @@ use crate::{
         common::Common,
         fetch, mesh,
         presence::Presence,
-        recovery::{advance, newest, past},
+        recovery::{advance, newest, past, retries},
     },
     ids::PersonId,
     ledger::{pages::Bookmark, pass::Pass},
@@ -36,7 +36,6 @@ pub fn answer(
         request,
         Request::Messages(..)
             | Request::Own(..)
-            | Request::Word(..)
             | Request::Named(..)
             | Request::Twins(_)
             | Request::Past(_)
@@ -48,7 +47,6 @@ pub fn answer(
     let mut answer = Answer::Busy;
     if common.has_room_for(cx, peer)
         && !(is_backlog && yields)
-        && is_informed(cx, common, peer, request)
         && !(is_for_others_messages(request) && common.may_be_revoked(cx, peer))
     {
         answer = reply(cx, common, presence, peer, request).unwrap_or(Answer::Nothing);
@@ -67,29 +65,7 @@ pub fn answer(
 }
 
 fn is_for_others_messages(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Messages(..) | Request::Named(..) | Request::Word(..) | Request::Twins(_)
-    )
-}
-
-/// Of these messages, those that count here, and the peer's own, which it has to know of either way.
-fn word(cx: &Context, common: &Common, peer: PersonId, names: &[Wanted]) -> Batch {
-    let (mut names, archive) = (Names::decode(names), &common.mail.archive);
-    let shelf = names.0.first().and_then(|it| archive.shelf(&cx.records, it.0));
-    let own = shelf.and_then(|it| it.roster(&cx.records, &common.keys.keyring)?.position(peer));
-    names.0.retain(|&it| {
-        Some(it.1) == own || archive.at(&cx.records, it).is_some_and(|it| it.is_in_time)
-    });
-    let (messages, finished) = names.serve(common.shared(cx, peer));
-    Batch { proofs: Vec::new(), messages, finished }
-}
-
-/// Whether this node has held against its messages all the removals that a request names.
-fn is_informed(cx: &mut Context, common: &mut Common, peer: PersonId, request: &Request) -> bool {
-    let Request::Word(.., removals) = request else { return true };
-    common.knows(peer)
-        && common.mail.follow_removals(&mut cx.records, cx.now, &mut common.keys, removals)
+    matches!(request, Request::Messages(..) | Request::Named(..) | Request::Twins(_))
 }
 
 fn reply(
@@ -105,9 +81,9 @@ fn reply(
         Request::Ledger(bookmark) => ledger_page(cx, common, presence, peer, bookmark),
         _ if keys.book.is_revoked(peer) => return None,
         Request::Past(at) => return past::serve(cx, common, peer, &admit(common, peer, at)?),
-        // A thief and its puppet can make an heir, who is removed with them in a moment.
+        // A thief and its puppet can make a successor key, who is removed with them in a moment.
         _ if common.losses.is_exposed(&keys.book)
-            && !keys.keyring.heirs.forebears(peer).is_empty() =>
+            && !keys.keyring.successor_keys.former_keys(peer).is_empty() =>
         {
             Answer::Busy
         }
@@ -132,11 +108,10 @@ fn reply(
         }
         Request::Messages(wanted, asker) | Request::Own(wanted, asker) => {
             let only_its_own = matches!(request, Request::Own(..));
-            let found = common.shared(cx, peer).lacking(wanted, only_its_own);
+            let found = message_page(cx, common, peer, wanted, only_its_own);
             let is_new = |epoch| wanted.iter().any(|it| it.epoch == epoch && it.held.is_empty());
             Answer::Messages(batch(cx, common, (peer, asker), (wanted, found), is_new))
         }
-        Request::Word(names, _) => Answer::Messages(word(cx, common, peer, names)),
         Request::Named(names, asker) => {
             let (messages, finished) = Names::decode(names).serve(common.shared(cx, peer));
             Answer::Messages(match asker {
@@ -147,6 +122,7 @@ fn reply(
             })
         }
         &Request::Latest(choice) if common.knows(peer) => newest::serve(cx, common, peer, choice)?,
+        Request::Sent(ids, ends) if is_member => retries::serve(cx, common, peer, (ids, ends))?,
         Request::Advance(behind, asker) => advance::give(cx, common, peer, (behind, asker))?,
         Request::Assent(roster) => {
             advance::assent(cx, common, roster).filter(|_| common.knows(peer))?
@@ -166,10 +142,27 @@ fn reply(
         | Request::Places(_)
         | Request::Claims(..)
         | Request::Names(_)
+        | Request::Sent(..)
         | Request::Latest(_) => {
             return None;
         }
     })
+}
+
+/// A page of what a peer lacks, and how many shelves that finishes. Only a member's pages grow.
+fn message_page(
+    cx: &Context,
+    common: &mut Common,
+    peer: PersonId,
+    wanted: &[Wanted],
+    only_its_own: bool,
+) -> (Vec<Sealed>, u16) {
+    let most_bytes = common.sync.pages.next(cx.now, peer);
+    let found = common.shared(cx, peer).lacking(wanted, only_its_own, most_bytes);
+    if common.seats(peer) {
+        common.sync.pages.on_served(cx.now, peer, found.0.iter().map(Sealed::bytes).sum());
+    }
+    found
 }
 
 /// The ledger is for those whom it names, and those who show that they hold it. Returns the request without its pass.
@@ -206,8 +199,8 @@ fn prove(
     asker: &Asker,
 ) -> Option<Proof> {
     let (is_member, keys) = (common.seats(peer), &mut common.keys);
-    let heirs = keys.keyring.heirs.clone();
-    let lists_peer = |known: &Known| heirs.key_among(&known.epoch.roster, peer).is_some();
+    let successor_keys = keys.keyring.successor_keys.clone();
+    let lists_peer = |known: &Known| successor_keys.key_among(&known.epoch.roster, peer).is_some();
     let known = match which {
         Which::Tag(tag) => {
             keys.keyring.get(&cx.records, cx.now, tag).filter(|it| is_member || lists_peer(it))?

@@ -1,20 +1,26 @@
 //! Finding a file's holders.
 //!
-//! A *canvass* goes down a list of readers and asks each to keep the file, until enough have a
+//! For each [claim](super::claims), a *canvass* goes down a list of members and asks each to keep the file, until enough have a
 //! *seat*: they hold it, or may be about to. Whoever refuses, or stays silent, gives theirs to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 
-use super::{audits, claims::Claims, handovers, quoted, ranks, rest::Rest, serving::say};
+use super::{
+    audits,
+    claims::{Candidate, Claim, Claims, Interest},
+    handovers, ranks,
+    rest::Rest,
+    serving::say,
+};
 use crate::{
     context::Context,
-    copies::{self, Stake},
-    files::{FileTalk, Holding, catalogue::Entry},
+    copies::Stake,
+    files::{FileTalk, Holding, Term, catalogue::Entry},
     group::{accounts, common::Common},
     ids::{FileId, PersonId},
-    messages::twins::Place,
+    messages::{Origin, twins::Place},
     seam::{Class, GroupView, Output, Reach, View},
     time::{Instant, earliest},
     tuning,
@@ -50,7 +56,7 @@ pub struct Canvasses {
 
 #[derive(Default)]
 struct Canvass {
-    questions: BTreeMap<PersonId, Question>,
+    questions: BTreeMap<Candidate, Question>,
     due_at: Instant,
     /// One for saving rests, and begins again. So does an audit that found too few with room, or one at work.
     rest: Rest,
@@ -58,7 +64,7 @@ struct Canvass {
     has_succeeded: bool,
 }
 
-/// What one reader has been asked, and has said.
+/// What one member has been asked for one term, and has said.
 struct Question {
     nonce: u64,
     /// When that was drawn. No answer to it is older.
@@ -111,7 +117,17 @@ impl Canvasses {
     /// A reader has the message of this node's own file. Says whether they have lately filed that too.
     pub fn on_receipt(&mut self, now: Instant, id: FileId, holder: PersonId) -> bool {
         self.begin(now, id, Aim::Save);
-        self.all[&(Aim::Save, id)].questions.get(&holder).is_some_and(|it| it.is_filed(now))
+        let canvass = self.all.entry((Aim::Save, id)).or_default();
+        let theirs = || canvass.questions.iter().filter(|it| it.0.0 == holder).map(|it| it.1);
+        let is_filed = theirs().any(|it| it.is_filed(now));
+        // One who has said more than that it lacks the message will speak again when it has the file.
+        if canvass.is_resting
+            && theirs().all(|it| matches!(it.word, None | Some((Holding::Unknown, _))))
+        {
+            canvass.hurry();
+            self.due_at = earliest([self.due_at, Some(canvass.due_at)]);
+        }
+        is_filed
     }
 
     /// Those that have since the last call.
@@ -128,8 +144,15 @@ impl Canvasses {
         word: Holding,
     ) {
         for (&(aim, _), canvass) in self.all.iter_mut().filter(|it| it.0.1 == id) {
-            let question = canvass.questions.get_mut(&peer).filter(|it| it.nonce == nonce);
-            let Some(question) = question else { continue };
+            let mut all = canvass.questions.iter_mut();
+            let question = all.find(|(asked, it)| (asked.0, it.nonce) == (peer, nonce));
+            let Some((_, question)) = question.filter(|_| word != Holding::Come) else {
+                // A holder remembers only the last question, which may have been another canvass's.
+                if matches!(word, Holding::Come | Holding::Filed) && canvass.reopen(peer) {
+                    (canvass.due_at, self.due_at) = (cx.now, Some(cx.now));
+                }
+                continue;
+            };
             audits::on_answer(&mut cx.records, common.id, peer);
             let has_gained = question.take(cx.now, word);
             if !canvass.is_resting || has_gained {
@@ -149,15 +172,14 @@ impl Canvasses {
     /// Someone has come into reach.
     pub fn hurry(&mut self, now: Instant) {
         for canvass in self.all.values_mut().filter(|it| it.is_resting) {
-            canvass.rest.hurry();
-            canvass.due_at = canvass.due_at.min(canvass.rest.until);
+            canvass.hurry();
             self.due_at = Some(now);
         }
     }
 
     /// Voids all that a peer has said.
     pub fn forget(&mut self, peer: PersonId) {
-        self.all.values_mut().for_each(|it| _ = it.questions.remove(&peer));
+        self.all.values_mut().for_each(|it| it.questions.retain(|asked, _| asked.0 != peer));
     }
 
     /// This node has said that it keeps a file. Whoever heard that may erase theirs, so what they said before is void.
@@ -199,59 +221,32 @@ impl Canvass {
             self.questions.retain(|_, it| it.is_filed(cx.now));
         }
         (aim != Aim::Leave || common.is_dismissed).then_some(())?;
-        let claims = (aim == Aim::Leave).then(|| Claims::on(cx, common, &entry));
-        let order = || self.order(cx, common, &entry, (aim, claims.as_ref()));
-        let ([readers, onlookers], wanted) = match aim {
-            Aim::Save => {
-                let readers = order();
-                let wanted = readers.len().min(tuning::KEEPERS - 1);
-                ([readers, Vec::new()], wanted)
-            }
-            Aim::Quote(place) => {
-                let mut holders = quoted::holders(cx, common, &entry, place)?;
-                // Of hundreds who have to be told, those who are known to answer go first.
-                holders.0[1].sort_by_key(|&it| (self.standing(cx, it), cx.view().reach(it)));
-                holders
-            }
-            Aim::Audit | Aim::Evict | Aim::Yield | Aim::Leave => {
-                ([order(), Vec::new()], tuning::KEEPERS)
-            }
+        let claims = (aim != Aim::Save).then(|| Claims::on(cx, &entry));
+        let lists = match &claims {
+            None => vec![self.savers(cx, common, &entry)],
+            Some(claims) => self.lists(cx, common, claims, aim)?,
         };
-        let occasion = if let Aim::Quote(place) = aim { Some(place) } else { None };
-        let onlookers = onlookers.into_iter().map(|it| (it, occasion));
-        let (mut seats, mut is_keeper) = (Vec::new(), false);
+        let (mut seats, mut is_keeper, mut is_short) = (Vec::new(), false, false);
         self.due_at = cx.now + tuning::FILE_REPEAT / 4;
-        for (peer, occasion) in readers.into_iter().map(|it| (it, None)).chain(onlookers) {
-            if seats.len() + usize::from(is_keeper) == wanted || is_keeper && aim == Aim::Evict {
-                break;
-            } else if peer == cx.me {
-                is_keeper = true;
-                continue;
-            }
-            // An onlooker's copy is left to other onlookers, who know of none.
-            let word = self.questions.get(&peer).and_then(|it| it.word);
-            let is_unaware = aim == Aim::Leave && matches!(word, Some((Holding::Unknown, _)));
-            let occasion = if is_unaware { quoted::occasion(&entry) } else { occasion };
-            let standing = self.ask(cx, &entry, peer, occasion);
-            let is_excused = (aim, standing) == (Aim::Audit, Standing::Silent)
-                && audits::silence(cx, common.id, peer) < tuning::KEEPER_PATIENCE;
-            if standing <= Standing::Awaited || is_excused {
-                seats.push(standing);
-            }
+        for (candidates, wanted) in lists {
+            let (found, has_seat) = self.fill(cx, &entry, aim, (candidates, wanted));
+            is_short |= found.len() + usize::from(has_seat) < wanted;
+            is_keeper |= has_seat;
+            seats.extend(found);
         }
         let is_open = seats.contains(&Standing::Awaited)
             || aim != Aim::Audit && seats.contains(&Standing::Fetching);
         match aim {
             _ if is_open => return Some(()),
             Aim::Audit => cx.vault.set_keeper(id, is_keeper),
+            Aim::Evict if is_keeper => return None,
             Aim::Evict | Aim::Yield => {
-                let keepers = seats.iter().filter(|&&it| it == Standing::Filed);
-                // This node's own user may want it again.
-                let stakes = keepers.map(|_| Stake::Keeps).chain([Stake::MayRead]);
-                cx.vault.erase(id, copies::may_go(false, stakes)?);
+                let permit =
+                    claims?.permit(cx, common, (&self.filed(cx), false), |_| Stake::MayRead);
+                cx.vault.erase(id, permit?);
             }
             Aim::Leave => return self.leave(cx, common, &entry, &claims?),
-            Aim::Quote(_) if seats.len() == wanted => {
+            Aim::Quote(_) if !is_short => {
                 debug_assert!(seats.iter().all(|&it| it == Standing::Filed));
                 self.has_succeeded = true;
                 return None;
@@ -260,12 +255,56 @@ impl Canvass {
         }
         // Whoever refuses for want of room then makes some, and whoever is fetching may yet run out of it.
         let may_gain = seats.contains(&Standing::Fetching)
-            || seats.len() + usize::from(is_keeper) < wanted
+            || is_short
                 && self.questions.values().any(|it| matches!(it.word, Some((Holding::Refused, _))));
         self.rest.begin(cx.now);
         (self.is_resting, self.due_at) = (true, self.rest.until);
         let is_sooner = self.due_at < cx.now + tuning::AUDIT_INTERVAL;
         (aim < Aim::Audit || aim == Aim::Audit && may_gain && is_sooner).then_some(())
+    }
+
+    fn hurry(&mut self) {
+        self.rest.hurry();
+        self.due_at = self.due_at.min(self.rest.until);
+    }
+
+    /// A peer has the file now. Forgets that it has said otherwise, and says whether it had.
+    fn reopen(&mut self, peer: PersonId) -> bool {
+        let is_outdated = |asked: &Candidate, it: &mut Question| {
+            asked.0 == peer && matches!(it.word, Some((Holding::Refused | Holding::Fetching(_), _)))
+        };
+        self.questions.extract_if(.., is_outdated).count() > 0
+    }
+
+    /// Asks down one list until so many have a seat. Returns how those stand, and whether this node has one too.
+    fn fill(
+        &mut self,
+        cx: &mut Context,
+        entry: &Entry,
+        aim: Aim,
+        (candidates, wanted): (Vec<Candidate>, usize),
+    ) -> (Vec<Standing>, bool) {
+        let (mut seats, mut is_keeper) = (Vec::new(), false);
+        for candidate @ (peer, _) in candidates {
+            if seats.len() + usize::from(is_keeper) == wanted || is_keeper && aim == Aim::Evict {
+                break;
+            } else if peer == cx.me {
+                is_keeper = true;
+                continue;
+            }
+            let standing = self.ask(cx, entry, candidate);
+            let is_excused = (aim, standing) == (Aim::Audit, Standing::Silent)
+                && audits::silence(cx, entry.label.group, peer) < tuning::KEEPER_PATIENCE;
+            if standing <= Standing::Awaited || is_excused {
+                seats.push(standing);
+            }
+        }
+        (seats, is_keeper)
+    }
+
+    /// Who has lately promised to keep it, and for what.
+    fn filed(&self, cx: &Context) -> Vec<Candidate> {
+        self.questions.iter().filter(|it| it.1.is_filed(cx.now)).map(|it| *it.0).collect()
     }
 
     /// The members have answered. Erases this copy if it may go, or asks those who are out if their word would do.
@@ -276,93 +315,142 @@ impl Canvass {
         entry: &Entry,
         claims: &Claims,
     ) -> Option<()> {
-        let is_filed = |it| self.standing(cx, it) == Standing::Filed;
+        // What someone who is out says holds for every term.
+        let (filed, term) = (self.filed(cx), claims.bound.first().map(|it| it.place));
+        let standing = |it| term.map(|term| self.standing(cx, (it, term)));
         // Until their messages are the same, they may have a handover that this node lacks.
         let is_level = |it| accounts::is_settled(cx, common, it);
-        let said = |it| match self.standing(cx, it) {
-            Standing::Done if is_level(it) => Stake::Settled,
-            Standing::Held if is_level(it) => Stake::Holds,
+        let said = |it| match standing(it) {
+            Some(Standing::Done) if is_level(it) => Stake::Settled,
+            Some(Standing::Held) if is_level(it) => Stake::Holds,
             _ => Stake::MayRead,
         };
-        if let Some(permit) = claims.permit(cx, common, is_filed, said) {
+        if let Some(permit) = claims.permit(cx, common, (&filed, true), said) {
             cx.vault.erase(entry.label.id(), permit);
             self.has_succeeded = true;
             return None;
         }
         let at_best = |it| if is_level(it) { Stake::Settled } else { Stake::MayRead };
-        claims.permit(cx, common, is_filed, at_best)?;
-        let mut formers = claims.people(cx, common).1;
-        formers.retain(|&it| self.standing(cx, it) != Standing::Done);
+        claims.permit(cx, common, (&filed, true), at_best)?;
+        let mut formers = claims.formers(cx, common);
+        formers.retain(|&it| standing(it) != Some(Standing::Done));
+        let term = term?;
         formers.truncate(tuning::SOURCES_TRIED);
-        let is_awaited = |&it: &PersonId| self.ask(cx, entry, it, None) == Standing::Awaited;
+        let is_awaited = |&it: &PersonId| self.ask(cx, entry, (it, term)) == Standing::Awaited;
         (!formers.is_empty() && formers.iter().all(is_awaited)).then_some(())
     }
 
-    /// Whom to ask, in order.
-    fn order(
+    /// Whom to ask so that this node's own message is saved, in order, and how many are needed.
+    fn savers(&self, cx: &Context, common: &Common, entry: &Entry) -> (Vec<Candidate>, usize) {
+        let places = ranks::places(entry);
+        let shelves =
+            Vec::from_iter(places.filter_map(|it| Some((it, ranks::roster(cx, common, it)?))));
+        let candidate = |person| {
+            let shelf = shelves.iter().rfind(|it| common.keys.keyring.is_reader(&it.1, person))?;
+            (person != cx.me).then_some((Interest::Reader, (person, shelf.0)))
+        };
+        let all =
+            Vec::from_iter(ranks::readers(cx, common, entry).into_iter().filter_map(candidate));
+        let wanted = all.len().min(tuning::KEEPERS - 1);
+        (self.nearest_first(cx, common, all), wanted)
+    }
+
+    /// The same for any other aim, for each claim that it is about.
+    fn lists(
         &self,
         cx: &Context,
         common: &Common,
-        entry: &Entry,
-        (aim, claims): (Aim, Option<&Claims>),
-    ) -> Vec<PersonId> {
-        let mut readers =
-            claims.map_or_else(|| ranks::keepers(cx, common, entry), |it| it.people(cx, common).0);
-        if matches!(aim, Aim::Audit | Aim::Evict) {
-            readers.truncate(tuning::MOST_AUDITED);
+        claims: &Claims,
+        aim: Aim,
+    ) -> Option<Vec<(Vec<Candidate>, usize)>> {
+        let others = |claim: &Claim| {
+            let mut all = claims.candidates(cx, common, claim);
+            all.retain(|it| it.1.0 != cx.me);
+            all
+        };
+        let by_rank = |claim: &Claim| {
+            let all = claims.candidates(cx, common, claim).into_iter().map(|it| it.1);
             // Whoever is out, or far down, has the last rank.
-            readers.extend((!readers.contains(&cx.me)).then_some(cx.me));
-            return readers;
-        }
-        readers.retain(|&it| it != cx.me);
+            let mut all = Vec::from_iter(all.take(tuning::MOST_AUDITED));
+            all.extend(all.iter().all(|it| it.0 != cx.me).then_some((cx.me, claim.place)));
+            (all, tuning::KEEPERS)
+        };
+        Some(match aim {
+            Aim::Quote(place) => {
+                let id = handovers::id_at(&cx.records, common.id, place)?;
+                common.mail.outbox.seeks_holders(id).then_some(())?;
+                let claim = Claim::of(&cx.records, common.id, Origin::Quoted(place))?;
+                let mut all = others(&claim);
+                all.retain(|it| it.1.1 == place);
+                // Of hundreds of onlookers, those who are known to answer go first.
+                all.sort_by_key(|&(interest, it)| {
+                    (interest == Interest::Onlooker)
+                        .then(|| (self.standing(cx, it), cx.view().reach(it.0)))
+                });
+                let wanted = claim.roster.len().min(tuning::KEEPERS) - 1;
+                vec![(all.into_iter().map(|it| it.1).collect(), wanted)]
+            }
+            Aim::Audit => claims.longest().map(by_rank).collect(),
+            Aim::Evict => claims.bound.iter().map(by_rank).collect(),
+            Aim::Save | Aim::Yield | Aim::Leave => {
+                let list = |it| (self.nearest_first(cx, common, others(it)), tuning::KEEPERS);
+                claims.bound.iter().map(list).collect()
+            }
+        })
+    }
+
+    fn nearest_first(
+        &self,
+        cx: &Context,
+        common: &Common,
+        mut all: Vec<(Interest, Candidate)>,
+    ) -> Vec<Candidate> {
         // If the near ones are cut off, only those who are known to answer are worth the wait.
         let silent = self.questions.keys().filter(|&&it| self.standing(cx, it) == Standing::Silent);
         let trusts_map = silent.count() < tuning::SOURCES_TRIED;
-        readers.sort_by_cached_key(|&peer| {
+        all.sort_by_cached_key(|&(interest, candidate @ (peer, _))| {
             let is_far = trusts_map && !common.mesh.are_together(cx.me, peer);
             let reach = cx.view().reach(peer);
             (
-                claims.is_some_and(|it| it.is_by_handover(peer)),
-                self.standing(cx, peer),
+                interest,
+                self.standing(cx, candidate),
                 reach >= Reach::Suspect,
                 is_far,
                 !trusts_map && reach != Reach::Up,
             )
         });
-        readers
+        all.into_iter().map(|it| it.1).collect()
     }
 
-    /// Asks a reader, or asks again if that is due and they still have a seat. Anyone else is told the `occasion`.
-    fn ask(
-        &mut self,
-        cx: &mut Context,
-        Entry { label, .. }: &Entry,
-        peer: PersonId,
-        occasion: Option<Place>,
-    ) -> Standing {
-        let (now, standing) = (cx.now, self.standing(cx, peer));
+    /// Asks a member, or asks again if that is due and they still have a seat.
+    fn ask(&mut self, cx: &mut Context, entry: &Entry, candidate: Candidate) -> Standing {
+        let (now, standing, (peer, place)) = (cx.now, self.standing(cx, candidate), candidate);
         if standing > Standing::Unasked {
             return standing;
         }
-        let question = self.questions.entry(peer).or_insert_with(|| Question::new(cx));
+        let question = self.questions.entry(candidate).or_insert_with(|| Question::new(cx));
         if standing == Standing::Unasked || question.repeat_at() <= now {
             // An answer may take longer than the wait for it, and must then still fit.
             if question.word.is_some_and(|(_, to)| to == question.drawn_at) {
                 (question.nonce, question.drawn_at) = (cx.rng.random(), now);
             }
             question.asked_at = now;
-            let talk = match occasion {
-                Some(place) => FileTalk::KeepQuoted(question.nonce, Box::new((*label, place))),
-                None => FileTalk::Keep(question.nonce),
-            };
-            say(cx, peer, label.group, label.id(), talk);
+            let is_own = entry.origins().any(|it| matches!(it, Origin::Shelf(own) if own == place));
+            let term = Box::new(Term { place, label: (!is_own).then_some(entry.label) });
+            say(
+                cx,
+                peer,
+                entry.label.group,
+                entry.label.id(),
+                FileTalk::Keep(question.nonce, term),
+            );
         }
         self.due_at = self.due_at.min(question.repeat_at());
-        self.standing(cx, peer)
+        self.standing(cx, candidate)
     }
 
-    fn standing(&self, cx: &Context, peer: PersonId) -> Standing {
-        let Some(question) = self.questions.get(&peer) else { return Standing::Unasked };
+    fn standing(&self, cx: &Context, candidate @ (peer, _): Candidate) -> Standing {
+        let Some(question) = self.questions.get(&candidate) else { return Standing::Unasked };
         let (silence, stall) = (cx.now - question.heard_at, cx.now - question.gained_at);
         // One who was down long ago gets a moment to show that they are back.
         let is_down = cx.view().reach(peer) == Reach::Down && silence >= tuning::FILE_REPEAT / 4;
@@ -375,7 +463,7 @@ impl Canvass {
             Some(Holding::Fetching(_)) if stall >= tuning::HOLDER_PATIENCE => Standing::Unable,
             Some(Holding::Fetching(_)) => Standing::Fetching,
             Some(Holding::Unknown) if stall >= tuning::FILE_PATIENCE => Standing::Unable,
-            Some(Holding::Unknown | Holding::Filed) | None => Standing::Awaited,
+            Some(Holding::Unknown | Holding::Filed | Holding::Come) | None => Standing::Awaited,
         }
     }
 }
@@ -396,7 +484,9 @@ impl Question {
         let pieces = |word| match word {
             Holding::Filed => u32::MAX,
             Holding::Fetching(pieces) => u32::from(pieces),
-            Holding::Refused | Holding::Unknown | Holding::Done | Holding::Held => 0,
+            Holding::Refused | Holding::Unknown | Holding::Done | Holding::Held | Holding::Come => {
+                0
+            }
         };
         let last = self.word.replace((word, self.drawn_at));
         let has_gained = pieces(word) > last.map_or(0, |it| pieces(it.0));

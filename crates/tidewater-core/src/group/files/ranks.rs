@@ -3,18 +3,18 @@
 //! A file's readers are *ranked* by a hash of it and them. Two members may differ on who is a reader,
 //! but never on which of two comes first.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use super::handovers::{self, Handed};
+use super::handovers;
 use crate::{
     codec,
     context::Context,
-    epochs::{keyring, roster::Roster},
+    epochs::roster::Roster,
     files::{catalogue::Entry, vault},
     group::common::Common,
     ids::{FileId, PersonId},
-    messages::{Origin, outdated, twins::Place},
-    room::Footing,
+    messages::{Origin, twins::Place},
+    room::ConsentLevel,
     seam::{GroupView, Reach, View},
     tuning,
 };
@@ -35,7 +35,7 @@ pub enum Role {
     /// It is before this node in their place, and so fetches what it lacks.
     Elder,
     /// The same, but if it is busy then the next source gets the file from it anyway.
-    Forebear,
+    FormerKey,
 }
 
 /// The members who are cleared and may read a file, by rank.
@@ -55,50 +55,15 @@ pub fn readers_of(cx: &Context, common: &Common, id: FileId, rosters: &[Roster])
     readers
 }
 
-/// Those of them among whom it is kept. Whoever was handed it keeps it with the others who were, since
-/// those of its own epoch may all be about to go.
+/// The same in the order in which they keep it. Those who were handed it come first, since they will want it.
 pub fn keepers(cx: &Context, common: &Common, entry: &Entry) -> Vec<PersonId> {
     let mut readers = readers(cx, common, entry);
-    if entry.messages.iter().all(|it| matches!(it.1, Origin::Quoted(_))) {
-        let reliefs = reliefs(cx, entry);
-        readers.retain(|it| reliefs.contains(it));
-    }
-    if let Some(lasting) = lasting(cx, common, entry) {
-        readers.retain(|it| lasting.contains(it));
+    if !entry.has_own_message() {
+        let to = places(entry).filter_map(|it| handovers::recipients(&cx.records, common.id, it));
+        let to = Vec::from_iter(to.flatten());
+        readers.sort_by_key(|it| !to.contains(it));
     }
     readers
-}
-
-/// Those who would keep a handed file for as long as anything names it, unless that is all who have it.
-///
-/// Whoever else has it may have it only by a handover that expires sooner, and must not be relied on.
-pub fn lasting(cx: &Context, common: &Common, entry: &Entry) -> Option<BTreeSet<PersonId>> {
-    entry.messages.iter().any(|it| matches!(it.1, Origin::Quoted(_))).then_some(())?;
-    let handed = handovers::of(cx, entry);
-    let longest = longest_life_s(cx, entry, &handed);
-    let mut all = outdated::handovers(&cx.records, common.id).into_iter();
-    all.any(|it| life_s(cx, entry, it.0).is_some_and(|it| it < longest)).then_some(())?;
-    let reliefs = handed.into_iter().filter(|it| it.life_s >= longest).flat_map(|it| it.to);
-    let mut people = BTreeSet::from_iter(reliefs);
-    for &(_, origin) in &entry.messages {
-        if let Origin::Shelf(place) = origin
-            && let Some(roster) = roster(cx, common, place)
-        {
-            people.extend(common.keys.keyring.heirs.with(&roster));
-        }
-    }
-    Some(people)
-}
-
-/// The longest time for which one of its messages or handovers is kept.
-pub fn longest_life_s(cx: &Context, entry: &Entry, handed: &[Handed]) -> u32 {
-    let all = places(entry).chain(handed.iter().map(|it| it.place));
-    all.filter_map(|it| life_s(cx, entry, it)).max().unwrap_or(0)
-}
-
-fn life_s(cx: &Context, entry: &Entry, place: Place) -> Option<u32> {
-    let (epoch, _) = keyring::load(&cx.records, entry.label.group, place.0)?;
-    Some(epoch.header.keep_s.unwrap_or(u32::MAX))
 }
 
 /// Those to whom it may have been handed over, by rank.
@@ -117,9 +82,9 @@ pub fn lot(id: FileId, person: PersonId) -> [u8; 16] {
 /// Whether a peer may be given its ciphertext, or told anything of it. Nobody may while its message is a draft.
 pub fn is_served(cx: &Context, common: &Common, entry: &Entry, peer: PersonId) -> bool {
     let may_read = |it: Roster| common.clears(peer) || common.keys.keyring.is_reader(&it, peer);
+    let mut rosters = entry.origins().filter_map(|it| roster(cx, common, it.place()?));
     !common.is_revoked(cx, peer)
-        && (rosters(cx, common, entry).any(may_read)
-            || common.knows(peer) && reliefs(cx, entry).contains(&peer))
+        && (rosters.any(may_read) || common.knows(peer) && reliefs(cx, entry).contains(&peer))
 }
 
 /// Whether this node fetches it without its user's word: for a group that is no request, and a
@@ -136,10 +101,10 @@ pub fn is_welcome(cx: &Context, common: &Common, entry: &Entry) -> bool {
         };
         mail.is_marked(&cx.records, keys, sender, place).map(|is_marked| !is_marked)
     };
-    common.quota.footing() != Footing::Request
+    common.quota.consent_level() != ConsentLevel::Request
         && !common.is_dismissed
         && common.clears(cx.me)
-        && entry.messages.iter().any(|it| is_unmarked(it.1) == Some(true))
+        && grounds(entry).any(|it| is_unmarked(it) == Some(true))
 }
 
 /// Whom to ask, in order, in a search after so many `failures`. `tip` has seemed to hold it.
@@ -160,8 +125,8 @@ pub fn sources(
     let parent = |&at: &usize| Some(at.checked_sub(1)? / tuning::FILE_FAN_OUT);
     let line = Vec::from_iter(std::iter::successors(parent(&at), parent).map(|at| near[at]));
     // All fetch a small file. A large one should pass through as few as can serve it.
-    let (father, forebears) = line.split_at(line.len().min(1));
-    let forebears = forebears.iter().rev().filter(|_| !vault::is_small(&entry.label));
+    let (father, former_keys) = line.split_at(line.len().min(1));
+    let former_keys = former_keys.iter().rev().filter(|_| !vault::is_small(&entry.label));
 
     let mut sources = VecDeque::<Source>::new();
     let mut add = |role, people: &mut dyn Iterator<Item = &PersonId>| {
@@ -178,7 +143,7 @@ pub fn sources(
         }));
     };
     add(Role::Holder, &mut tip.iter().filter(|&&it| together(cx.me, it)));
-    add(Role::Forebear, &mut { forebears });
+    add(Role::FormerKey, &mut { former_keys });
     add(Role::Elder, &mut father.iter());
     add(Role::Elder, &mut near[..at].iter());
     add(Role::Holder, &mut near.iter());
@@ -203,12 +168,14 @@ pub fn sources(
     sources
 }
 
-/// Where its messages are in the archive, or the handovers that quote them.
+/// How this node knows of it: by its messages, or else only by the handovers for which it has promised to keep it.
+fn grounds(entry: &Entry) -> impl Iterator<Item = Origin> {
+    entry.origins().take(if entry.messages.is_empty() { usize::MAX } else { entry.messages.len() })
+}
+
+/// Where those are in the archive.
 pub fn places(entry: &Entry) -> impl Iterator<Item = Place> {
-    entry.messages.iter().filter_map(|&(_, origin)| match origin {
-        Origin::Shelf(place) | Origin::Quoted(place) => Some(place),
-        Origin::Draft(_) => None,
-    })
+    grounds(entry).filter_map(Origin::place)
 }
 
 /// Those of the epochs of these places.
@@ -216,6 +183,7 @@ pub fn rosters(cx: &Context, common: &Common, entry: &Entry) -> impl Iterator<It
     places(entry).filter_map(|it| roster(cx, common, it))
 }
 
-fn roster(cx: &Context, common: &Common, place: Place) -> Option<Roster> {
+/// That of one place.
+pub fn roster(cx: &Context, common: &Common, place: Place) -> Option<Roster> {
     common.mail.archive.shelf(&cx.records, place.0)?.roster(&cx.records, &common.keys.keyring)
 }

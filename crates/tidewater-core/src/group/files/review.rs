@@ -1,6 +1,6 @@
 //! Going through all of a group's files, a few at a time.
 //!
-//! No duty is stored, so a node works them out: at its start, whenever the members change or messages
+//! No duty but a promise is stored, so a node works them out: at its start, whenever the members change or messages
 //! expire or are cleared, when there is room for what it has turned away, and each half hour.
 //! It audits each half hour too, and when a keeper may have been lost.
 
@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 use super::{
     audits::{self, Round},
     canvass::{Aim, Canvasses},
+    debts,
     fetches::{Fetches, Reason},
     handovers::{self, Given},
-    holdovers, ranks,
+    promises, ranks,
 };
 use crate::{
     age::Age,
@@ -22,9 +23,9 @@ use crate::{
     group::common::Common,
     ids::{FileId, GroupId, PersonId},
     ledger::LedgerDigest,
-    messages::{Origin, refiled, twins::Place, versions},
+    messages::{Origin, twins::Place},
     records::Records,
-    room::Footing,
+    room::ConsentLevel,
     time::{Instant, earliest},
     tuning,
 };
@@ -32,7 +33,7 @@ use crate::{
 /// One group's reviews.
 pub struct Review {
     /// What the duties followed from when one was last asked for.
-    seen: Option<(LedgerDigest, Footing, bool, Vec<Place>)>,
+    seen: Option<(LedgerDigest, ConsentLevel, bool, Vec<Place>)>,
     /// Finds what to fetch and to erase. It waits for no network, so erasure is prompt.
     duties: Walk,
     /// Begins canvasses.
@@ -127,13 +128,17 @@ impl Review {
         if fetches.has_room_again(cx) {
             self.duties.ask(cx.now);
         }
-        let occasions = holdovers::occasions(cx, common);
+        let occasions = promises::occasions(cx, common);
         let has_occasion = !occasions.is_empty();
         if self.seen.iter().flat_map(|it| &it.3).any(|it| !occasions.contains(it)) {
             given.open_all_again();
         }
-        let state =
-            (common.keys.book.digest(), common.quota.footing(), common.is_dismissed, occasions);
+        let state = (
+            common.keys.book.digest(),
+            common.quota.consent_level(),
+            common.is_dismissed,
+            occasions,
+        );
         if self.seen.replace(state) != self.seen || have_messages_changed {
             self.duties.ask(cx.now);
             for former in self.members.drain(..).filter(|&it| !common.clears(it)) {
@@ -164,13 +169,15 @@ impl Review {
         let is_relief = !entries.is_empty() && handovers::is_any_for_me(cx, common.id);
         for mut entry in entries {
             let id = entry.label.id();
-            let is_expired = !holdovers::prune(cx, &mut entry, is_gone, has_occasion);
+            let is_expired = !entry.prune(&mut cx.records, is_gone, cx.vault.is_whole(id));
             if let Some(permit) = copies::may_go(is_expired, [Stake::MayRead]) {
                 cx.vault.erase(id, permit);
                 fetches.forget(id);
                 given.forget(id);
+                debts::forget(&mut cx.records, common.id, id);
             } else {
-                note_bearers(cx, common, &entry);
+                has_occasion.then(|| promises::volunteer(cx, &mut entry));
+                cx.vault.settle(&mut cx.records, id);
                 let is_given = is_relief && given.note(cx, &entry);
                 fetch_if_due(cx, common, fetches, &entry, (false, is_given));
             }
@@ -234,21 +241,6 @@ pub fn fetch_if_due(
     fetches.add(cx.now, label, reason, None);
 }
 
-/// Notes the corrections that have brought a file under release 0.2.0 as its [bearers](crate::files::bearers).
-fn note_bearers(cx: &mut Context, Common { id: group, keys, mail, .. }: &Common, entry: &Entry) {
-    let (records, sender) = (&mut cx.records, entry.label.sender);
-    for &(id, origin) in &entry.messages {
-        if let Origin::Shelf(place) = origin
-            && versions::original(records, *group, id).is_some()
-            && !refiled::is_noted(records, *group, id)
-            && mail.is_marked(records, keys, sender, place) == Some(false)
-            && let Some(body) = handovers::body(records, *group, place)
-        {
-            refiled::note(records, *group, &body.into_message(*group, sender, place.2));
-        }
-    }
-}
-
 /// A keeper audits each time. Other holders do the more seldom the further down they rank, so that
 /// hundreds of them cost no more than two keepers, and yet some notice if all keepers are lost at once.
 fn is_audit_due(cx: &Context, common: &Common, entry: &Entry, round: u64) -> bool {
@@ -267,9 +259,9 @@ fn may_have_kept(
 ) -> bool {
     let (id, readers) = (entry.label.id(), ranks::keepers(cx, common, entry));
     let own = readers.iter().take_while(|&&it| it != cx.me).count();
-    // Where disks are full, a keeper may have any rank.
-    let bound =
-        readers.get(2 * (own + tuning::KEEPERS)).filter(|_| cx.vault.fits_easily(&entry.label));
+    // Where disks are full, or the file is kept for a handover, a keeper may have any rank.
+    let is_by_rank = entry.has_own_message() && cx.vault.fits_easily(&entry.label);
+    let bound = readers.get(2 * (own + tuning::KEEPERS)).filter(|_| is_by_rank);
     let bound = bound.map(|&it| ranks::lot(id, it));
     (own < tuning::KEEPERS || cx.vault.is_keeper(id))
         && people.iter().any(|&it| bound.is_none_or(|bound| ranks::lot(id, it) < bound))

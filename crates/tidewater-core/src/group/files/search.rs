@@ -135,7 +135,7 @@ impl Search {
                 (self.heard_at, self.is_waiting) = (now, excuse == Excuse::Coming);
                 return;
             }
-            Excuse::Busy => role == Role::Forebear && next == 0,
+            Excuse::Busy => role == Role::FormerKey && next == 0,
             Excuse::Lacking | Excuse::Nowhere => true,
             // The message may be about to reach it.
             Excuse::Unknown => role == Role::Holder || waited >= tuning::FILE_PATIENCE,

@@ -1,8 +1,12 @@
 //! Those whose mail has been read: how far their serials have come, and what they last said they had.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    api::MAX_MEMBERS,
+    codec,
     files::{catalogue::Entry, vault},
     group::files::ranks,
     identity::CardTag,
@@ -47,10 +51,34 @@ pub fn keep(records: &mut Records, unix_s: u64, head: &Letterhead, inventory: &I
         Correspondent { person, seat, serial, state: inventory.state, came_unix_s: unix_s },
     );
     for stalest in all.split_off(all.len().min(tuning::MOST_CORRESPONDENTS)) {
-        records.delete(&inventory_key(group, stalest.person));
+        retire(records, group, stalest.person);
     }
     records.put(&Key::of(Table::Correspondents, group), &all);
     records.put(&inventory_key(group, person), inventory);
+}
+
+/// Mail is no longer planned by this person's inventory. A short one stays, for what it shows to have reached them.
+fn retire(records: &mut Records, group: GroupId, person: PersonId) {
+    let mut retired = retired(records, group);
+    let is_short = |it: Inventory| codec::encode(&it).len() <= tuning::MOST_RETIRED_INVENTORY_BYTES;
+    retired.retain(|&it| it != person);
+    if inventory_of(records, group, person).is_some_and(is_short) {
+        retired.insert(0, person);
+    } else {
+        records.delete(&inventory_key(group, person));
+    }
+    let current = all(records, group);
+    for oldest in retired.split_off(retired.len().min(MAX_MEMBERS)) {
+        if current.iter().all(|it| it.person != oldest) {
+            records.delete(&inventory_key(group, oldest));
+        }
+    }
+    records.put(&retired_key(group), &retired);
+}
+
+/// Those whose inventories have been retired, the latest first. Some have written another since.
+fn retired(records: &Records, group: GroupId) -> Vec<PersonId> {
+    records.get(&retired_key(group)).unwrap_or_default()
 }
 
 /// Whether an inventory shows that its writer has a message which is in this archive.
@@ -72,7 +100,8 @@ pub fn reached(
     let has_it = |&person: &PersonId| {
         inventory_of(records, group, person).is_some_and(|it| shows(records, archive, &it, place))
     };
-    all(records, group).into_iter().map(|it| it.person).filter(has_it).collect()
+    let current = all(records, group).into_iter().map(|it| it.person);
+    BTreeSet::from_iter(current.chain(retired(records, group))).into_iter().filter(has_it).collect()
 }
 
 /// Whether someone's inventory shows that they have a file: it has the message, and does not ask for that.
@@ -117,6 +146,10 @@ impl Word {
 
 fn serials_key(head: &Letterhead) -> Key {
     Key::of(Table::Correspondents, head.group).and(head.writer.0)
+}
+
+fn retired_key(group: GroupId) -> Key {
+    Key::of(Table::Correspondents, group).and("retired")
 }
 
 fn inventory_key(group: GroupId, person: PersonId) -> Key {

@@ -11,11 +11,9 @@
 //! | [`writing`] | Puts that in bundles. **A slot of goods is the door** |
 //! | [`reading`] | Takes what a letter may add. Nobody is heard by it, and nothing settled |
 //! | [`refusals`] | Has a lone member drop what the others have said that they refuse |
-//! | [`appeals`] | Asks for, and gives, a member's word that a marked message was in time |
 //!
 //! All that it has to keep is on the disk or with its caller, so a group without mail pays nothing.
 
-mod appeals;
 mod bag_files;
 pub(crate) mod correspondents;
 mod left_files;
@@ -37,7 +35,7 @@ use crate::{
     context::Context,
     files::catalogue::Entry,
     identity,
-    ids::{FileId, PersonId},
+    ids::{FileId, MessageId, PersonId},
     mail::{
         bundle::{Addressee, Bundle, Cover},
         inventory::Print,
@@ -67,7 +65,12 @@ impl Group {
         keys.find_map(|it| cover.slot_for(Addressee::Group(self.id()), it.public))
     }
 
-    /// Opens such a one.
+    /// Whether a bundle has only news, by a writer who had just what this node has.
+    pub fn is_old_news(&self, cx: &Context, cover: &Cover) -> bool {
+        cover.is_old_news(stock::news(cx, &self.common))
+    }
+
+    /// Opens a bundle with a slot for one of this node's mail keys.
     pub fn open_goods(&self, bundle: &Bundle) -> Option<Letter> {
         self.common.keys.leaves.mail_keys.all().find_map(|key| {
             let slot = bundle.cover.slot_for(Addressee::Group(self.id()), key.public)?;
@@ -105,6 +108,18 @@ impl Group {
         self.others(cx).filter(|&it| cx.view().reach(it) == Reach::Up).nth(1).is_none()
     }
 
+    /// Whether this node is a sleeper that has only mail to go by.
+    pub(super) fn is_lonely_sleeper(&self, cx: &Context) -> bool {
+        sleeps(&self.common, cx.me) && self.is_lonely(cx)
+    }
+
+    /// The messages whose files were too large for the mail that it last wrote, until there is a link to every member.
+    pub fn files_left_out(&self, cx: &Context) -> &[MessageId] {
+        let (at, messages) = &self.files_left_out;
+        let is_linked = self.others(cx).all(|it| cx.view().heard_at(it) > Some(*at));
+        if is_linked { &[] } else { messages }
+    }
+
     /// Whether a message of this node's has yet to be saved.
     pub fn has_unsaved(&self) -> bool {
         self.common.mail.outbox.has_unsaved()
@@ -113,6 +128,17 @@ impl Group {
     /// Whether [`Group::consign_to_bag`] would have anything.
     pub fn has_more_than(&self, cx: &Context, left: &Left) -> bool {
         self.may_write(cx) && plan::is_due(cx, &self.common, &self.away(cx), left)
+    }
+
+    /// Whether what has been `left` in a bag has this message of this node's. One with a file never counts, since that may not fit.
+    pub fn has_left_in(&mut self, cx: &Context, left: &Left, id: MessageId) -> Option<bool> {
+        Entry::of_message(&cx.records, self.id(), id).is_none().then_some(())?;
+        let Common { keys, mail, .. } = &mut self.common;
+        let epoch = mail.outbox.delivery(&cx.records, id)?.epoch?.into();
+        let at = keys.keyring.get(&cx.records, cx.now, epoch)?.epoch.roster.position(cx.me)?;
+        let place = (epoch, at, mail.roll_calls.number_of(&cx.records, id)?);
+        let shows = |own| correspondents::shows(&cx.records, &mail.archive, own, place);
+        Some(left.readers.values().any(|it| shows(&it.1)))
     }
 
     /// It changes with anything that mail could carry, but for files.
@@ -181,7 +207,7 @@ impl Group {
         postage: Postage,
     ) -> Option<Consignment> {
         let mut consignment = plan::consign(cx, &mut self.common, to, left, postage)?;
-        self.files_left_out = std::mem::take(&mut consignment.goods.too_large);
+        self.files_left_out = (cx.now, std::mem::take(&mut consignment.goods.too_large));
         Some(consignment)
     }
 

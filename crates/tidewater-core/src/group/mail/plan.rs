@@ -2,6 +2,8 @@
 //!
 //! A reader is taken to have what its last inventory says, and what has been left for it in this very
 //! bag since. So each new inventory has all that it still lacks written again, and no loss is for good.
+//!
+//! One with no inventory here is taken to have been [`Told`] the news by the writer before.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,13 +25,15 @@ use crate::{
         common::Common,
         files::{handovers, ranks},
     },
+    identity,
     ids::{FileId, MessageId, PersonId},
     ledger::{Offer, pages::Bookmark},
     mail::{
+        bundle::{Addressee, Cover},
         inventory::{Inventory, Print, Stock},
         letter::Letterhead,
     },
-    messages::{Origin, twins::Place},
+    messages::{Origin, archive::Archive, sos, twins::Place},
     records::{Key, Records, Table},
     seam::View,
     tuning::{self, Postage},
@@ -46,6 +50,8 @@ pub struct Left {
     occasion: Option<Print>,
     /// The messages that someone else has just been seen to have left there for all who are away.
     pub(super) lying: BTreeSet<Place>,
+    /// The last inventory that has been read there.
+    pub(super) told: Option<Told>,
     /// Earlier runs may have left some of them.
     pub files: LeftFiles,
 }
@@ -65,6 +71,15 @@ impl Left {
     }
 }
 
+/// Another member's inventory in a bag. It comes last, so all the news that it lists lies there for its readers.
+#[derive(Clone)]
+pub struct Told {
+    pub cover: Cover,
+    pub inventory: Arc<Inventory>,
+    /// Whether this node has written nothing there since.
+    pub is_last: bool,
+}
+
 /// Readers who are taken to have the same.
 pub struct Class {
     pub people: Vec<PersonId>,
@@ -75,6 +90,14 @@ pub struct Class {
 impl Class {
     pub fn covers(&self, shelf: &Stock) -> bool {
         self.have.iter().any(|it| it.covers(shelf))
+    }
+
+    /// Whether they are known to have a message, or it is too old for mail.
+    fn has(&self, records: &Records, archive: &Archive, place: Place) -> bool {
+        let shows = |it: &Arc<Inventory>| {
+            Some(place.0) < it.floor || correspondents::shows(records, archive, it, place)
+        };
+        self.have.iter().any(shows)
     }
 
     /// About how many of a shelf's messages they lack, if they lack any.
@@ -91,13 +114,17 @@ pub fn is_due(cx: &Context, common: &Common, members: &[PersonId], left: &Left) 
     let known = current(cx, common);
     let is_served = |person| {
         left.readers.get(&person).is_some_and(|(then, own)| {
-            let has_file =
-                common.seats(person) && own.files.iter().any(|&it| cx.vault.is_whole(it));
+            let has_file = common.seats(person) && has_gained_a_file(cx, own);
             *then == basis(common, &known, person) && !has_file
         })
     };
     !members.is_empty() && left.occasion != Some(occasion(cx, common, &known, members))
         || !members.iter().copied().chain(untold(cx, common, &known)).all(is_served)
+}
+
+/// Whether a file has come that an inventory of this node's asks for.
+fn has_gained_a_file(cx: &Context, own: &Inventory) -> bool {
+    own.files.iter().any(|&it| cx.vault.is_whole(it))
 }
 
 /// Those who are out and don't know it. They are told once, by the ledger alone.
@@ -132,17 +159,21 @@ pub fn consign(
     let own = Arc::new(stock::inventory(cx, common, &shelves, &theirs));
 
     let occasion = Some(occasion(cx, common, &known, &members));
+    // The occasion leaves out files, and the writer of the next ones waits to hear that these have come.
+    let has_file = left.latest.as_ref().is_some_and(|it| has_gained_a_file(cx, it));
     let mut readers = left.readers.clone();
     for &person in classes.iter().chain(&formers).flat_map(|it| &it.people) {
         readers.insert(person, (basis(common, &known, person), own.clone()));
     }
-    // One who has been invited again may have deleted the group.
     let may_not_know = |it: &PersonId| {
-        let is_back = common.keys.book.seats().get(*it).is_some_and(|seat| seat.generation > 0);
-        (is_back || common.keys.leaves.get(*it).is_none())
-            && !known.contains_key(it)
-            && !left.readers.contains_key(it)
+        !is_settled_in(common, *it) && !known.contains_key(it) && !left.readers.contains_key(it)
     };
+    let mut news = news(cx, common, (&known, left), &classes);
+    let have_ledger = news.iter().all(|it| !it.has_updates);
+    let told = left.told.clone().map(|it| Told { is_last: false, ..it });
+    news.extend(
+        formers.iter().filter_map(|it| News::of(cx, common, it.people.clone(), &it.have[0])),
+    );
     let head = letterhead(cx, common);
     let (mut files, people) = (left.files.clone(), classes.iter().flat_map(|it| &it.people));
     files.turn_to(people.map(|&it| (it, basis(common, &known, it))), head.serial);
@@ -152,14 +183,15 @@ pub fn consign(
         last_inventory: None,
         room: postage.bytes,
         newcomers: members.iter().copied().filter(may_not_know).collect(),
-        news: classes.iter().chain(&formers).filter_map(|it| News::of(cx, common, it)).collect(),
+        news: news.into(),
         goods: Goods {
             tail: tail(cx, common, &head, &own),
+            have_ledger,
             ..goods(cx, common, classes, (&shelves, postage), lying)
         },
-        inventory: (!members.is_empty() && occasion != left.occasion)
+        inventory: (!members.is_empty() && (occasion != left.occasion || has_file))
             .then_some((members, own.clone())),
-        left: Left { readers, latest: Some(own), occasion, lying: BTreeSet::new(), files },
+        left: Left { readers, latest: Some(own), occasion, lying: BTreeSet::new(), told, files },
     })
 }
 
@@ -226,13 +258,51 @@ fn classify(
     classes
 }
 
-/// The head, and then the shelves that someone lacks, oldest first. If not all fit, the newest go.
+/// One piece of news for all who lack the same.
+fn news(
+    cx: &Context,
+    common: &Common,
+    (known, left): (&BTreeMap<PersonId, Correspondent>, &Left),
+    classes: &[Class],
+) -> Vec<News> {
+    let told = left.told.as_ref();
+    let is_told = |&person: &PersonId| {
+        let covers = |Told { cover, is_last, .. }: &Told| {
+            let has_slot = |key| cover.slot_for(Addressee::Group(common.id), key).is_some();
+            (*is_last || !left.readers.contains_key(&person))
+                && identity::link_key(person).is_some_and(has_slot)
+        };
+        // Another's word never outweighs a reader's own, nor stands for one who may be unable to give any.
+        !known.contains_key(&person) && is_settled_in(common, person) && told.is_some_and(covers)
+    };
+    let mut all = Vec::<News>::new();
+    for class in classes {
+        let (others, rest): (Vec<_>, _) = class.people.iter().copied().partition(is_told);
+        let by_others = told.map(|it| (others, &it.inventory));
+        for (to, theirs) in by_others.into_iter().chain([(rest, &class.have[0])]) {
+            let Some(new) = News::of(cx, common, to, theirs) else { continue };
+            match all.iter_mut().find(|it| it.is_like(&new)) {
+                Some(same) => same.to.extend(new.to),
+                None => all.push(new),
+            }
+        }
+    }
+    all
+}
+
+/// Whether someone has shown that they know of their seat. One who has been invited again may have deleted the group.
+fn is_settled_in(common: &Common, person: PersonId) -> bool {
+    let is_back = common.keys.book.seats().get(person).is_some_and(|seat| seat.generation > 0);
+    !is_back && common.keys.leaves.get(person).is_some()
+}
+
+/// The head, any SOS, and then the shelves that someone lacks, oldest first. If not all fit, the newest go.
 fn goods(
     cx: &Context,
     common: &Common,
     mut classes: Vec<Class>,
     (shelves, postage): (&[Stock], Postage),
-    lying: BTreeSet<Place>,
+    mut lying: BTreeSet<Place>,
 ) -> Goods {
     let Common { keys, mail, .. } = common;
     classes.iter_mut().for_each(|it| it.people.retain(|&it| mail_key(common, it).is_some()));
@@ -262,6 +332,11 @@ fn goods(
             break;
         }
     }
+    let calls = sos_lacked(cx, common, (&classes, &lying), &mut needy);
+    for (epoch, places) in calls {
+        lying.extend(&places);
+        parcels.push_front(Parcel::sos(epoch, places));
+    }
     if let Some(head) = keys.head.tag() {
         let behind = (0..classes.len()).filter(|&at| winner::beats(head, classes[at].have[0].head));
         if behind.map(|at| needy.insert(at)).count() > 0 {
@@ -279,7 +354,33 @@ fn goods(
         is_at_files: false,
         enclosed: Vec::new(),
         tail: None,
+        have_ledger: false,
     }
+}
+
+/// The messages of calls for help that some reader lacks, by epoch. Such classes are added to the `needy`.
+fn sos_lacked(
+    cx: &Context,
+    Common { id, keys, mail, .. }: &Common,
+    (classes, lying): (&[Class], &BTreeSet<Place>),
+    needy: &mut BTreeSet<usize>,
+) -> BTreeMap<EpochTag, Vec<Place>> {
+    let mut lacked = BTreeMap::<_, Vec<_>>::new();
+    for place in sos::places(&cx.records, *id).filter(|it| !lying.contains(it)) {
+        let shelf = mail.archive.shelf(&cx.records, place.0);
+        let Some(roster) = shelf.and_then(|it| it.roster(&cx.records, &keys.keyring)) else {
+            continue;
+        };
+        let lacks = |class: &Class| {
+            class.people.iter().any(|&it| keys.keyring.is_reader(&roster, it))
+                && !class.has(&cx.records, &mail.archive, place)
+        };
+        let lacking = (0..classes.len()).filter(|&at| lacks(&classes[at]));
+        if lacking.map(|at| needy.insert(at)).count() > 0 {
+            lacked.entry(place.0).or_default().push(place);
+        }
+    }
+    lacked
 }
 
 /// The ledger's last few updates, as a page that ends it.
@@ -318,13 +419,8 @@ fn files_by_epoch(
 
 /// The messages that someone is not known to have, and whose files can't go by mail.
 fn too_large(cx: &Context, common: &Common, classes: &[Class]) -> Vec<MessageId> {
-    let is_lacked = |place: Place| {
-        let shows = |it: &Arc<Inventory>| {
-            Some(place.0) < it.floor
-                || correspondents::shows(&cx.records, &common.mail.archive, it, place)
-        };
-        classes.iter().any(|class| !class.have.iter().any(shows))
-    };
+    let is_lacked =
+        |place| classes.iter().any(|it| !it.has(&cx.records, &common.mail.archive, place));
     let large = Entry::all(&cx.records, common.id).filter(|it| !vault::is_small(&it.label));
     let messages = large.flat_map(|it| it.messages);
     messages

@@ -5,11 +5,12 @@
 //! Its writer vouches for something only while they
 //! are cleared, in the very seat that they name.
 
+use std::sync::Arc;
+
 use super::{
-    appeals,
     correspondents::{self, Word},
     mail_key,
-    plan::{self, Left},
+    plan::{self, Left, Told},
     refusals, stock,
 };
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
         inventory::Inventory,
         letter::{Enclosure, Letter, Letterhead},
     },
-    messages::{Arrival, Mail, Origin, sealed::Sealed, twins::Place},
+    messages::{Arrival, Messages, Origin, sealed::Sealed, twins::Place},
     rations::Source,
     seam::{GroupOutput, Output},
     time::Instant,
@@ -47,6 +48,8 @@ pub struct Reading {
     gained_at: Instant,
     /// The messages in it that a member has vouched for.
     places: Vec<Place>,
+    /// Its inventory, if that is a trusted member's latest.
+    inventory: Option<Arc<Inventory>>,
     messages: u64,
     /// The files that its new messages name, since this was last taken.
     pub files: Vec<FileId>,
@@ -97,6 +100,7 @@ impl Reading {
             gathered: None,
             gained_at: now,
             places: Vec::new(),
+            inventory: None,
             messages: 0,
             updates: 0,
             has_news: false,
@@ -148,7 +152,7 @@ impl Group {
             return Progress::Done;
         };
         let (common, head) = (&mut self.common, it.letter.head);
-        let (was_prospect, had) = (common.is_prospect(), it.messages + it.updates);
+        let (was_pending_group, had) = (common.is_pending_group(), it.messages + it.updates);
         common.remember(cx, head.writer);
         let taken = match enclosure {
             Enclosure::Notices(notices) => {
@@ -157,24 +161,22 @@ impl Group {
             _ if common.is_revoked(cx, head.writer) => Taken::Nothing,
             _ if head.writer == cx.me => look_for_lost_life(cx, common, &head),
             Enclosure::Ledger(page) => take_page(cx, common, it, &page),
-            _ if was_prospect => Taken::Nothing,
+            _ if was_pending_group => Taken::Nothing,
             _ if !common.knows(head.writer) => Taken::Astray,
             Enclosure::Leaves(leaves) => {
                 let (source, leaves) = (it.source(common), leaves.iter().take(MAX_MEMBERS));
                 Taken::news_if(common.keys.take_leaves(&mut cx.local(), leaves, source) > 0)
             }
-            Enclosure::Inventory(inventory) => take_inventory(cx, common, &head, &inventory),
+            Enclosure::Inventory(inventory) => {
+                let taken = take_inventory(cx, common, &head, &inventory);
+                let is_trusted = common.keys.book.seats().clears_under(head.writer, head.seat);
+                it.inventory = (is_trusted && taken == Taken::News).then(|| Arc::new(inventory));
+                taken
+            }
             Enclosure::Refused(ledgers, heads) => {
                 Taken::news_if(refusals::take(cx, common, &head, (&ledgers, heads)))
             }
-            Enclosure::Appeal(page, removals) => {
-                appeals::take_question(cx, common, &head, (page, removals));
-                Taken::Nothing
-            }
-            Enclosure::InTime(words, removals) => {
-                appeals::take_word(cx, common, &head, (&words, &removals));
-                Taken::Nothing
-            }
+            Enclosure::Appeal(..) | Enclosure::InTime(..) => Taken::Nothing,
             Enclosure::Epoch(proof, key) => {
                 common.keys.learn_carried(&cx.local(), &proof, &key);
                 Taken::Nothing
@@ -193,9 +195,9 @@ impl Group {
             common.emit(cx, GroupOutput::Rumour);
         }
         // Nothing waits for the letters of someone who is out, who could write without end.
-        let is_heeded = was_prospect || common.keys.book.hears(head.writer);
+        let is_heeded = was_pending_group || common.keys.book.hears(head.writer);
         self.mail_read_at = is_heeded.then_some(cx.now).or(self.mail_read_at);
-        if was_prospect && !self.is_prospect() {
+        if was_pending_group && !self.is_pending_group() {
             self.on_first_ledger(cx, head.writer);
         }
         if taken == Taken::Short && is_heeded && cx.now - it.gained_at < tuning::MAIL_STALL {
@@ -210,6 +212,9 @@ impl Group {
     /// A letter from a bag has been read. If all who are away can read it there, nobody need repeat it.
     pub fn note_lying(&self, cx: &Context, read: &Reading, left: &mut Left) {
         let common = &self.common;
+        if let Some(inventory) = read.inventory.clone() {
+            left.told = Some(Told { cover: read.cover.clone(), inventory, is_last: true });
+        }
         let away = self.away(cx).into_iter().filter(|&it| it != read.writer());
         let has_slot = |key| read.cover.slot_for(Addressee::Group(common.id), key).is_some();
         if !read.places.is_empty()
@@ -224,7 +229,7 @@ impl Group {
 /// A letter of this node's own, of a run or with a serial that its disk lacks, shows that to be an image.
 fn look_for_lost_life(cx: &mut Context, common: &Common, head: &Letterhead) -> Taken {
     let group = (common.id, common.is_in_doubt());
-    let is_image = !common.is_prospect()
+    let is_image = !common.is_pending_group()
         && (head.card == cx.own.profile().card && head.serial > plan::last_serial(&cx.records)
             || cx.lives.take_marks(&cx.identity, &mut cx.records, group, &[head.mark]));
     if is_image {
@@ -266,7 +271,7 @@ fn take_page(cx: &mut Context, common: &mut Common, it: &mut Reading, page: &Off
 fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Offer) -> Taken {
     let (writer, me) = (it.writer(), cx.me);
     let is_invitation = !common.seats(me) && invites_this_disk(cx, common, it.given_up, &offer);
-    if common.is_prospect() && !is_invitation {
+    if common.is_pending_group() && !is_invitation {
         return Taken::Nothing;
     }
     let is_in_seat = common.keys.book.seats().stands_under(writer, offer.seat);
@@ -293,8 +298,8 @@ fn take_offer(cx: &mut Context, common: &mut Common, it: &mut Reading, offer: Of
             }
         }
         Linked::Apart(offer, theirs) if is_invitation && common.quota.has_room_for(cx, &theirs) => {
-            let (giver, theirs) = ((writer, false), (&offer, &*theirs));
-            new = common.keys.book.start_over(&mut cx.records, cx.now, me, giver, theirs);
+            let (bootstrap_peer, theirs) = ((writer, false), (&offer, &*theirs));
+            new = common.keys.book.start_over(&mut cx.records, cx.now, me, bootstrap_peer, theirs);
             common.keys.book.profiles().for_each(|profile| cx.emit(Output::Profile(profile)));
         }
         Linked::Refused(_, theirs) => ask(cx, common, &theirs),
@@ -338,7 +343,7 @@ fn take_inventory(
     }
     Word::Inventory.note(&mut cx.records, head);
     correspondents::keep(&mut cx.records, cx.unix_s, head, inventory);
-    let Mail { outbox, archive, .. } = &mut common.mail;
+    let Messages { outbox, archive, .. } = &mut common.mail;
     let shows = |records: &_, place| correspondents::shows(records, archive, inventory, place);
     outbox.on_reached(&mut cx.records, head.writer, common.keys.book.seats().standing(), shows);
     // They have found this node out of reach, which it may not have noticed.

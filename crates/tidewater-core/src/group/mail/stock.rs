@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
     codec,
@@ -20,6 +20,12 @@ use crate::{
 pub fn state(cx: &Context, Common { keys, mail, .. }: &Common) -> Print {
     let digests = (keys.book.digest(), keys.leaves.digest(&keys.book), cx.organisation.digest());
     codec::hash("mail state", &(digests, keys.head.tag(), mail.archive.total_for(cx.me)))
+}
+
+/// Stands for the ledger, the leaves and the notices.
+pub fn news(cx: &Context, Common { keys, .. }: &Common) -> Print {
+    let digests = (keys.book.digest(), keys.leaves.digest(&keys.book), cx.organisation.digest());
+    codec::hash("mail news", &digests)
 }
 
 /// The newest shelves, highest first.
@@ -47,6 +53,9 @@ pub fn inventory(
 ) -> Inventory {
     let (keys, salt) = (&common.keys, cx.rng.random());
     let wanted = small_files(cx, common).filter(|it| wants(cx, common, it));
+    // Always to ask for the first would let files that nobody in reach has keep out the rest.
+    let wanted = Vec::from_iter(wanted.map(|it| it.label.id()));
+    let files = wanted.into_iter().sample(&mut cx.rng, tuning::FILES_LISTED);
     let mut inventory = Inventory {
         state: state(cx, common),
         notices: cx.organisation.summary(),
@@ -54,7 +63,7 @@ pub fn inventory(
         leaves: keys.leaves.summary(&keys.book, salt),
         head: keys.head.tag(),
         floor: shelves.get(tuning::SHELVES_LISTED - 1).map(|it| it.epoch),
-        files: wanted.map(|it| it.label.id()).take(tuning::FILES_LISTED).collect(),
+        files,
         ..Inventory::default()
     };
     // Pages that wait for their last will have been forgotten by the time that anyone answers.

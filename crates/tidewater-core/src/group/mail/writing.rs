@@ -8,9 +8,9 @@ use std::{
 };
 
 use super::{
-    LeftFiles, appeals, identity_keys, is_reader, mail_key,
+    LeftFiles, identity_keys, is_reader, mail_key,
     plan::{Class, Left},
-    refusals,
+    refusals, stock,
 };
 use crate::{
     codec,
@@ -25,7 +25,7 @@ use crate::{
     ids::{FileId, MessageId, Number, PersonId},
     ledger::{Offer, pages::Bookmark},
     mail::{
-        bundle::{Addressee, Bundle},
+        bundle::{Addressee, Bundle, Contents},
         inventory::{Inventory, Stock},
         letter::{Enclosure, Letter, Letterhead},
     },
@@ -106,6 +106,7 @@ impl Group {
         let (common, mut letter) = (&mut self.common, Letter::new(it.head));
         let (mut addressee, mut given_to, mut is_standing) =
             (Addressee::Group(common.id), Vec::new(), false);
+        let mut print = None;
         // Half a ledger is of no use, so one that has been begun is finished.
         it.news.retain(|news| it.room > 0 || news.has_begun);
         let readers = if let Some(newcomer) = it.newcomers.pop() {
@@ -114,6 +115,7 @@ impl Group {
         } else if let Some(mut news) = it.news.pop_front() {
             let keys =
                 identity_keys(news.to.iter().copied().filter(|&it| !common.is_revoked(cx, it)));
+            print = Some(stock::news(cx, common));
             if !news.fill(cx, common, &mut letter) {
                 it.news.push_front(news);
             }
@@ -127,17 +129,22 @@ impl Group {
         } else {
             let (to, inventory) = it.last_inventory.insert(it.inventory.take()?).clone();
             refusals::enclosure(cx, common).inspect(|it| letter.enclose(it));
-            appeals::enclosures(cx, common).iter().for_each(|it| letter.enclose(it));
             letter.enclose(&Enclosure::Inventory(Inventory::clone(&inventory)));
             is_standing = true;
             // The writer's own slot is for an old image of its disk.
             identity_keys(to.into_iter().filter(|&it| is_reader(cx, common, it)).chain([cx.me]))
         };
         let keys = Vec::from_iter(readers.iter().map(|it| it.1));
-        let has_files = it.goods.is_at_files && !given_to.is_empty();
-        let bundle = Bundle::seal_marked(
+        let contents = match (given_to.is_empty(), it.goods.is_at_files) {
+            (true, _) => Contents::News,
+            (false, false) => Contents::Messages,
+            (false, true) => Contents::Files,
+        };
+        debug_assert!(contents != Contents::News || !letter.has_goods(), "news goes to anyone");
+        let bundle = Bundle::seal_with_news(
             &cx.identity,
-            (&letter, has_files),
+            (&letter, contents),
+            print,
             (addressee, &keys),
             &mut cx.rng,
         );
@@ -148,7 +155,7 @@ impl Group {
         });
         let bytes = [codec::encode(&bundle), tabs.unwrap_or_default()].concat();
         it.room = it.room.saturating_sub(bytes.len());
-        Some(Written { bytes, is_standing, has_files, given_to })
+        Some(Written { bytes, is_standing, has_files: contents == Contents::Files, given_to })
     }
 
     /// Whether a bundle that has yet to leave is still for nobody who has been removed.
@@ -171,23 +178,41 @@ fn organisations(
     all
 }
 
-/// The notices, updates and leaves that one class lacks.
+/// The notices, updates and leaves that some readers lack.
 pub struct News {
-    to: Vec<PersonId>,
+    pub to: Vec<PersonId>,
     theirs: Arc<Inventory>,
     bookmark: Bookmark,
+    /// It stands for where their ledger ends, and for the leaves and notices that they lack.
+    lack: [u8; 16],
     has_begun: bool,
+    /// Whether they lack any update.
+    pub has_updates: bool,
 }
 
 impl News {
-    /// None if they lack nothing.
-    pub fn of(cx: &Context, common: &Common, class: &Class) -> Option<News> {
-        let (keys, theirs) = (&common.keys, class.have[0].clone());
-        let is_due = keys.book.heads().iter().any(|it| !theirs.bookmark.landmarks.contains(it))
-            || !keys.leaves.beyond(&keys.book, &theirs.leaves).is_empty()
-            || cx.organisation.beyond(&theirs.notices).next().is_some();
+    /// For these people, if there are any, and this inventory lacks anything.
+    pub fn of(
+        cx: &Context,
+        Common { keys, .. }: &Common,
+        to: Vec<PersonId>,
+        theirs: &Arc<Inventory>,
+    ) -> Option<News> {
+        to.first()?;
+        let leaves = keys.leaves.beyond(&keys.book, &theirs.leaves);
+        let notices = Vec::from_iter(cx.organisation.beyond(&theirs.notices).map(|it| it.id()));
+        let has_updates =
+            keys.book.heads().iter().any(|it| !theirs.bookmark.landmarks.contains(it));
+        let is_due = has_updates || !leaves.is_empty() || !notices.is_empty();
         let bookmark = Bookmark { resume: None, start: None, ..theirs.bookmark.clone() };
-        is_due.then(|| News { to: class.people.clone(), theirs, bookmark, has_begun: false })
+        let lack = codec::hash("mail lack", &(&bookmark, leaves, notices));
+        let theirs = theirs.clone();
+        is_due.then_some(News { to, theirs, bookmark, lack, has_begun: false, has_updates })
+    }
+
+    /// Whether the same letters would serve another's readers.
+    pub fn is_like(&self, other: &News) -> bool {
+        self.lack == other.lack
     }
 
     /// Encloses the next of it, and says whether that is all.
@@ -226,6 +251,8 @@ impl News {
 pub struct Goods {
     /// Each bundle begins with it, so that a carrier can't hand in messages without the removal before them.
     pub tail: Option<Offer>,
+    /// Whether all of them are taken to have this node's ledger, and so can work out its roster.
+    pub have_ledger: bool,
     pub to: Vec<PersonId>,
     pub classes: Vec<Class>,
     pub parcels: VecDeque<Parcel>,
@@ -252,6 +279,8 @@ pub struct Lacked {
 pub struct Parcel {
     epoch: EpochTag,
     is_head: bool,
+    /// Whether it has calls for help. Their bundle has no other message, so that it is soon handed over.
+    is_sos: bool,
     /// Its shelf and the classes that lack some of it, until it has been gone through.
     unsorted: Option<(Stock, Vec<usize>)>,
     messages: VecDeque<Place>,
@@ -268,8 +297,11 @@ impl Goods {
         letter: &mut Letter,
     ) -> Option<Vec<PersonId>> {
         let (mut readers, mut base) = (None, None::<Arc<Epoch>>);
+        let mut has_sos = false;
         while !is_full(letter) {
-            let Some(parcel) = self.parcels.front_mut() else { break };
+            let Some(parcel) = self.parcels.front_mut().filter(|it| it.is_sos || !has_sos) else {
+                break;
+            };
             for (lacking, file) in parcel.sort(cx, common, &self.classes, (&self.lying, left)) {
                 self.files.entry((lacking, parcel.epoch)).or_default().push(file);
             }
@@ -291,7 +323,13 @@ impl Goods {
                 let mut roster = RosterCode::explicit(&known.epoch, last.as_deref());
                 if last.is_none() {
                     // The bundle that has the ledger may be lost, or left behind by the very person.
-                    roster = roster.explained(keys.ousted.tell(&keys.book, None));
+                    let out = keys.ousted.tell(&keys.book, None);
+                    let is_present = known.epoch.header.ledger == keys.book.heads()
+                        && known.epoch.roster[..] == *keys.book.seats().standing();
+                    roster = match self.have_ledger && is_present && out.is_empty() {
+                        true => RosterCode::implicit(&known.epoch, None),
+                        false => roster.explained(out),
+                    };
                 }
                 let proof = Proof {
                     header: known.epoch.header.clone(),
@@ -301,6 +339,7 @@ impl Goods {
                 };
                 letter.enclose(&Enclosure::Epoch(proof, key.clone()));
                 debug_assert!(!self.is_at_files || parcel.messages.is_empty());
+                has_sos |= parcel.is_sos;
                 self.enclosed.extend(parcel.fill(cx, common, &known, letter));
             } else {
                 self.parcels.pop_front();
@@ -316,8 +355,8 @@ fn admitted(cx: &Context, common: &Common, known: &Known, people: &[PersonId]) -
     let is_exposed = common.losses.is_exposed(&keys.book);
     let is_admitted = |&person: &PersonId| {
         is_reader(cx, common, person)
-            // A thief and its puppet can make an heir, who is removed with them in a moment.
-            && (!is_exposed || keys.keyring.heirs.forebears(person).is_empty())
+            // A thief and its puppet can make a successor key, who is removed with them in a moment.
+            && (!is_exposed || keys.keyring.successor_keys.former_keys(person).is_empty())
             && keys.leaves.get(person).is_some_and(|leaf| keys.admits(&cx.records, &known.epoch, leaf))
     };
     people.iter().copied().filter(is_admitted).collect()
@@ -328,6 +367,7 @@ impl Parcel {
         Parcel {
             epoch,
             is_head: true,
+            is_sos: false,
             unsorted: None,
             messages: VecDeque::new(),
             files: Vec::new(),
@@ -341,6 +381,10 @@ impl Parcel {
             files,
             ..Parcel::head(shelf.epoch)
         }
+    }
+
+    pub fn sos(epoch: EpochTag, messages: Vec<Place>) -> Parcel {
+        Parcel { is_head: false, is_sos: true, messages: messages.into(), ..Parcel::head(epoch) }
     }
 
     fn is_empty(&self) -> bool {

@@ -1,8 +1,10 @@
 //! Where a group's members are. [`sharing`] sends this node's [fixes](crate::messages::fix), and
-//! [`sightings`] keeps the last of each member's.
+//! [`sightings`] keeps the last of each member's. [`handing`] gives their [`originals`] to whoever has missed one.
 //!
 //! In a group in which nobody shares, it says nothing, draws no randomness and has no deadline.
 
+pub(super) mod handing;
+pub(crate) mod originals;
 pub(crate) mod sharing;
 pub(crate) mod sightings;
 
@@ -10,14 +12,18 @@ use std::time::Duration;
 
 use super::Group;
 use crate::{
-    api::{Error, GroupMap, Location, Standing},
+    api::{Error, GroupMap, Location, MarkedPlace, OpenSos, Standing},
     context::Context,
-    messages::markers,
+    messages::{
+        markers::{self, Bookmark},
+        sos,
+    },
     time::Now,
 };
 
 impl Group {
-    pub fn map(&self, cx: &Context, now: Now) -> GroupMap {
+    /// With the first page of markers, and where the next begins.
+    pub fn map(&self, cx: &Context, now: Now) -> (GroupMap, Option<Bookmark>) {
         let mut members = self.common.sightings.all(cx, now);
         members
             .retain(|it| self.common.clears(it.person) && !cx.organisation.is_revoked(it.person));
@@ -28,13 +34,24 @@ impl Group {
         {
             members = vec![own];
         }
-        let mut markers = markers::list(self.common.present(cx));
+        let (markers, next) = self.markers(cx, &Bookmark::default());
+        (GroupMap { members, markers, sos: self.open_sos(cx, now) }, next)
+    }
+
+    pub fn markers(&self, cx: &Context, from: &Bookmark) -> (Vec<MarkedPlace>, Option<Bookmark>) {
+        let (mut markers, next) = markers::page(self.common.present(cx), from);
         // Whoever reads nothing new is not told what has come off since.
         let standing = self.hellos.presence.standing(cx, &self.common.keys);
         if matches!(standing, Standing::Out | Standing::Refused | Standing::Stranded) {
             markers.iter_mut().for_each(|it| it.is_unconfirmed = true);
         }
-        GroupMap { members, markers }
+        (markers, next)
+    }
+
+    /// Without a seat, the user could neither close one nor learn that it is closed.
+    pub fn open_sos(&self, cx: &Context, now: Now) -> Vec<OpenSos> {
+        let open = || sos::open(self.common.present(cx), &self.waiting(cx), now.unix_s);
+        if self.seats(cx.me) { open() } else { Vec::new() }
     }
 
     /// With no time, it ends the sharing and takes this node off the map.
@@ -52,7 +69,7 @@ impl Group {
         Some((self.sharing.left(now.instant)?, self.sharing.here()))
     }
 
-    pub fn locate(&mut self, cx: &Context, location: Location) {
-        self.sharing.locate(cx.now, location);
+    pub fn locate(&mut self, cx: &mut Context, location: Location) {
+        self.sharing.locate(cx, self.common.id, location);
     }
 }

@@ -9,18 +9,18 @@ use std::time::Duration;
 
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::sightings;
+use super::sightings::{self, Sightings};
 use crate::{
     api::{Located, Location},
     context::Context,
     group::{common::Common, post},
-    ids::{GroupId, Number, PersonId},
+    ids::{GroupId, Number, PersonId, Run},
     ledger::LedgerDigest,
     messages::fix::Fix,
     records::{Key, Table},
     seam::{Class, GroupOutput, GroupView, Output, View},
     sync::Topic,
-    time::{Instant, earliest},
+    time::{Instant, Now, earliest},
     tuning,
     wire::Talk,
 };
@@ -30,12 +30,30 @@ pub(crate) type Row = (u64, u64);
 /// The user has hidden, and some of the group may not know. It has a row of its own beside a later sharing.
 const HIDING: Row = (0, 0);
 
+/// A location that has yet to be sent, with this node's run and both of its clocks when it was given.
+pub(crate) type Unsent = (Location, (Run, u64, u64));
+
+/// The latest location that this node has been given.
+#[derive(Clone, Copy)]
+struct Here {
+    location: Location,
+    /// It was so many seconds old
+    age_s: u64,
+    /// at this moment.
+    at: Instant,
+}
+
+impl Here {
+    fn age_s(&self, now: Instant) -> u64 {
+        self.age_s + (now - self.at).as_secs()
+    }
+}
+
 /// One group's.
 #[derive(Default)]
 pub struct Sharing {
     until: Option<Instant>,
-    /// The latest location, and when it was given. It is never on the disk unsent.
-    here: Option<(Location, Instant)>,
+    here: Option<Here>,
     /// When the next fix is due.
     due_at: Option<Instant>,
     /// When the last was tried.
@@ -57,13 +75,21 @@ struct Round {
 
 impl Sharing {
     /// It goes on after a restart, unless the clock has been set back.
-    pub fn load(cx: &Context, group: GroupId) -> Sharing {
+    pub fn load(cx: &Context, group: GroupId, sightings: &Sightings) -> Sharing {
         let row: Option<Row> = cx.records.get(&key(group));
         let left_s = row.filter(|it| (it.0..it.1).contains(&cx.unix_s)).map(|it| it.1 - cx.unix_s);
         let is_hiding = row == Some(HIDING) || cx.records.has(&hiding_key(group));
+        let now = Now { instant: cx.now, unix_s: cx.unix_s };
+        let unsent = cx.records.get::<Unsent>(&unsent_key(group));
+        let unsent = unsent.map(|(it, given)| (it, now.since(given, (cx.run, cx.now)).as_secs()));
+        // One that has run out meanwhile ends at the first poll, which erases what it has not sent.
+        let left_s = left_s.or(unsent.map(|_| 0));
+        let sent = || sightings.own(cx).filter(|_| !is_hiding).map(|it| (it.location, it.age_s));
+        let here = left_s.and_then(|_| unsent.or_else(sent));
         Sharing {
             until: left_s.map(|it| cx.now + Duration::from_secs(it)),
-            due_at: is_hiding.then_some(cx.now),
+            here: here.map(|(location, age_s)| Here { location, age_s, at: cx.now }),
+            due_at: (is_hiding || here.is_some()).then_some(cx.now),
             is_hiding,
             ..Sharing::default()
         }
@@ -88,6 +114,7 @@ impl Sharing {
     pub fn end(&mut self, cx: &mut Context, group: GroupId) {
         if self.until.is_some() {
             cx.records.delete(&key(group));
+            cx.records.erase_all(&unsent_key(group));
         }
         (self.until, self.here, self.round) = (None, None, None);
         self.due_at = self.due_at.filter(|_| self.is_hiding);
@@ -102,21 +129,24 @@ impl Sharing {
 
     /// The latest location that it has been given.
     pub fn here(&self) -> Option<Location> {
-        self.here.map(|it| it.0)
+        self.here.map(|it| it.location)
     }
 
     /// The same as a map would have it.
     pub fn unsent(&self, person: PersonId, now: Instant) -> Option<Located> {
-        self.here.map(|(location, at)| Located { person, location, age_s: (now - at).as_secs() })
+        self.here.map(|it| Located { person, location: it.location, age_s: it.age_s(now) })
     }
 
     pub fn left(&self, now: Instant) -> Option<Duration> {
         self.until.filter(|&it| now < it).map(|it| it - now)
     }
 
-    pub fn locate(&mut self, now: Instant, location: Location) {
-        if self.left(now).is_some() {
-            (self.here, self.due_at) = (Some((location, now)), Some(now));
+    pub fn locate(&mut self, cx: &mut Context, group: GroupId, location: Location) {
+        if self.left(cx.now).is_some() {
+            let unsent: Unsent = (location, (cx.run, cx.now.0, cx.unix_s));
+            cx.records.put(&unsent_key(group), &unsent);
+            (self.here, self.due_at) =
+                (Some(Here { location, age_s: 0, at: cx.now }), Some(cx.now));
         }
     }
 
@@ -191,11 +221,15 @@ impl Sharing {
 
     fn send(&mut self, cx: &mut Context, common: &mut Common, is_listening: bool) -> Option<()> {
         let known = post::sealing_epoch(common, is_listening).ok()?;
-        self.count += 1;
+        self.count = self.count.max(common.sightings.own_count(cx)) + 1;
         let name = (Number { run: cx.run, count: self.count }, cx.rng.random());
-        let word = self.here.map(|(location, at)| (location, (cx.now - at).as_secs() as u32));
+        let age_s = |here: Here| u32::try_from(here.age_s(cx.now)).unwrap_or(u32::MAX);
+        let word = self.here.map(|it| (it.location, age_s(it)));
         let fix = Fix::new(&cx.identity, (&known.epoch, known.own_key()?), name, word)?;
-        let (parcel, _) = sightings::on_fix(cx, common, &fix).ok()??;
+        let (parcel, is_kept) = sightings::on_fix(cx, common, &fix).ok()??;
+        if is_kept && word.is_some() {
+            cx.records.erase_all(&unsent_key(common.id));
+        }
         self.hid_at.get_or_insert(cx.now);
         if word.is_some() || !common.sightings.may_show_me(cx) {
             self.stop_hiding(cx, common.id);
@@ -234,4 +268,8 @@ fn key(group: GroupId) -> Key {
 
 fn hiding_key(group: GroupId) -> Key {
     Key::of(Table::Fix, group).and("hiding")
+}
+
+fn unsent_key(group: GroupId) -> Key {
+    Key::of(Table::Fix, group).and("unsent")
 }

@@ -15,7 +15,7 @@ use super::{Mesh, link, places::Places, push::Copy, ring::Ring};
 use crate::{
     context::Context,
     ids::{GroupId, PersonId},
-    seam::{Class, Parcel},
+    seam::{Class, Parcel, Reach, View},
     time::Instant,
     tuning,
     wire::{MeshTalk, Talk},
@@ -137,8 +137,16 @@ impl Detours {
                             && !copy.readers.is_empty()
                             && places.around(copy.to).iter().any(is_heard)
                 };
-                let is_lost =
-                    !*is_sent || link::is_missed(cx, copy.to, now - *since) && !is_way_open();
+                // Whoever is cut off from one in a place need not find out the same of each of the others.
+                let is_behind_cut = || {
+                    cx.view().reach(copy.to) != Reach::Up
+                        && self.helpers.keys().any(|&it| places.are_together(it, copy.to))
+                        && (!places.are_together(cx.me, copy.to)
+                            || self.helpers.len() >= tuning::FEWEST_FAR)
+                };
+                let is_lost = !*is_sent
+                    || is_behind_cut()
+                    || link::is_missed(cx, copy.to, now - *since) && !is_way_open();
                 let is_helped = is_lost && self.help(cx, (places, ring), parcel, &mut new, copy);
                 unheard.extend(
                     (is_lost && !is_helped && !unheard.contains(&copy.to)).then_some(copy.to),
@@ -189,11 +197,9 @@ impl Detours {
             || unheard.iter().filter(|it| self.asked.contains(it)).count() >= tuning::FEWEST_FAR;
         self.asked.extend(&unheard);
         self.helpers.retain(|it, _| !unheard.contains(it));
-        let may_be_cut = super::census::is_open(cx, places)
-            || unheard.iter().any(|&it| !places.are_together(cx.me, it));
+
         let is_fit = |it: &&PersonId| {
-            (may_be_cut && is_grave && !ring.is_crowded(cx, places, **it)
-                || places.are_together(cx.me, **it))
+            (is_grave && !ring.is_crowded(cx, places, **it) || places.are_together(cx.me, **it))
                 && ring.sign_at(cx, **it).is_some()
                 && !ring.is_absent(cx, **it)
                 && !unheard.contains(it)
@@ -208,7 +214,7 @@ impl Detours {
         fit.truncate(if is_for_heads { 0 } else { 2 * tuning::FEW });
         fit.sort_unstable();
         // Those whom one member of a place does not hear, another place is likelier to than a neighbour.
-        let abroad = (0..places.count()).filter(|&it| may_be_cut && Some(it) != places.of(cx.me));
+        let abroad = (0..places.count()).filter(|&it| Some(it) != places.of(cx.me));
         let heads = abroad.filter_map(|it| {
             ring.first_of(cx, places.members(it).iter().copied().filter(|it| !unheard.contains(it)))
         });

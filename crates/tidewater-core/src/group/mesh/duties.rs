@@ -87,10 +87,17 @@ impl Duties {
         duty.map(usize::from).filter(is_new).map(|at| parcel.roster[at]).collect()
     }
 
-    /// A relay has pushed an item back, with those of its duty whom it does not hear.
-    pub fn take_back(&mut self, parcel: &Parcel, relay: PersonId) {
+    /// A relay has pushed an item back, with those of its duty whom it does not hear. It may have had that duty
+    /// at second hand.
+    pub fn take_back(&mut self, parcel: &Parcel, relay: PersonId, positions: &[u16]) {
+        let is_named =
+            |it: &PersonId| parcel.roster.position(*it).is_some_and(|at| positions.contains(&at));
+        let has_led_there = |Copy { to, readers }: &Copy| {
+            *to == relay || readers.contains(&relay) && readers.iter().any(is_named)
+        };
         // Only once, or two who hear nobody else would pass it to and fro.
-        let at = self.jobs.iter().position(|it| (it.parcel.id, it.copy.to) == (parcel.id, relay));
+        let at =
+            self.jobs.iter().position(|it| it.parcel.id == parcel.id && has_led_there(&it.copy));
         let served = self.served.iter_mut().find(|it| it.id == parcel.id && !it.is_taken_back);
         if let Some((job, served)) = at.and_then(|at| self.jobs.remove(at)).zip(served) {
             served.is_taken_back = true;
@@ -141,6 +148,7 @@ impl Duties {
             }
             // One long frame holds up a thin link for a moment, and nothing has shown that yet.
             let is_early = places.are_joined(cx.me, copy.to) && now - *begun_at < tuning::SETTLING;
+
             let is_excused = is_early || ring.is_crowded(cx, places, copy.to);
             if is_excused && !doubt.is_lost && !ring.is_absent(cx, copy.to) {
                 doubt.due_at = now + tuning::SETTLING / 2;
@@ -166,16 +174,13 @@ impl Duties {
                 return false;
             }
             // In a burst, one round of knocks serves all of a relay's duties.
-            let is_dear = places.are_joined(cx.me, copy.to);
             if !knocked.contains(&copy.to) {
-                let next =
-                    juniors.filter(|&&it| !ring.is_absent(cx, it)).take(tuning::STANDBYS).copied();
-                let count = tuning::STANDBYS << doubt.rounds.min(2);
-                let mut people = vec![copy.to; usize::from(link::tries(cx) / 2).clamp(2, 6)];
-                people.truncate(if is_dear { people.len() / 2 } else { people.len() });
-                people.extend(next);
-                let count = if is_dear { count / 4 } else { count };
-                people.extend(copy.readers.iter().copied().sample(&mut cx.rng, count));
+                let next = juniors.filter(|&&it| !ring.is_absent(cx, it)).take(tuning::STANDBYS);
+                let mut people = Vec::from_iter([copy.to].into_iter().chain(next.copied()));
+                people.extend(
+                    copy.readers.iter().copied().sample(&mut cx.rng, doubt.rounds as usize + 1),
+                );
+                people.truncate(2 + doubt.rounds as usize);
                 people.into_iter().for_each(|person| link::try_knock(cx, group, person));
                 knocked.push(copy.to);
             }

@@ -73,7 +73,7 @@ pub fn ask_around(
     let count = if is_overdue { 2 * tuning::TRIED_GUIDES } else { 0 };
     unreached.extend(asked.iter().copied().filter(is_unmet).take(count));
     asked.retain(|&it| net.reach(it) == Reach::Down || is_askable(cx, common, it));
-    asked.retain(|&it| !is_pooled(cx, common, hellos, it));
+    asked.retain(|&it| !is_pooled(cx, common, hellos, it) && !common.mesh.inquiries.awaits(it));
     let wait = keep_to_window(cx, common, hellos, &mut asked);
     for &peer in &asked {
         if cx.transport.view().reach(peer) < Reach::Down {
@@ -145,6 +145,7 @@ fn overdue(cx: &Context, common: &Common, listening: &Listening) -> Vec<PersonId
     let (Mesh { places, ring, .. }, mut overdue) = (&common.mesh, listening.overdue().to_vec());
     let is_abroad = |it: &PersonId| !places.are_together(cx.me, *it);
     match envoys(cx, common, listening) {
+        _ if common.mesh.inquiries.is_open() => overdue.retain(|it| !is_abroad(it)),
         Some(envoys) if envoys.contains(&cx.me) => {
             let abroad = ring
                 .others()
@@ -159,6 +160,7 @@ fn overdue(cx: &Context, common: &Common, listening: &Listening) -> Vec<PersonId
         }
         None => {}
     }
+    overdue.extend(listening.unheard_attesters());
     overdue
 }
 

@@ -77,6 +77,11 @@ pub fn is_jammed(cx: &Context, peer: PersonId) -> bool {
     cx.transport.net.ways().is_jammed(cx.now, cx.transport.net.lane(peer))
 }
 
+/// How long acks wait on the way to a peer, or for this node, at home. Without a queue that is no time.
+pub fn slack(cx: &Context, peer: PersonId) -> Duration {
+    cx.transport.net.slack(cx.now, peer)
+}
+
 /// Whether no queue stands on the way to a peer.
 pub fn is_calm(cx: &Context, peer: PersonId) -> bool {
     cx.transport.is_calm(peer)

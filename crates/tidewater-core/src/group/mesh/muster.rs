@@ -340,15 +340,29 @@ fn step(cx: &mut Context, common: &mut Common, mut call: Call) -> Option<Call> {
         }
         _ if !is_done => return Some(call),
         Stage::Sample if call.people.len() < ring.others().len() => Stage::All,
-        _ => {
-            // One who is heard here, and missed on this side, is on the other.
-            let stray =
-                call.cause.filter(|&it| has_echoed(cx, it) && 2 * silent.len() > call.people.len());
-            stray.inspect(|&it| common.mesh.gossip.add_thread(it, now));
-            return conclude(cx, common, silent);
-        }
+        _ => return find_split(cx, common, &call, silent),
     };
     Some(Call::new(cx, mesh, (call.since, call.cause), next))
+}
+
+/// A call has ended with these `silent`.
+fn find_split(
+    cx: &mut Context,
+    common: &mut Common,
+    call: &Call,
+    silent: Vec<PersonId>,
+) -> Option<Call> {
+    let is_large = common.mesh.is_large();
+    let Mesh { ring, gossip, .. } = &mut common.mesh;
+    // One who is heard here, and missed on this side, is on the other.
+    let has_echoed = |it| ring.sign_at(cx, it) >= Some(call.since);
+    let stray = call.cause.filter(|&it| has_echoed(it) && 2 * silent.len() > call.people.len());
+    stray.inspect(|&it| gossip.add_thread(it, cx.now));
+    // An outpost of a large group has no side to bear that out, and has to follow the few whom it hears.
+    if call.people.len() - silent.len() < tuning::COMPANY && is_large {
+        silent.iter().for_each(|&it| ring.on_silent(it));
+    }
+    conclude(cx, common, silent)
 }
 
 /// A split is looked at again once it is twice as old, for the sake of those who were not told.

@@ -91,7 +91,7 @@ pub fn plan(
 /// Who sends this node's items abroad, unless it does so itself.
 fn head(
     cx: &Context,
-    Mesh { places, ring, shunned, shirkers, gossip, .. }: &Mesh,
+    Mesh { places, ring, shunned, bad_relays, gossip, .. }: &Mesh,
 ) -> Option<PersonId> {
     // The head may have no way there but back through this node.
     if gossip.followers().any(|it| gossip.is_thread(it) && !places.are_together(cx.me, it)) {
@@ -99,7 +99,7 @@ fn head(
     }
     let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
     let mut seniors = seniors.skip_while(|&it| Some(it) != ring.head);
-    seniors.find(|&it| !shunned.has(it) && !shirkers.has(cx, it) && !ring.is_absent(cx, it))
+    seniors.find(|&it| !shunned.has(it) && !bad_relays.has(cx, it) && !ring.is_absent(cx, it))
 }
 
 /// One copy for each other range, and then one for each reader in this node's own. The first to
@@ -160,8 +160,9 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     abroad.iter().for_each(|&it| readers.entry(places.of(it).unwrap_or(0)).or_default().push(it));
     let (mut heads, mut left) = (BTreeMap::new(), Vec::new());
     for (&place, readers) in &mut readers {
-        readers
-            .sort_by_cached_key(|&it| (mesh.shirkers.rank(cx, it), places.seat(it).map(|it| it.1)));
+        readers.sort_by_cached_key(|&it| {
+            (mesh.bad_relays.rank(cx, it), places.seat(it).map(|it| it.1))
+        });
         let is_held = |&it: &PersonId| mesh.gossip.is_thread(it) && !ring.is_absent(cx, it);
         let thread = readers.iter().copied().find(is_held);
         heads.extend(
@@ -170,7 +171,7 @@ fn crossings(cx: &Context, mesh: &Mesh, abroad: Vec<PersonId>) -> (Vec<Copy>, Ve
     }
     let (live, mut branches) =
         (Vec::from_iter(heads.keys().copied()), BTreeMap::<_, Vec<_>>::new());
-    let is_fit = |place| heads.get(&place).is_some_and(|&it| !mesh.shirkers.has(cx, it));
+    let is_fit = |place| heads.get(&place).is_some_and(|&it| !mesh.bad_relays.has(cx, it));
     let width = live.len().div_ceil(tuning::FEW);
     for (at, &place) in live.iter().enumerate() {
         let first = match places

@@ -114,7 +114,7 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     let is_short = link::is_short_of_air(cx, cx.me);
     let named = Vec::from_iter(receipts.guides.values().flatten().flatten().copied());
     mail.outbox.turn_page(&cx.records, &keys.keyring, cx.now);
-    let wanted = mail.outbox.wanted_receipts(cx.now, &keys.keyring.heirs).into_iter();
+    let wanted = mail.outbox.wanted_receipts(cx.now, &keys.keyring.successor_keys).into_iter();
     for ((run, epoch), holders) in wanted.sample(&mut cx.rng, tuning::MOST_RUNS_SEEN) {
         let mut holders: Vec<_> = holders.into_iter().collect();
         holders.shuffle(&mut cx.rng);

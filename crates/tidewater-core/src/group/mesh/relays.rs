@@ -71,12 +71,15 @@ pub fn is_doubted(cx: &Context, mesh: &Mesh, person: PersonId) -> bool {
     person != cx.me
         && (cx.view().reach(person) >= Reach::Suspect
             || mesh.shunned.has(person)
-            || mesh.shirkers.has(cx, person)
+            || mesh.bad_relays.has(cx, person)
             || mesh.gossip.is_follower(person))
 }
 
-/// How many of a range's seniors share its work.
+/// How many of a range's seniors share its work. Behind a queue it is one, so that its copies share datagrams and acks.
 pub fn count(cx: &Context, mesh: &Mesh, author: PersonId) -> usize {
+    if link::slack(cx, cx.me) > tuning::ONE_RELAY_SLACK {
+        return 1;
+    }
     if author == cx.me && link::has_own_air(cx) {
         return tuning::RANGE;
     }
@@ -98,7 +101,8 @@ pub fn choose(
     };
     let fit = people.clone().filter(|&it| !is_doubted(cx, mesh, it));
     let next_best = || {
-        people.min_by_key(|&it| (cx.view().reach(it) >= Reach::Suspect, mesh.shirkers.rank(cx, it)))
+        people
+            .min_by_key(|&it| (cx.view().reach(it) >= Reach::Suspect, mesh.bad_relays.rank(cx, it)))
     };
     fit.take(count).min_by_key(lot).or_else(next_best)
 }

@@ -218,7 +218,12 @@ impl Ring {
         self.walked_for = Some(places.version);
         let seniors = places.around(cx.me).iter().copied().take_while(|&it| it != cx.me);
         self.head = seniors.clone().find(|&it| self.is_there(cx, it, 0));
-        let (mut partners, mut missing, mut passed) = (Vec::new(), Vec::new(), 0);
+        // Whoever has lost nearly all of its place takes nobody in another on trust either.
+        let gone = places.around(cx.me).iter().filter(|it| self.absent.contains(it)).count();
+        let is_outpost =
+            gone >= tuning::FEW && places.around(cx.me).len() <= gone + tuning::COMPANY;
+        let mut passed = tuning::TRIED_UNHEARD * usize::from(is_outpost);
+        let (mut partners, mut missing) = (Vec::new(), Vec::new());
         let has_steady =
             |partners: &[PersonId]| partners.first().is_some_and(|&it| !places.sleeps(it));
         let mut nearest = 0;

@@ -6,7 +6,7 @@
 
 use rand::seq::IndexedRandom;
 
-use super::{Mesh, gossip::Reason, link, places::Place, shirkers, trunks::Trunks};
+use super::{Mesh, bad_relays, gossip::Reason, link, places::Place, trunks::Trunks};
 use crate::{
     context::Context, epochs::header::EpochTag, group::common::Common, ids::PersonId,
     time::Instant, tuning,
@@ -39,7 +39,7 @@ pub fn tell(cx: &mut Context, Common { keys, mesh, .. }: &mut Common, at: Instan
     let Some(author) = head.map(|it| it.header.author) else { return };
     let mut people = if is_deputy(cx, mesh, cx.me) { abroad(cx, mesh) } else { Vec::new() };
     if let [next, after, ..] = mesh.ring.partners[..]
-        && shirkers::suppliers(cx, mesh, author, after).contains(&next)
+        && bad_relays::suppliers(cx, mesh, author, after).contains(&next)
     {
         people.push(after);
     }

@@ -42,7 +42,7 @@ use crate::{
 /// What the disk has, from when a head is entered in advance until its ledger has come.
 #[derive(Serialize, Deserialize)]
 pub struct Row {
-    giver: PersonId,
+    bootstrap_peer: PersonId,
     /// The heads of that ledger.
     heads: Vec<UpdateId>,
     /// Those who stand here, and whom such a head has left out.
@@ -76,7 +76,7 @@ pub struct Advance {
     stances: BTreeMap<PersonId, Stance>,
     /// The last head that has been given, and by whom.
     given: Option<(PersonId, Arc<Epoch>)>,
-    /// The digest of the notices that its giver had.
+    /// The digest of the notices that its bootstrap peer had.
     notices: [u8; 8],
     /// The profiles of those in it whom the ledger does not name, until it is seconded.
     profiles: Vec<Signed<Profile>>,
@@ -152,13 +152,15 @@ pub fn poll(cx: &mut Context, common: &mut Common, has_heard: bool) {
     let Common { keys, mesh, advance, .. } = &mut *common;
     let is_coming =
         mesh.sources(cx.view(), &[Topic::Ledger]).any(|it| keys.book.seats().stands(it));
-    let is_void = |giver, heads: &[UpdateId]| {
-        !keys.book.seats().clears(giver) || keys.book.has_all(&cx.records, heads)
+    let is_void = |bootstrap_peer, heads: &[UpdateId]| {
+        !keys.book.seats().clears(bootstrap_peer) || keys.book.has_all(&cx.records, heads)
     };
-    advance.given.take_if(|(giver, epoch)| !is_coming || is_void(*giver, &epoch.header.ledger));
+    advance.given.take_if(|(bootstrap_peer, epoch)| {
+        !is_coming || is_void(*bootstrap_peer, &epoch.header.ledger)
+    });
     let is_given_up = !is_coming && keys.book.has_heard_all;
     let is_over =
-        advance.row.as_ref().is_some_and(|it| is_given_up || is_void(it.giver, &it.heads));
+        advance.row.as_ref().is_some_and(|it| is_given_up || is_void(it.bootstrap_peer, &it.heads));
     if advance.given.is_none() {
         keys.book.newcomers.clear();
     }
@@ -171,12 +173,12 @@ pub fn poll(cx: &mut Context, common: &mut Common, has_heard: bool) {
     if is_coming && common.keys.book.gathering().is_under_way(cx.now) && common.clears(cx.me) {
         ask_for_head(cx, common);
     }
-    let Some((giver, epoch)) = common.advance.given.clone() else { return };
+    let Some((bootstrap_peer, epoch)) = common.advance.given.clone() else { return };
     let have_all_assented = ask_for_assent(cx, common, &epoch);
-    if is_seconded(common, giver, &epoch) {
-        enter(cx, common, giver, &epoch);
+    if is_seconded(common, bootstrap_peer, &epoch) {
+        enter(cx, common, bootstrap_peer, &epoch);
         let gone = common.advance.row.as_ref().map(|row| &row.gone);
-        // Only the ledger shows whom a lost device has let in, and a giver who lacks the notice has not looked.
+        // Only the ledger shows whom a lost device has let in, and a bootstrap peer who lacks the notice has not looked.
         let is_recent = |it: &Held| cx.unix_s.saturating_sub(it.heard_at) < diary::SPAN_S;
         let may_have_puppets = common.advance.notices != cx.organisation.digest()
             && cx.organisation.revocations().any(is_recent);
@@ -229,13 +231,13 @@ fn ask_for_head(cx: &mut Context, common: &mut Common) {
     let best = stances().filter_map(|(_, stance)| stance.head).max();
     let is_wanted = |&it: &EpochTag| common.advance.lacks(it) && Some(it) >= common.keys.head.tag();
     let Some(head) = best.filter(is_wanted) else { return };
-    let mut givers = Vec::from_iter(stances().map(|(&peer, it)| (it.head != best, peer)));
-    givers.retain(|(_, it)| common.clears(*it) && asked.get(it) != Some(&head));
-    givers.sort_unstable();
-    givers.truncate(
+    let mut bootstrap_peers = Vec::from_iter(stances().map(|(&peer, it)| (it.head != best, peer)));
+    bootstrap_peers.retain(|(_, it)| common.clears(*it) && asked.get(it) != Some(&head));
+    bootstrap_peers.sort_unstable();
+    bootstrap_peers.truncate(
         tuning::HOLDERS_ASKED.saturating_sub(asked.values().filter(|&&it| it == head).count()),
     );
-    for (_, peer) in givers {
+    for (_, peer) in bootstrap_peers {
         common.advance.asked.insert(peer, head);
         common.emit(cx, GroupOutput::Fetch(peer, Want::Advance(head)));
         // Its answer to that may be what seconds the head.
@@ -275,29 +277,29 @@ fn ask_for_assent(cx: &mut Context, common: &mut Common, epoch: &Epoch) -> bool 
     has_all
 }
 
-/// Whether a second cleared member is in that head, or there is none to be, and the giver needs nobody's
+/// Whether a second cleared member is in that head, or there is none to be, and the bootstrap peer needs nobody's
 /// leave to invite.
-fn is_seconded(common: &Common, giver: PersonId, epoch: &Epoch) -> bool {
+fn is_seconded(common: &Common, bootstrap_peer: PersonId, epoch: &Epoch) -> bool {
     let seconds = |(&peer, stance): (&PersonId, &Stance)| {
-        peer != giver
+        peer != bootstrap_peer
             && stance.head == Some(epoch.tag())
             && common.clears(peer)
             && epoch.roster.lists(peer)
     };
     common.advance.stances.iter().any(seconds)
-        || common.mesh.others() == [giver] && common.keys.book.may_invite(giver)
+        || common.mesh.others() == [bootstrap_peer] && common.keys.book.may_invite(bootstrap_peer)
 }
 
-fn enter(cx: &mut Context, common: &mut Common, giver: PersonId, epoch: &Epoch) {
+fn enter(cx: &mut Context, common: &mut Common, bootstrap_peer: PersonId, epoch: &Epoch) {
     let Common { id, keys, advance, .. } = common;
     keys.book.newcomers.retain(|&person, _| epoch.roster.lists(person));
     keys.book.newcomers.extend(advance.profiles.drain(..).map(|it| (it.person, it)));
     if keys.enter_in_advance(&mut cx.local(), epoch.tag()) {
-        tracing::debug!(epoch = ?epoch.id, ?giver, "entered a head in advance of its ledger");
+        tracing::debug!(epoch = ?epoch.id, ?bootstrap_peer, "entered a head in advance of its ledger");
         let mut gone = advance.row.take().map(|row| row.gone).unwrap_or_default();
         gone.extend(keys.book.seats().standing().iter().filter(|&&it| !epoch.roster.lists(it)));
         let row = advance.row.insert(Row {
-            giver,
+            bootstrap_peer,
             heads: epoch.header.ledger.clone(),
             gone,
             roster: epoch.roster.clone(),
@@ -307,7 +309,7 @@ fn enter(cx: &mut Context, common: &mut Common, giver: PersonId, epoch: &Epoch) 
     }
 }
 
-/// The request for one. The giver must hold what the last was given for, too.
+/// The request for one. The bootstrap peer must hold what the last was given for, too.
 pub fn request(cx: &mut Context, Common { keys, advance, .. }: &mut Common) -> Option<Request> {
     let (seat, mut heads) = (keys.book.seats().standing_seat(cx.me)?.join, keys.book.heads());
     heads.extend(advance.row.iter().flat_map(|row| &row.heads));
@@ -320,27 +322,27 @@ pub fn request(cx: &mut Context, Common { keys, advance, .. }: &mut Common) -> O
 pub fn on_given(
     cx: &mut Context,
     common: &mut Common,
-    giver: PersonId,
+    bootstrap_peer: PersonId,
     (proof, profiles, notices): (&Proof, &[Signed<Profile>], [u8; 8]),
 ) -> Yield {
     let Common { keys, advance, .. } = common;
     let Ok(known) = keys.learn(&mut cx.local(), proof) else { return Yield::Spent };
     let roster = &known.epoch.roster;
     if !(advance.lacks(known.epoch.tag())
-        && roster.lists(giver)
+        && roster.lists(bootstrap_peer)
         && roster.lists(cx.me)
-        && keys.book.seats().clears(giver))
+        && keys.book.seats().clears(bootstrap_peer))
     {
         return Yield::Spent;
     }
-    // Whoever was in the last head knows of no removal of this giver, nor of anyone else whom both list.
+    // Whoever was in the last head knows of no removal of this bootstrap peer, nor of anyone else whom both list.
     let goes_on = advance.given.as_ref().is_some_and(|(_, last)| {
         roster.without(&last.roster).all(|it| keys.book.seats().get(it).is_none())
     });
     let outdated =
         advance.stances.values_mut().filter(|it| !goes_on || it.assent != Assent::Covered);
     outdated.for_each(|it| it.assent = Assent::Unknown);
-    advance.stances.entry(giver).and_modify(|it| it.assent = Assent::Answered(true));
+    advance.stances.entry(bootstrap_peer).and_modify(|it| it.assent = Assent::Answered(true));
     advance.profiles.clear();
     for profile in profiles.iter().take(MAX_MEMBERS) {
         let person = profile.person;
@@ -349,7 +351,7 @@ pub fn on_given(
             advance.profiles.push(profile.clone());
         }
     }
-    (advance.given, advance.notices) = (Some((giver, known.epoch)), notices);
+    (advance.given, advance.notices) = (Some((bootstrap_peer, known.epoch)), notices);
     Yield::Spent
 }
 

@@ -26,7 +26,7 @@ use crate::{
     epochs::Keys,
     group::reports::Reports,
     ids::{GroupId, PersonId},
-    ledger::{Ledger, LedgerDigest, book::Book, update::Update},
+    ledger::{Ledger, LedgerDigest, book::LedgerStore, update::Update},
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -71,7 +71,7 @@ pub struct Doubt {
     searched_from: Option<u32>,
     /// Those who have answered that they are in doubt too.
     fellows: BTreeSet<PersonId>,
-    /// An answer from before then may be older than a removal that its giver alone now holds.
+    /// An answer from before then may be older than a removal that its bootstrap peer alone now holds.
     outdated_until: Option<Instant>,
 }
 
@@ -81,7 +81,7 @@ impl Doubt {
     }
 
     /// The disk is a copy, and may be older than one that this node has run on.
-    pub fn of_copy(records: &mut Records, book: &Book) -> Doubt {
+    pub fn of_copy(records: &mut Records, book: &LedgerStore) -> Doubt {
         Doubt::begin(
             records,
             book.group(),
@@ -90,7 +90,7 @@ impl Doubt {
     }
 
     /// The disk has been found to be an image. What its ledger has taken since the start is no memory.
-    pub fn of_image(cx: &mut Context, book: &Book) -> Doubt {
+    pub fn of_image(cx: &mut Context, book: &LedgerStore) -> Doubt {
         let row = Row { long_ended: seen_to_end(book, cx.me), ..Row::default() };
         Doubt::begin(&mut cx.records, book.group(), row)
     }
@@ -135,7 +135,7 @@ impl Doubt {
     }
 
     /// It is settled.
-    pub fn end(self, cx: &mut Context, book: &mut Book) {
+    pub fn end(self, cx: &mut Context, book: &mut LedgerStore) {
         cx.records.delete(&key(self.group));
         book.keep_awaited(&mut cx.records, cx.me, BTreeSet::new());
         if self.is_real() {
@@ -199,7 +199,7 @@ impl Doubt {
     }
 
     /// This node has taken a ledger that is apart from its last, and so has missed what led up to it.
-    pub fn on_started_over(&mut self, records: &mut Records, book: &Book) {
+    pub fn on_started_over(&mut self, records: &mut Records, book: &LedgerStore) {
         (self.row.unsearched, self.searched_from) = (book.first_depth(), None);
         records.put(&key(self.group), &self.row);
     }
@@ -271,7 +271,7 @@ impl Doubt {
     }
 
     /// The seats that have ended, but for those which this very disk had seen end before it was put back.
-    pub fn lately_ended(&self, book: &Book) -> impl Iterator<Item = (PersonId, u32)> {
+    pub fn lately_ended(&self, book: &LedgerStore) -> impl Iterator<Item = (PersonId, u32)> {
         ended(book).filter(|seat| self.row.is_fetched || !self.row.long_ended.contains(seat))
     }
 
@@ -281,7 +281,7 @@ impl Doubt {
     }
 
     /// Works that out anew if the ledger or its past has changed, and says whether anyone has been added.
-    pub fn follow(&mut self, cx: &mut Context, book: &mut Book, reports: &Reports) -> bool {
+    pub fn follow(&mut self, cx: &mut Context, book: &mut LedgerStore, reports: &Reports) -> bool {
         if !self.is_real() {
             return false;
         }
@@ -315,7 +315,12 @@ impl Doubt {
     }
 
     /// Finds the witnesses in one more stretch of the past, if that has come and there is room for them.
-    fn search(&mut self, cx: &mut Context, book: &mut Book, reports: &Reports) -> Option<()> {
+    fn search(
+        &mut self,
+        cx: &mut Context,
+        book: &mut LedgerStore,
+        reports: &Reports,
+    ) -> Option<()> {
         let stretch = book.stretch(&cx.records, self.row.unsearched)?;
         let is_found = |person: PersonId| {
             let seat = book.seats().get(person).map(|seat| (person, seat.generation));
@@ -339,7 +344,7 @@ impl Doubt {
     fn may_be_witness(
         &self,
         cx: &Context,
-        book: &Book,
+        book: &LedgerStore,
         reports: &Reports,
         seat @ (person, generation): (PersonId, u32),
     ) -> bool {
@@ -357,13 +362,13 @@ pub fn was_deleted(records: &Records, group: GroupId) -> bool {
     records.has(&Key::own(Table::Dismissed).and(group.0))
 }
 
-fn ended(book: &Book) -> impl Iterator<Item = (PersonId, u32)> {
+fn ended(book: &LedgerStore) -> impl Iterator<Item = (PersonId, u32)> {
     let out = book.people().iter().filter(|&(&person, _)| !book.seats().stands(person));
     out.map(|(&person, seat)| (person, seat.generation))
 }
 
 /// The seats whose removal an update of this node's own has followed.
-fn seen_to_end(book: &Book, me: PersonId) -> Seats {
+fn seen_to_end(book: &LedgerStore, me: PersonId) -> Seats {
     ended(book).filter(|&seat| was_seen_to_end(book, me, seat)).collect()
 }
 

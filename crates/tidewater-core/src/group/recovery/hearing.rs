@@ -5,16 +5,17 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::RngExt;
 
 use super::{
+    attestations,
     doubt::Doubt,
     leavers::Leavers,
     listening::{Facts, Listening, Voice},
-    newest,
+    newest, reminders,
 };
 use crate::{
     context::Context,
     group::{common::Common, reports::Reports},
-    ids::{PersonId, Run},
-    ledger::{LedgerDigest, book::Book},
+    ids::{PersonId, Run, UpdateId},
+    ledger::{LedgerDigest, book::LedgerStore},
     messages::tally::Tally,
     seam::{Class, GroupOutput, GroupView, Output, Reach, View},
     sync::{
@@ -24,7 +25,7 @@ use crate::{
     },
     time::Instant,
     tuning,
-    wire::{Hello, Talk},
+    wire::{Attestation, Hello, InquiryId, Nonce, Talk},
 };
 
 /// One group's listening, while it lasts, and the answers to it.
@@ -32,8 +33,10 @@ pub struct Hearing {
     listening: Option<Listening>,
     /// What an answer to the listening must echo.
     challenge: Run,
-    /// The ledgers that the listening has been answered with, and that are not here yet.
-    unheld: BTreeMap<PersonId, Sighting>,
+    /// How many times it has begun to listen.
+    listenings: u32,
+    /// The ledgers that the listening has been answered with, and that are not here yet, with their heads.
+    unheld: BTreeMap<PersonId, (Sighting, Vec<UpdateId>)>,
     has_yet_to_listen: bool,
     /// Whether it would be over with the ledgers of those who assent to an [advance](super::advance).
     would_be_over: bool,
@@ -47,6 +50,7 @@ impl Hearing {
         Hearing {
             listening: None,
             challenge,
+            listenings: 0,
             unheld: BTreeMap::new(),
             has_yet_to_listen: false,
             would_be_over: false,
@@ -69,13 +73,47 @@ impl Hearing {
         self.challenge
     }
 
+    /// What an inquiry is made fresh by.
+    pub fn nonce(&self) -> Nonce {
+        (self.challenge, self.listenings)
+    }
+
+    /// Takes in what a member has signed in answer to this listening's inquiry. Whatever it says, the
+    /// listening now waits for that member: those who have something to tell must not be the ones left out.
+    pub fn on_attestation(
+        &mut self,
+        cx: &mut Context,
+        common: &mut Common,
+        peer: PersonId,
+        attestation: &Attestation,
+    ) {
+        let id = InquiryId::new(cx.me, self.nonce());
+        debug_assert!(attestation.answers().any(|it| it == id));
+        let Some(listening) = self.listening.as_mut().filter(|_| common.doubt.is_none()) else {
+            return;
+        };
+        // A member's own hello goes before its attestation.
+        if !listening.on_attested(cx.now, peer) || listening.has_answered(peer) {
+            return;
+        }
+        let (digest, heads) = (attestation.ledger, &attestation.heads);
+        let ledger = Sighting { peer, digest: Some(digest), seat: None };
+        note_if_held(cx, (&common.keys.book, &mut common.sync.ledgers), ledger, heads);
+        common.note_ledger(cx, ledger);
+        if let Some(voice) = attestations::take(cx, common, attestation, id) {
+            listening.on_answer(peer, voice);
+            self.unheld.insert(peer, (ledger, heads.clone()));
+        }
+    }
+
     /// Begins to listen. `is_blank` says that the group was not on the disk.
     pub fn listen(&mut self, now: Instant, common: &mut Common, is_blank: bool) {
-        let listening = self.listening.insert(Listening::new(now, is_blank));
+        let mut listening = Listening::new(now, is_blank);
         if let Some(doubt) = &mut common.doubt {
             doubt.forget_answers();
             listening.passed_over.clone_from(doubt.passed_over());
         }
+        self.begin(listening);
     }
 
     /// The same for a disk that has just been found to be an image. No earlier answer counts.
@@ -87,7 +125,11 @@ impl Hearing {
 
     /// The same for a group that has just been fetched.
     pub fn begin(&mut self, listening: Listening) {
-        self.listening = Some(listening);
+        // The new one may be a doubt's, in which no attestation counts.
+        if let Some(last) = self.listening.replace(listening) {
+            self.unheld.retain(|peer, _| !last.attesters().contains_key(peer));
+        }
+        self.listenings += 1;
     }
 
     /// The user will not wait for this person.
@@ -110,14 +152,11 @@ impl Hearing {
         ledger: Sighting,
         hello: &Hello,
     ) {
-        if common.seats(ledger.peer) {
-            common.sync.retries.on_hello(ledger.peer, hello.tally.count);
-        }
         let Some(listening) = &mut self.listening else { return };
         if hello.echo == Some(self.challenge) {
             let voice = hello.listening.map_or(Voice::Sure, |_| Voice::Listening);
             listening.on_answer(ledger.peer, hello.seat.map_or(Voice::Out, |_| voice));
-            self.unheld.insert(ledger.peer, ledger);
+            self.unheld.insert(ledger.peer, (ledger, reminders::heads_of(hello).to_vec()));
             // Someone who has only just lost their seat may be the one holder.
             let is_awaited = common.doubt.as_ref().is_some_and(|it| it.awaits(ledger.peer));
             if common.seats(ledger.peer) || is_awaited || self.leavers.has(ledger.peer) {
@@ -166,7 +205,8 @@ impl Hearing {
         let sources = mesh.sources(cx.view(), &[Topic::Ledger, Topic::Updates]);
         let sources = Vec::from_iter(sources.filter(|&it| !cx.organisation.is_revoked(it)));
         let mut stale = Vec::new();
-        self.unheld.retain(|&peer, &mut ledger| {
+        self.unheld.retain(|&peer, &mut (ledger, ref heads)| {
+            note_if_held(cx, (&keys.book, &mut sync.ledgers), ledger, heads);
             // One who is out may have dropped a removal since it answered, and tells of that when asked again.
             let is_held = sync.ledgers.is_exhausted(cx.me, &keys.book, ledger)
                 || sync.ledgers.has_just_fetched(&keys.book, peer)
@@ -237,11 +277,11 @@ impl Hearing {
         common: &mut Common,
         reports: &Reports,
     ) -> bool {
-        let is_seated = common.seats(cx.me);
-        let is_large = !common.is_small();
+        let (is_seated, is_large) = (common.seats(cx.me), !common.is_small());
         let sources = self.review_answers(cx, common, reports);
         let Some(listening) = &mut self.listening else { return false };
         listening.leavers = self.leavers.unheard(cx, common);
+        let awaits_backup_holders = super::backup_holders::follow(cx, common);
         let Common { id, keys, mail, mesh, sync, doubt, advance, .. } = common;
         listening.is_newcomer &=
             keys.leaves.get(cx.me).is_none_or(|leaf| (leaf.serial, leaf.revision) == (0, 0));
@@ -253,27 +293,26 @@ impl Hearing {
         let unanswered = Vec::from_iter(members.iter().copied().filter(|&it| is_awaited(it)));
         // The failure detector gives up too soon on a way that is far longer than the others, or that
         // this start has filled. So one who has yet to answer, or to give what it holds, gets longer.
-        let is_gone = |it| is_lost(cx, mesh, is_large, it, patience.max(tuning::LISTEN_LIMITS.1));
+        let signs = Signs { net, mesh, is_large, attested_at: listening.attesters().clone() };
+        let is_gone = |it| signs.is_lost(cx.now, it, patience.max(tuning::LISTEN_LIMITS.1));
         let is_down = |it| match unanswered.contains(&it) {
             true => is_gone(it),
-            false => is_lost(cx, mesh, is_large, it, patience),
+            false => signs.is_lost(cx.now, it, patience),
         };
         let facts = Facts {
             members: &members,
             owed: doubt.as_ref().and_then(Doubt::owed),
             is_down: &is_down,
-            is_missing: &|member| {
-                (net.is_missed(member) || mesh.has_surveyed() && mesh.is_missing(member))
-                    && net.heard_at(member).is_none()
-            },
-            is_alive: &|member| net.heard_at(member).is_some(),
+            is_missing: &|member| signs.is_missing(member),
+            is_alive: &|member| signs.heard_at(member).is_some(),
             is_congested: net.is_congested(),
             is_seated,
             sources: &sources,
-            ledger_wait: ledger_wait(cx, (&keys.book, &sync.ledgers), mesh, listening),
+            ledger_wait: ledger_wait(cx, (&keys.book, &sync.ledgers), &signs, listening),
             awaits_leftovers: mail.outbox.has_leftovers()
                 && mesh.is_fetching(net, &[Topic::Messages]),
             patience,
+            late_start: mesh.listening_delay(),
         };
         let is_turn_to_pool = listening.take_turn_to_pool(patience);
         // A node that knows of a lost disk gives up on a silent holder only at its user's word.
@@ -297,21 +336,21 @@ impl Hearing {
         let is_due = listening.returning.is_empty()
             && !self.leavers.are_awaited(cx, mesh, listening, patience, is_gone);
         let is_over = listening.poll(cx.now, &facts);
-        let is_due = is_due && listening.waited() >= least;
+        let is_due = is_due && listening.waited() >= least && !awaits_backup_holders;
         self.would_be_over = is_due
             && advance.is_ahead()
             && listening.would_be_over(cx.now, &facts, |it| advance.has_assent_of(it));
+        drop(signs);
         let ended = self.listening.take_if(|_| is_over && is_due);
         if ended.as_ref().is_some_and(|it| !it.leavers.is_empty()) {
             crate::messages::repeats::note_gap(&mut cx.records, *id);
         }
-        let has_ended = ended.is_some();
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }
-        self.conclude(cx, common, has_ended);
+        self.conclude(cx, common, ended.is_some());
         follow_up(cx, common, &asked, is_turn_to_pool);
-        has_ended
+        ended.is_some()
     }
 
     /// Puts away what the listening has needed, if it `has_ended`.
@@ -322,11 +361,27 @@ impl Hearing {
         self.has_yet_to_listen = has_ended && !is_seated;
         if has_ended {
             common.sync.returns.clear();
+            cx.backup_holders.forget(common.id);
             self.unheld.clear();
         }
         if let Some(doubt) = common.doubt.take_if(|_| has_ended && is_seated) {
             doubt.end(cx, &mut common.keys.book);
         }
+    }
+}
+
+/// Notes that a ledger with these heads is part of this node's, if it is. This node may never have had its digest.
+fn note_if_held(
+    cx: &Context,
+    (book, ledgers): (&LedgerStore, &mut Ledgers),
+    theirs: Sighting,
+    heads: &[UpdateId],
+) {
+    if let Some(digest) = theirs.digest
+        && !ledgers.is_exhausted(cx.me, book, theirs)
+        && reminders::shows_held_ledger(cx, book, digest, heads)
+    {
+        ledgers.on_change(digest, true);
     }
 }
 
@@ -348,8 +403,8 @@ fn follow_up(cx: &mut Context, common: &mut Common, holders: &[PersonId], is_tur
 /// Anyone can send pages. So one without a seat must have shown a member's update that this node lacks.
 fn ledger_wait(
     cx: &Context,
-    (book, ledgers): (&Book, &Ledgers),
-    mesh: &impl GroupView,
+    (book, ledgers): (&LedgerStore, &Ledgers),
+    signs: &Signs<impl View, impl GroupView>,
     listening: &Listening,
 ) -> Duration {
     let is_awaited = |(peer, want): (PersonId, &Want)| {
@@ -358,29 +413,44 @@ fn ledger_wait(
             && (book.seats().stands(peer)
                 || ledgers.news_from(peer).is_some_and(|id| !book.has_all(&cx.records, &[id])))
             && !cx.organisation.is_revoked(peer)
-            && cx.view().heard_at(peer).is_some_and(|at| cx.now - at < tuning::LISTEN_LIMITS.1)
+            && signs.heard_at(peer).is_some_and(|at| cx.now - at < tuning::LISTEN_LIMITS.1)
     };
-    match mesh.wants().any(is_awaited) {
+    match signs.mesh.wants().any(is_awaited) {
         true if book.gathering().is_under_way(cx.now) => tuning::GATHERING_LIMIT,
         true => tuning::LEDGER_PAGE_WAIT,
         false => Duration::ZERO,
     }
 }
 
-/// Whether a listener finds a member down, of whom nothing has come for so long.
-///
-/// In a large group listeners take each other's word on who is down, so hearsay would do. In a small
-/// one not even this node's own survey will do, since a full pipe drops its soundings.
-fn is_lost(
-    cx: &Context,
-    mesh: &impl GroupView,
+/// What a listener knows of who is there.
+struct Signs<'a, N, M> {
+    net: N,
+    mesh: &'a M,
     is_large: bool,
-    member: PersonId,
-    silence: Duration,
-) -> bool {
-    let net = cx.view();
-    let is_found_down =
-        net.reach(member) == Reach::Down && !net.is_said_down(member) || net.is_usurped(member);
-    (is_found_down || is_large && (mesh.is_missing(member) || net.is_said_down(member)))
-        && net.heard_at(member).is_none_or(|at| cx.now - at > silence)
+    attested_at: BTreeMap<PersonId, Instant>,
+}
+
+impl<N: View, M: GroupView> Signs<'_, N, M> {
+    /// An attestation earns its signer as much patience as a hello.
+    fn heard_at(&self, member: PersonId) -> Option<Instant> {
+        self.net.heard_at(member).max(self.attested_at.get(&member).copied())
+    }
+
+    /// See [`Facts::is_missing`].
+    fn is_missing(&self, member: PersonId) -> bool {
+        (self.net.is_missed(member) || self.mesh.has_surveyed() && self.mesh.is_missing(member))
+            && self.heard_at(member).is_none()
+    }
+
+    /// Whether a member is found down, and nothing of it has come for so long.
+    ///
+    /// In a large group listeners take each other's word on who is down, so hearsay would do. In a small
+    /// one not even this node's own survey will do, since a full pipe drops its soundings.
+    fn is_lost(&self, now: Instant, member: PersonId, silence: Duration) -> bool {
+        let Signs { net, mesh, is_large, .. } = self;
+        let is_found_down =
+            net.reach(member) == Reach::Down && !net.is_said_down(member) || net.is_usurped(member);
+        (is_found_down || *is_large && (mesh.is_missing(member) || net.is_said_down(member)))
+            && self.heard_at(member).is_none_or(|at| now - at > silence)
+    }
 }

@@ -15,7 +15,7 @@ use crate::{
     epochs::Keys,
     group::common::Common,
     ids::{PersonId, UpdateId},
-    ledger::{Ledger, LedgerDigest, book::Book, seats::Seat},
+    ledger::{Ledger, LedgerDigest, book::LedgerStore, seats::Seat},
     seam::GroupView,
     sync::Topic,
     tuning,
@@ -106,7 +106,7 @@ fn keep_later(seats: &mut Vec<(PersonId, u32)>, ledger: &Ledger, bounds: &[Vec<U
 /// Adds those of the last few stretches before the summary. Gives nothing if one has yet to come.
 fn search(
     cx: &mut Context,
-    book: &mut Book,
+    book: &mut LedgerStore,
     bounds: &[Vec<UpdateId>],
     seats: &mut Vec<(PersonId, u32)>,
 ) -> Option<()> {

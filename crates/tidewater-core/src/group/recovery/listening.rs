@@ -49,6 +49,8 @@ pub struct Facts<'a> {
     pub awaits_leftovers: bool,
     /// How long those who can answer usually need to.
     pub patience: Duration,
+    /// For how long some members were not asked in person. The limit of time is that much later.
+    pub late_start: Duration,
 }
 
 /// What a member who has answered is, by its own account.
@@ -102,6 +104,8 @@ pub struct Listening {
     are_owed_overdue: bool,
     asked_after: Duration,
     answers: BTreeMap<PersonId, Answer>,
+    /// Those who have [attested](super::attestations), and when. Each has to be heard, even in a large group.
+    attesters: BTreeMap<PersonId, Instant>,
     /// In a large group, what this listener and others have found.
     pool: BTreeMap<PersonId, Finding>,
     /// How long it will have waited when they are next asked.
@@ -115,7 +119,7 @@ pub struct Listening {
     /// When it was last polled and must be again, unless it is alone.
     timer: Option<(Instant, Instant)>,
     has_been_alone: bool,
-    is_abreast: bool,
+    is_caught_up: bool,
 }
 
 impl Listening {
@@ -130,6 +134,7 @@ impl Listening {
             are_owed_overdue: false,
             asked_after: Duration::ZERO,
             answers: BTreeMap::new(),
+            attesters: BTreeMap::new(),
             pool: BTreeMap::new(),
             pool_after: Duration::ZERO,
             overdue: Vec::new(),
@@ -137,7 +142,7 @@ impl Listening {
             slowest: Duration::ZERO,
             timer: Some((now, now)),
             has_been_alone: false,
-            is_abreast: false,
+            is_caught_up: false,
         }
     }
 
@@ -167,8 +172,8 @@ impl Listening {
 
     /// Whether it has the ledgers of the members in reach, or has waited long for them. That is
     /// enough to commit, and to remove whoever holds up the rest.
-    pub fn is_abreast(&self) -> bool {
-        self.is_abreast
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
     }
 
     /// Those who must be asked until they answer or are found down, neighbours or not.
@@ -213,6 +218,28 @@ impl Listening {
     /// Whether a member has answered this start.
     pub fn has_answered(&self, member: PersonId) -> bool {
         self.answers.contains_key(&member)
+    }
+
+    /// Whether it has met other listeners in a large group, and too few who are sure.
+    pub fn is_pooling(&self) -> bool {
+        !self.pool.is_empty()
+    }
+
+    /// A member has attested, which may or may not do for an answer. Says whether that is news.
+    pub fn on_attested(&mut self, now: Instant, member: PersonId) -> bool {
+        let is_news = !self.attesters.contains_key(&member);
+        self.attesters.entry(member).or_insert(now);
+        is_news
+    }
+
+    /// When each of those did.
+    pub fn attesters(&self) -> &BTreeMap<PersonId, Instant> {
+        &self.attesters
+    }
+
+    /// Those who have, and still have to answer.
+    pub fn unheard_attesters(&self) -> impl Iterator<Item = PersonId> {
+        self.attesters.keys().copied().filter(|&it| !self.has_answered(it))
     }
 
     /// The pool, by positions among those who stand.
@@ -315,10 +342,12 @@ impl Listening {
         let has_asked_enough = has_all || has_surveyed || is_large && heard >= tuning::LISTEN_PEERS;
         // Leftovers are messages, so no commit or removal waits for them.
         let has_waited = has_asked_enough || self.waited >= facts.patience;
-        self.is_abreast |= has_waited && !is_fetching || left.is_zero();
+        self.is_caught_up |= has_waited && !is_fetching || left.is_zero();
         let has_enough = match facts.owed {
             Some(owed) => has_all && owed.is_empty(),
-            None => has_all || heard > 0 && self.waited >= tuning::LISTEN_LIMITS.1,
+            None => {
+                has_all || heard > 0 && self.waited >= tuning::LISTEN_LIMITS.1 + facts.late_start
+            }
         };
         let is_over =
             left.is_zero() && (has_enough && self.waited >= facts.ledger_wait || !facts.is_seated);
@@ -365,7 +394,11 @@ impl Listening {
             |it: &PersonId| self.voice(it).is_none() && !(trusts_detector && (facts.is_down)(*it));
         let (owing, mut silent): (Vec<_>, Vec<_>) = (facts.members.iter().copied())
             .filter(|it| is_unheard(it) || self.is_source(facts, it))
-            .partition(|it| self.answers.contains_key(it) || self.is_source(facts, it));
+            .partition(|it| {
+                self.has_answered(*it)
+                    || self.attesters.contains_key(it)
+                    || self.is_source(facts, it)
+            });
         silent.retain(|it| match self.pool.get(it) {
             Some(Finding::Heard | Finding::Sure) => false,
             Some(Finding::Down) => !trusts_detector,
@@ -431,6 +464,7 @@ mod tests {
         ledger_wait: Duration::ZERO,
         awaits_leftovers: false,
         patience: PATIENCE,
+        late_start: Duration::ZERO,
     };
     const SLOW: Facts = Facts { is_down: &|_| false, ..UNREACHABLE };
 
@@ -457,7 +491,7 @@ mod tests {
         let mut listening = Listening::new(Instant(0), false);
         listening.on_answer(MEMBERS[0], Voice::Sure);
         assert_eq!(run(&mut listening, Instant(0), &UNREACHABLE), None);
-        assert!(listening.is_abreast(), "a node that is alone can still remove someone");
+        assert!(listening.is_caught_up(), "a node that is alone can still remove someone");
         listening.on_ledger_held(MEMBERS[0]);
         assert_eq!(run(&mut listening, Instant(0) + 100 * PATIENCE, &UNREACHABLE), Some(PATIENCE));
     }
@@ -475,7 +509,7 @@ mod tests {
         let mut listening = Listening::new(Instant(0), false);
         MEMBERS.into_iter().for_each(|member| hear(&mut listening, member, Voice::Sure));
         assert!(!listening.poll(Instant(0), &Facts { awaits_leftovers: true, ..SLOW }));
-        assert!(listening.is_abreast());
+        assert!(listening.is_caught_up());
     }
 
     #[test]
@@ -502,7 +536,7 @@ mod tests {
         let mut now = Instant(0);
         while now < Instant(0) + 100 * PATIENCE {
             assert!(!listening.poll(now, &SLOW));
-            assert_eq!(listening.is_abreast(), now >= Instant(0) + PATIENCE);
+            assert_eq!(listening.is_caught_up(), now >= Instant(0) + PATIENCE);
             let is_named = listening.holdouts(true) == MEMBERS[1..];
             assert_eq!(is_named, now >= Instant(0) + tuning::LISTEN_LIMITS.1);
             now = listening.deadline().unwrap();

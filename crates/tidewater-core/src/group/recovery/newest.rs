@@ -1,16 +1,14 @@
 //! Asking for [the latest messages](crate::sync::latest) beside a long backlog, and naming them to others.
 
 use crate::{
-    api::Pick,
     context::Context,
     group::common::Common,
     ids::PersonId,
-    messages::{log, repeats, search},
-    seam::{GroupOutput, GroupView, Reach, View},
+    messages::repeats,
+    seam::{GroupOutput, GroupView},
     sync::{
         Topic, Want,
         latest::{self, Latest},
-        named::Names,
     },
     tuning,
     wire::{Answer, Choice},
@@ -42,30 +40,6 @@ pub fn ask_for_own(cx: &mut Context, common: &mut Common) {
     }
 }
 
-/// Whether the next draft waits, since it may be a [retry](crate::sync::retries) of one further back. Asks holders if so.
-pub fn holds_next_draft(cx: &mut Context, common: &mut Common) -> bool {
-    let Common { mail, sync, .. } = common;
-    let is_back = |end| mail.inbox.has_shown(&cx.records, cx.me, end);
-    let next = || mail.outbox.next_keyed_id(&cx.records);
-    let Some(id) = sync.retries.poll(cx.now, is_back, next) else { return false };
-    let (choice, net) = (Choice::Retried(id), cx.view());
-    let mut holders = sync.retries.holders(|it| mail.archive.total_for(it).count);
-    holders.retain(|it| net.reach(it.0) != Reach::Down);
-    let is_doubtful = |peer| net.reach(peer) == Reach::Suspect || !common.seats(peer);
-    holders.sort_by_key(|&(peer, ground)| (is_doubtful(peer), ground, net.reach(peer)));
-    // The first answer counts, so a weaker ground must not race a better one.
-    let ground = holders.first().map(|it| it.1);
-    holders.retain(|it| Some(it.1) <= ground);
-    holders.truncate(tuning::ASKED_FOR_A_RETRY);
-    for (holder, _) in holders {
-        let topic = Topic::Latest(choice);
-        if !common.mesh.wants().any(|(peer, want)| peer == holder && want.topic() == topic) {
-            common.emit(cx, GroupOutput::Fetch(holder, Want::Latest(Latest::new(choice))));
-        }
-    }
-    true
-}
-
 /// Tells the inbox whether such a backlog is still coming. Its gaps will then not be filled soon.
 pub fn poll(common: &mut Common) {
     let Common { mail, mesh, sync, .. } = common;
@@ -81,16 +55,12 @@ pub fn poll(common: &mut Common) {
 
 /// All that a peer has named has come, or all of it that will.
 pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest: &mut Latest) {
-    if let Choice::Retried(id) = latest.choice {
-        let has_given_all = latest.next(common.shared(cx, peer)).is_none();
-        return common.sync.retries.on_answer(peer, id, has_given_all);
-    }
     let Common { id, keys, mail, sync, .. } = common;
     if latest.choice == Choice::Own
         && sync.returns.awaits(peer)
         && let Some(ends) = mail.follow_own(&mut cx.records, cx.now, keys, latest.named())
     {
-        sync.retries.on_gap(&ends, sync.returns.shares());
+        sync.retries.on_gap(&mut cx.records, &ends);
         sync.returns.on_followed(peer, ends);
         repeats::note_gap(&mut cx.records, *id);
     }
@@ -98,14 +68,6 @@ pub fn on_fetched(cx: &mut Context, common: &mut Common, peer: PersonId, latest:
 
 /// The answer to a peer who asks.
 pub fn serve(cx: &mut Context, common: &Common, peer: PersonId, choice: Choice) -> Option<Answer> {
-    let mut names = Names::default();
-    if let Choice::Retried(id) = choice {
-        search::visit(&mut cx.records, common.id, Pick::Entries([id].into()), |records, event| {
-            event.what.latest_message().filter(|it| (it.id, it.sender) == (id, peer))?;
-            names.0.insert(log::Reader::new(records).place_of(event.cursor)?);
-            Some(())
-        });
-    }
     let (shared, inbox) = (common.shared(cx, peer), &common.mail.inbox);
     let names = match choice {
         Choice::Pressing => latest::pressing(shared, common.id),
@@ -114,10 +76,6 @@ pub fn serve(cx: &mut Context, common: &Common, peer: PersonId, choice: Choice) 
             let mut names = latest::last_own(shared, readers)?;
             let ends = inbox.latest_ends(&cx.records, peer).into_iter();
             names.0.extend(ends.filter_map(|end| inbox.place_of_end(&cx.records, peer, end)));
-            names.keep_shared(shared);
-            names
-        }
-        Choice::Retried(_) => {
             names.keep_shared(shared);
             names
         }

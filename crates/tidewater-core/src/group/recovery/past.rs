@@ -14,7 +14,7 @@ use crate::{
 /// Whether the next page has to wait. A long past must not spend the room, whose groups would then
 /// hear nothing.
 pub fn must_wait(cx: &Context, common: &Common) -> bool {
-    cx.rooms.of(common.quota.footing()).is_some_and(|room| room.is_busy(cx.now))
+    cx.rooms.of(common.quota.consent_level()).is_some_and(|room| room.is_busy(cx.now))
 }
 
 /// The answer to a peer who asks for it, if this node holds any, or has dropped any.

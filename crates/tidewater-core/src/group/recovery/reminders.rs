@@ -7,9 +7,9 @@ use crate::{
     group::common::Common,
     identity::CardTag,
     ids::{GroupId, Number, PersonId, UpdateId},
-    ledger::{book::Book, update::Update},
-    lives::{self, RunMark},
-    messages::{Mail, sealed::Stub},
+    ledger::{LedgerDigest, book::LedgerStore, update::Update},
+    lives::{self, Descent, RunMark},
+    messages::{Messages, sealed::Stub},
     records::{Key, Records, Table},
     seam::{Class, Output, View},
     time::Instant,
@@ -36,16 +36,15 @@ pub fn draft(
     let lost_at = || if was_deleted(&cx.records, common.id) { cx.now } else { cx.lives.marked_at };
     let differs = is_listening
         || asked.is_some_and(|it| it.listening.is_some() && it.ledger != book.digest());
-    let heads = differs.then(|| book.heads()).filter(|it| it.len() <= tuning::MOST_HEADS_SHOWN);
     Reminder {
         run: cx.lives.mark,
         descent: cx.lives.descent.clone(),
         yours,
         lost_ms: common.is_in_doubt().then(|| (cx.now - lost_at()).as_millis() as u32),
-        heads: heads.unwrap_or_default(),
+        heads: if differs { heads_to_show(book) } else { Vec::new() },
         dropped: dropped.take(tuning::MOST_UNTOLD).collect(),
         ages: (is_to_a_doubter && common.seats(peer))
-            .then(|| common.vintage.ages(cx.records.ran())),
+            .then(|| common.setting_age.ages(cx.records.ran())),
     }
 }
 
@@ -60,14 +59,10 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
         lives::add_mark(&mut runs, it.run, &it.descent);
         cx.records.put(&key(common.id, peer), &runs);
     }
-    let marks = &it.yours[..it.yours.len().min(tuning::MOST_MARKS)];
-    let group = (common.id, common.is_in_doubt());
-    if cx.lives.take_marks(&cx.identity, &mut cx.records, group, marks) {
-        cx.on_image_found();
-    }
+    check_marks(cx, common, &it.yours);
     if is_answer {
         if let Some(ages) = it.ages.filter(|_| common.seats(peer)) {
-            common.vintage.on_ages(ages, cx.records.ran());
+            common.setting_age.on_ages(ages, cx.records.ran());
         }
         common.ask_about(cx, peer, it.dropped.iter().copied().take(tuning::MOST_UNTOLD));
         if let Some((doubt, lost_ms)) = common.doubt.as_mut().zip(it.lost_ms) {
@@ -78,15 +73,67 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
     }
 }
 
-/// Whether a hello names the heads of its ledger, and this member has them all. Hundreds who have left may
+/// What the mark in a member's inquiry has shown.
+pub struct Succession {
+    /// Whether the member has started since this node last had a mark of it.
+    pub is_news: bool,
+    /// The marks before the latest, which only that member can check.
+    pub older: Vec<RunMark>,
+}
+
+/// Takes the mark in a member's inquiry. Anyone may have kept that and sent it again, so it is taken only if
+/// it follows the latest that is held, and so pushes out none that could show an image. None if it does not.
+pub fn follow_run(
+    cx: &mut Context,
+    common: &Common,
+    member: PersonId,
+    (run, descent): (RunMark, &Descent),
+) -> Option<Succession> {
+    let mut runs = runs_of(&cx.records, common.id, member);
+    let is_news = runs.first() != Some(&run);
+    if is_news {
+        runs.first().is_none_or(|latest| descent.leads_from(latest, &run)).then_some(())?;
+        lives::add_mark(&mut runs, run, descent);
+        if !cx.records.is_backed_up() {
+            cx.records.put(&key(common.id, member), &runs);
+        }
+    }
+    Some(Succession { is_news, older: runs.split_off(1) })
+}
+
+/// Checks the marks of this node's own runs that a member has handed back.
+pub fn check_marks(cx: &mut Context, common: &Common, marks: &[RunMark]) {
+    let marks = &marks[..marks.len().min(tuning::MOST_MARKS)];
+    let group = (common.id, common.is_in_doubt());
+    if cx.lives.take_marks(&cx.identity, &mut cx.records, group, marks) {
+        cx.on_image_found();
+    }
+}
+
+/// A ledger's heads, unless they are many.
+pub fn heads_to_show(book: &LedgerStore) -> Vec<UpdateId> {
+    Some(book.heads()).filter(|it| it.len() <= tuning::MOST_HEADS_SHOWN).unwrap_or_default()
+}
+
+/// Those that a hello shows, unless they are too many.
+pub fn heads_of(hello: &Hello) -> &[UpdateId] {
+    let heads = hello.reminder.as_ref().map(|it| &it.heads[..]);
+    heads.filter(|it| it.len() <= tuning::MOST_HEADS_SHOWN).unwrap_or_default()
+}
+
+/// Whether these are the heads of a peer's ledger, and this member has them all. Hundreds who have left may
 /// each have another, and to ask them one by one would take seconds. And a returner, who knows none of
 /// an asker's latest updates, would answer each with its whole ledger.
-pub fn shows_held_ledger(cx: &Context, common: &Common, hello: &Hello) -> bool {
-    let heads = hello.reminder.as_ref().map_or(&[][..], |it| &it.heads);
-    (1..=tuning::MOST_HEADS_SHOWN).contains(&heads.len())
-        && common.seats(cx.me)
-        && crate::ledger::digest(heads) == hello.ledger
-        && common.keys.book.has_all(&cx.records, heads)
+pub fn shows_held_ledger(
+    cx: &Context,
+    book: &LedgerStore,
+    digest: LedgerDigest,
+    heads: &[UpdateId],
+) -> bool {
+    !heads.is_empty()
+        && book.seats().stands(cx.me)
+        && crate::ledger::digest(heads) == digest
+        && book.has_all(&cx.records, heads)
 }
 
 /// Shows a member the message of its own that it was told is here: see [`returns`](crate::sync::returns).
@@ -101,7 +148,7 @@ pub fn prove(cx: &mut Context, common: &mut Common, peer: PersonId, end: Number)
 
 /// Takes in such a proof. The header ties it to this group, since the disk may well have it in another.
 pub fn take_proof(cx: &Context, common: &mut Common, header: &Header, stub: &Stub) {
-    let (Mail { archive, inbox, returned, .. }, envelope) = (&mut common.mail, &stub.envelope);
+    let (Messages { archive, inbox, returned, .. }, envelope) = (&mut common.mail, &stub.envelope);
     let is_forgotten = header.group == common.id
         && !inbox.has_shown(&cx.records, cx.me, envelope.number)
         && !archive.holds(&cx.records, envelope)
@@ -117,7 +164,7 @@ pub fn note_signed(records: &mut Records, group: GroupId, update: UpdateId, card
 
 /// Everyone has been heard, so the updates of lost lives are back. If this one has signed none, the
 /// ledger's latest stands for its last.
-pub fn note_all_back(cx: &mut Context, book: &Book) {
+pub fn note_all_back(cx: &mut Context, book: &LedgerStore) {
     let (card, last) = (cx.own.profile().card, cx.records.get(&signed_key(book.group())));
     if last.is_none_or(|(_, signed_under): (UpdateId, CardTag)| signed_under != card) {
         book.heads()

@@ -3,17 +3,17 @@
 //! Of two choices that were made without knowledge of each other the deeper holds, and a disk that is
 //! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
 //! node's own is made again. After a lost disk it is also made again over another member's that
-//! is [known to be earlier](crate::group::vintage). So is a longer time to keep messages, which erases nothing.
+//! is [known to be earlier](crate::group::setting_age). So is a longer time to keep messages, which erases nothing.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    age::Age,
+    age::{Age, Youth},
     api::Error,
     context::Context,
     group::{commands, common::Common},
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{book::Book, settings::Setting, update::Action},
+    ledger::{book::LedgerStore, settings::Setting, update::Action},
     records::{Key, Records, Table},
 };
 
@@ -27,8 +27,8 @@ pub struct Choices {
     /// How many at the front were on the disk at the start.
     inherited: usize,
     /// By kind: of those that were made in this run.
-    ages: BTreeMap<u8, Age>,
-    loaded: Age,
+    ages: BTreeMap<u8, Youth>,
+    loaded: Youth,
 }
 
 impl Choices {
@@ -39,13 +39,13 @@ impl Choices {
             inherited: row.len(),
             row,
             ages: BTreeMap::new(),
-            loaded: Age::at_most(records.ran()),
+            loaded: Youth::new(records.ran()),
         }
     }
 
     pub fn note(&mut self, records: &mut Records, id: UpdateId, action: Action) {
         records.put(&time_key(self.group, &action), &records.unix_s.unwrap_or_default());
-        self.ages.insert(kind(&action), Age::at_most(records.ran()));
+        self.ages.insert(kind(&action), Youth::new(records.ran()));
         if let Some(at) = self.row.iter().position(|it| is_same_kind(&it.1, &action)) {
             self.remove(at);
         }
@@ -73,7 +73,7 @@ impl Choices {
         for at in (if expects_more { self.inherited } else { 0 }..self.row.len()).rev() {
             let (book, (id, action)) = (&common.keys.book, &self.row[at]);
             let is_later = |age| self.is_younger(&cx.records, action, age);
-            let is_later = common.vintage.held_for(action).is_some_and(is_later);
+            let is_later = common.setting_age.held_for(action).is_some_and(is_later);
             let is_safe = has_lost_disk && (is_later || keeps_longer(book, action));
             let yields = |author| author == cx.me || is_safe;
             if holds(book, action) || !has_lost(book, *id, action, yields) {
@@ -121,7 +121,7 @@ impl Choices {
     }
 }
 
-fn holds(book: &Book, action: &Action) -> bool {
+fn holds(book: &LedgerStore, action: &Action) -> bool {
     match action {
         Action::Rename(name) => book.name() == name,
         Action::Set(Setting::Claim(_)) => true,
@@ -130,14 +130,19 @@ fn holds(book: &Book, action: &Action) -> bool {
     }
 }
 
-fn keeps_longer(book: &Book, action: &Action) -> bool {
+fn keeps_longer(book: &LedgerStore, action: &Action) -> bool {
     let Action::Set(Setting::Keep(keep_s)) = action else { return false };
     book.settings().keep_s().is_some_and(|now| keep_s.is_none_or(|it| it > now))
 }
 
 /// Whether what holds instead is a choice that this one had not seen, by an author who `yields`, and
 /// nobody has chosen in knowledge of this one.
-fn has_lost(book: &Book, id: UpdateId, action: &Action, yields: impl Fn(PersonId) -> bool) -> bool {
+fn has_lost(
+    book: &LedgerStore,
+    id: UpdateId,
+    action: &Action,
+    yields: impl Fn(PersonId) -> bool,
+) -> bool {
     let rivals = || book.updates().filter(|it| is_same_kind(&it.action, action) && it.id() != id);
     !book.has_counted(id)
         && rivals().any(|it| yields(it.author) && book.prevails(it) && !book.follows(id, it.id()))

@@ -19,9 +19,10 @@ use crate::{
     ledger::{
         Ledger,
         seats::{Outcome, Seat, Seats},
-        settings::Setting,
+        settings::{SeatId, Setting},
         update::{Action, Cause, Invite, Loss, Reinstatement, Terms, Update},
     },
+    messages::passages,
     organisation::notice::Notice,
     records::{Key, Table},
     seam::{GroupOutput, GroupView, Output},
@@ -29,11 +30,7 @@ use crate::{
 };
 
 /// Founds a group of one.
-pub fn found(cx: &mut Context, name: &str, nonce: [u8; 16]) -> Common {
-    let founder = Invite { profile: cx.own.profile().clone(), generation: 0 };
-    let action = Action::Found { name: name.to_owned(), nonce, founder };
-    let founding =
-        Update { author: cx.me, under: None, after: Vec::new(), action, is_in_doubt: false };
+pub fn found(cx: &mut Context, founding: Update) -> Common {
     let mut common = Common::load(cx, GroupId(founding.id().0));
     let founding = Arc::new(Signed::new(&cx.identity, founding));
     reminders::note_signed(&mut cx.records, common.id, founding.id(), cx.own.profile().card);
@@ -62,11 +59,37 @@ pub fn tap(cx: &mut Context, common: &mut Common, cards: &[Card]) -> Result<Carr
     invite_by(cx, common, &cards, Action::Tap, Seats::clears)
 }
 
-/// Has those whom this node doubts wait for a tap.
-pub fn hold(cx: &mut Context, common: &mut Common) {
-    let seats = common.keys.book.seats().to_hold(cx.me).to_vec();
-    tracing::debug!(?seats, "holding those who are not cleared");
-    _ = start(cx, common, Action::Hold(seats));
+/// Signs the hold or the question that has waited for this node's turn.
+pub fn take_turn(cx: &mut Context, common: &mut Common, has_message: bool) {
+    if let Some(action) = common.keys.book.due_in_turn(cx.me, has_message) {
+        tracing::debug!(?action, "its turn has come");
+        _ = start(cx, common, action);
+    }
+}
+
+/// Extends cuts to the messages that count here, as far as one update can, and says whether it did.
+pub fn extend_cuts(cx: &mut Context, common: &mut Common) -> bool {
+    let Common { keys, mail, .. } = common;
+    mail.follow_cuts(&mut cx.records, cx.now, keys, false);
+    let owed = mail.afterwords.owed(cx.unix_s).filter(|_| keys.book.seats().clears(cx.me));
+    let Some(extents) = owed.filter(|_| common.quota.has_room_for_chores(cx)) else { return false };
+    tracing::debug!(?extents, "extending cuts");
+    let is_signed = start(cx, common, Action::Cut(extents.clone())).is_ok();
+    debug_assert!(
+        !is_signed
+            || extents.iter().all(|it| {
+                let cut = common.keys.book.cut_of(&cx.records, it.seat.0, it.seat.1);
+                it.counts.minus(&cut.counts(it.run)).pieces() == 0
+            }),
+        "a member's own extension counts, or it would sign for ever"
+    );
+    is_signed
+}
+
+/// Whether this node has yet to extend the cut of a seat that has not ended by a leave alone.
+fn owes_for_the_removed(cx: &Context, Common { keys, mail, .. }: &Common) -> bool {
+    let mut seats = mail.afterwords.owed(cx.unix_s).into_iter().flatten().map(|it| it.seat);
+    seats.any(|it| keys.book.cut_of(&cx.records, it.0, it.1).passages.is_empty())
 }
 
 fn invite_by(
@@ -106,13 +129,13 @@ pub fn refresh(cx: &mut Context, common: &mut Common) -> Result<Carrier, Error> 
 }
 
 /// Starts the removal of this person, if they have a seat, or wait for one, or are out for a lesser cause. It stays unsigned until this node
-/// `is_abreast` of the ledgers in reach, and then names the `requests` that have waited for it.
+/// `is_caught_up` of the ledgers in reach, and then names the `requests` that have waited for it.
 pub fn unseat(
     cx: &mut Context,
     common: &mut Common,
     (person, cause): (PersonId, Cause),
     requests: Vec<UpdateId>,
-    is_abreast: bool,
+    is_caught_up: bool,
 ) -> Result<Carrier, Error> {
     let seats = common.keys.book.seats();
     seats.standing_seat(cx.me).ok_or(Error::NotAMember)?;
@@ -128,18 +151,33 @@ pub fn unseat(
     }
     // A removal puts out the guests whose joins it has not seen, and with them may go their right to
     // remove anyone. From an old disk it could so hide what that disk has forgotten.
-    if !is_abreast {
+    if !is_caught_up {
         return Ok(Carrier::Unsigned { generation, is_from_backup: false });
+    }
+    // Its turn will not come, and it may be the last who had those messages. Hundreds who leave together would all
+    // sign for each other's, which speak for themselves.
+    if person == cx.me && (common.is_small() || owes_for_the_removed(cx, common)) {
+        extend_cuts(cx, common);
     }
     let strangers = common.keys.book.strangers_behind(cx.me, person);
     if !strangers.is_empty() {
         start(cx, common, Action::Hold(strangers))?;
     }
-    let seen = common.mail.inbox.last_shown(&cx.records, person);
+    // Nobody else could tell, after a summary, that it was this leave and no loss that left the group without admins.
+    let is_awaited = |lost| cx.organisation.replacements().any(|it| it.0.lost == lost);
+    if let Some(takeover) =
+        (person == cx.me).then(|| common.keys.book.takeover(cx.me, is_awaited)).flatten()
+    {
+        _ = start(cx, common, Action::Set(takeover));
+    }
+    let seen = common.mail.inbox.seen(&cx.records, (person, generation));
     let is_for_loss =
         cause == Cause::Distrust && super::reported::is_reason(&cx.records, common, person);
     // Only an officer's notice says when a device was lost. Up to now its owner may have written, out of this node's reach.
-    let terms = Terms { is_for_loss, until_unix_s: Some(cx.unix_s), ..cause.into() };
+    let own = if person == cx.me { &seen[..] } else { &[] };
+    let passages =
+        passages::own((&cx.records, &common.mail.inbox), (&common.keys.book, cx.me), own);
+    let terms = Terms { is_for_loss, until_unix_s: Some(cx.unix_s), passages, ..cause.into() };
     let id = start(
         cx,
         common,
@@ -257,7 +295,8 @@ pub fn remove_for_loss(
     let generation = common.keys.book.seats().generation_to_end(person);
     let until_unix_s = Some(loss.revocation.lost_at().min(cx.unix_s));
     let terms = Terms { until_unix_s, ..Cause::Distrust.into() };
-    let (seen, loss) = (common.mail.inbox.last_shown(&cx.records, person), Some(Box::new(loss)));
+    let (seen, loss) =
+        (common.mail.inbox.seen(&cx.records, (person, generation)), Some(Box::new(loss)));
     start(
         cx,
         common,
@@ -265,7 +304,7 @@ pub fn remove_for_loss(
     )
 }
 
-/// Starts the join of the key that replaces a lost one, and makes it that one's heir.
+/// Starts the join of the key that replaces a lost one, and makes it that one's successor key.
 pub fn replace(
     cx: &mut Context,
     common: &mut Common,
@@ -277,8 +316,25 @@ pub fn replace(
         return Err(Error::GroupFull);
     }
     let generation = seats.next_generation(profile.person);
+    let ended = ended_seats(common, &[notice.lost]);
     let (invite, notice) = (Invite { profile, generation }, Box::new(notice));
-    Ok(Carrier::Ledger { id: start(cx, common, Action::Replace { invite, notice })?, generation })
+    let id = start(cx, common, Action::Replace { invite, notice })?;
+    carry_offices(cx, common, id, &ended);
+    Ok(Carrier::Ledger { id, generation })
+}
+
+/// These people's latest seats, where a removal has ended those.
+pub fn ended_seats(common: &Common, people: &[PersonId]) -> Vec<SeatId> {
+    let ended = |it| common.keys.book.seats().get(it).filter(|it| it.state == SeatState::Removed);
+    people.iter().filter_map(|&it| Some((it, ended(it)?.generation))).collect()
+}
+
+/// Has the seats of this node's latest join [continue](crate::ledger::offices) the `ended` ones, if those were admins'.
+pub fn carry_offices(cx: &mut Context, common: &mut Common, join: UpdateId, ended: &[SeatId]) {
+    if let Some(succession) = common.keys.book.draft_succession(join, ended) {
+        let id = take(cx, common, succession);
+        debug_assert!(common.keys.book.holds(id), "whoever may give a seat may give it its office");
+    }
 }
 
 /// Takes back this node's seat.
@@ -339,17 +395,27 @@ pub fn sign_waiting_removal(
 /// more, such a one would end a seat that its person has been given since.
 pub fn recognise_signed(cx: &mut Context, ledger: &Ledger, reports: &mut Reports) {
     for request in reports.unsigned() {
-        let mut own = ledger.updates().filter(|update| update.author == cx.me);
-        let carrier = own.find_map(|update| match &update.action {
-            Action::Remove { generation, requests, .. } if requests.contains(&request.id) => {
-                Some(Carrier::Ledger { id: update.id(), generation: *generation })
-            }
-            _ => None,
-        });
-        if let Some(carrier) = carrier {
+        if let Some(carrier) = signed_for(cx.me, ledger, request.id) {
             reports.carry_again(&mut cx.records, request.at, carrier);
         }
     }
+}
+
+/// The removal that this node has signed for a request, on this disk or a lost one.
+pub fn signed_for(me: PersonId, ledger: &Ledger, request: UpdateId) -> Option<Carrier> {
+    ledger.updates().filter(|update| update.author == me).find_map(|update| match &update.action {
+        Action::Remove { generation, requests, .. } if requests.contains(&request) => {
+            Some(Carrier::Ledger { id: update.id(), generation: *generation })
+        }
+        _ => None,
+    })
+}
+
+/// The ID of a request to remove someone, if it has a retry key. The removal names it, so no lost disk forgets it.
+pub fn keyed_request(cx: &Context, common: &Common, person: PersonId) -> Option<UpdateId> {
+    let secret = || *cx.identity.derive_key("tidewater request ids");
+    cx.retry_tag
+        .map(|tag| UpdateId(crate::codec::hash("request id", &(secret(), tag, common.id, person))))
 }
 
 /// Starts again the updates that fell through no fault of this node's seat.
@@ -357,7 +423,7 @@ pub fn restart_fallen(
     cx: &mut Context,
     common: &mut Common,
     reports: &mut Reports,
-    is_abreast: bool,
+    is_caught_up: bool,
 ) {
     if let Some(name) = common.keys.book.fallen_name.take() {
         _ = rename(cx, common, &name);
@@ -371,7 +437,7 @@ pub fn restart_fallen(
                 invite(cx, common, card.as_slice()).map(|mut carriers| carriers.remove(&person))
             }
             UpdateKind::Remove(person) => {
-                unseat(cx, common, (person, reports.cause(at)), Vec::new(), is_abreast).map(Some)
+                unseat(cx, common, (person, reports.cause(at)), Vec::new(), is_caught_up).map(Some)
             }
             UpdateKind::Refresh => Ok(None),
         };
@@ -480,7 +546,11 @@ fn summary_period(cx: &Context, common: &Common) -> usize {
 /// Starts an update that follows all that this node holds, however many heads that has.
 ///
 /// Only updates make a ledger grow, so whoever makes one also makes the summary that is due.
-fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
+pub(super) fn start(
+    cx: &mut Context,
+    common: &mut Common,
+    action: Action,
+) -> Result<UpdateId, Error> {
     let draft = common.keys.book.draft(cx.me, action.clone()).ok_or(Error::NotAMember)?;
     common.keys.book.permits(&draft).then_some(()).ok_or(match action {
         Action::Set(Setting::Admins(_)) => Error::NotYoursToChoose,
@@ -493,7 +563,17 @@ fn start(cx: &mut Context, common: &mut Common, action: Action) -> Result<Update
         let merge = sign(cx, common, Action::Merge)?;
         common.keys.book.holds(merge).then_some(()).ok_or(Error::NotAMember)?;
     }
-    if common.keys.book.is_summary_due(summary_period(cx, common)) {
+    // Whoever comes in by this update, or begins at a summary, must find every open question and answer.
+    while let Some(untold) = common.keys.book.untold_questions() {
+        let id = sign(cx, common, untold.clone())?;
+        common.keys.book.holds(id).then_some(()).ok_or(Error::NotAMember)?;
+        if untold == action {
+            return Ok(id);
+        }
+    }
+    let is_asking = common.keys.book.open_questions().next().is_some()
+        || common.losses.suspects().next().is_some();
+    if !is_asking && common.keys.book.is_summary_due(summary_period(cx, common)) {
         sign(cx, common, Action::Summary(common.keys.book.summary().hash()))?;
     }
     sign(cx, common, action)
@@ -507,6 +587,16 @@ fn sign(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateI
 /// Signs an update, and takes it. It goes out when the group settles, in a commit if it can.
 fn take(cx: &mut Context, common: &mut Common, update: Update) -> UpdateId {
     let update = Update { is_in_doubt: common.is_in_doubt(), ..update };
+    debug_assert!(
+        !matches!(update.action, Action::Join(_) | Action::Hold(_))
+            || common.keys.book.untold_questions().is_none(),
+        "a join or a hold follows the questions and answers that its author knows of"
+    );
+    debug_assert!(
+        !matches!(update.action, Action::Summary(_))
+            || common.keys.book.open_questions().next().is_none(),
+        "no summary hides an open question"
+    );
     let (id, is_choice) =
         (update.id(), matches!(update.action, Action::Rename(_) | Action::Set(_)));
     let update = Arc::new(match cx.retry_tag.filter(|_| is_choice) {

@@ -8,7 +8,7 @@ use crate::{
     context::Context,
     ids::{GroupId, PersonId, UpdateId},
     ledger::{
-        reckoning::{Lost, Notes, Taken},
+        theft_analysis::{Lost, Notes, Taken},
         update::Certainty,
     },
     organisation::Held,
@@ -27,7 +27,7 @@ pub(crate) enum Note {
     Stays(PersonId),
     /// The user does not bring back the person who had this seat.
     Declined(PersonId, u32),
-    /// This update's author had yet to make it at that time.
+    /// Earlier releases noted when an update's author had yet to make it.
     MadeAfter(UpdateId, u64),
 }
 
@@ -78,7 +78,7 @@ impl Diary {
                     notes.taken.entry(id).or_insert(Taken { at, steady_since, number });
                     updates.push((at, depth, id));
                 }
-                Note::MadeAfter(id, at) => _ = notes.made_after.entry(id).or_insert(at),
+                Note::MadeAfter(..) => {}
                 Note::Stays(person) => _ = notes.staying.insert(person, number),
                 Note::Declined(person, generation) => {
                     _ = notes.declined.insert((person, generation))
@@ -110,17 +110,7 @@ impl Diary {
         };
         let is_open = is_credible && heard_at >= cx.uptime.before(cx.unix_s, MAX_LOSS_AGE_S.into());
         let latest = heard_at.saturating_sub(notice.age_s());
-        let was_running = cx.uptime.reaches(since, tuning::CATCHING_UP_S);
-        Lost {
-            was_running,
-            notice: notice.id(),
-            heard_at,
-            latest,
-            since,
-            earliest,
-            certainty,
-            is_open,
-        }
+        Lost { notice: notice.id(), heard_at, latest, since, earliest, certainty, is_open }
     }
 
     fn entries(&self) -> Key {

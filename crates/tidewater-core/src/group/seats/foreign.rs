@@ -9,7 +9,7 @@ use crate::{
     group::common::Common,
     ids::{GroupId, PersonId},
     records::{Key, Records, Table},
-    room::Footing,
+    room::ConsentLevel,
     tuning,
 };
 
@@ -26,7 +26,7 @@ pub(in crate::group) fn note(cx: &mut Context, common: &Common, lost: PersonId, 
         return;
     }
     let (mut row, most) = (row(&cx.records), tuning::MOST_FOREIGN_LOSSES);
-    let has_room = row.len() < most / 2 || common.quota.footing() == Footing::Touched;
+    let has_room = row.len() < most / 2 || common.quota.consent_level() == ConsentLevel::Touched;
     // Each ended seat is noted once, or a group that the victim is not back in would undo the forgetting.
     let noted = Key::of(Table::Told, common.id).and("revoked elsewhere").and(lost.0);
     let generation = common.keys.book.seats().get(lost).map_or(0, |it| u64::from(it.generation));

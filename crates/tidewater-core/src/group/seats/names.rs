@@ -11,7 +11,7 @@ use crate::{
     api::{NameSince, Renamed},
     context::Context,
     ids::PersonId,
-    ledger::book::Book,
+    ledger::book::LedgerStore,
     own,
     records::{Key, Table},
     tuning,
@@ -21,7 +21,7 @@ use crate::{
 pub type Row = (PersonId, Vec<(u64, String)>);
 
 /// The ledger has taken profiles of these people.
-pub fn note(cx: &mut Context, book: &Book, people: &BTreeSet<PersonId>) {
+pub fn note(cx: &mut Context, book: &LedgerStore, people: &BTreeSet<PersonId>) {
     let key = |person: PersonId| Key::of(Table::Name, book.group()).and(person.0);
     let kept: Vec<Row> = people.iter().filter_map(|&it| cx.records.get(&key(it))).collect();
     for row in merged(cx, book, &kept, |it| people.contains(&it)) {
@@ -32,7 +32,7 @@ pub fn note(cx: &mut Context, book: &Book, people: &BTreeSet<PersonId>) {
 }
 
 /// Everyone who has had several names.
-pub fn renamed(cx: &Context, book: &Book) -> Vec<Renamed> {
+pub fn renamed(cx: &Context, book: &LedgerStore) -> Vec<Renamed> {
     let kept = cx.records.scan(&Key::of(Table::Name, book.group()), usize::MAX);
     let name = |(since_unix_s, name)| NameSince { name, since_unix_s };
     let renamed =
@@ -42,7 +42,7 @@ pub fn renamed(cx: &Context, book: &Book) -> Vec<Renamed> {
 
 fn merged(
     cx: &Context,
-    book: &Book,
+    book: &LedgerStore,
     kept: &[Row],
     is_wanted: impl Fn(PersonId) -> bool,
 ) -> Vec<Row> {

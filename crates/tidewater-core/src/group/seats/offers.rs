@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use crate::{
     context::Context,
     epochs::proof::Proof,
-    group::{common::Common, fetch::Yield, giver, losses, presence::Presence, taps},
+    group::{bootstrap_peer, common::Common, fetch::Yield, losses, presence::Presence, taps},
     identity::{Profile, Signed},
     ids::PersonId,
     ledger::{
         Ledger, Offer,
         book::Linked,
         pages::Gathered,
+        seats::Outcome,
         update::{self, SignedUpdate},
     },
     rations::Source,
@@ -179,9 +180,9 @@ fn on_apart(
     theirs: &Ledger,
 ) -> Yield {
     presence.on_apart(cx, &common.keys, peer, theirs);
-    giver::question(cx, common, peer, theirs);
-    let is_misled =
-        giver::has_misled(cx, common, peer, theirs) || giver::is_named(cx, common, peer, theirs);
+    bootstrap_peer::question(cx, common, peer, theirs);
+    let is_misled = bootstrap_peer::has_misled(cx, common, peer, theirs)
+        || bootstrap_peer::is_named(cx, common, peer, theirs);
     // It is fetched again until it has this node's removals.
     let repeats = match is_misled {
         true => Some(Vec::new()),
@@ -195,12 +196,12 @@ fn on_apart(
     let (rival, mut new) = ((peer, presence.is_stranded_with(cx, &common.keys, peer)), Vec::new());
     let has_room = common.quota.has_room_for(cx, theirs);
     if has_room && is_misled {
-        new = giver::go_over(cx, common, theirs);
+        new = bootstrap_peer::go_over(cx, common, theirs);
     } else if has_room && !is_owed {
         new = common.keys.book.start_over(&mut cx.records, cx.now, cx.me, rival, (offer, theirs));
     }
     if !new.is_empty() {
-        giver::note(cx, common, peer);
+        bootstrap_peer::note(cx, common, peer);
         presence.on_started_over();
         let Common { keys, doubt, .. } = common;
         doubt.iter_mut().for_each(|doubt| doubt.on_started_over(&mut cx.records, &keys.book));
@@ -239,7 +240,7 @@ pub fn on_untold(cx: &mut Context, common: &mut Common, from: PersonId, removals
         from,
         removals.iter().take(tuning::MOST_UNTOLD).filter_map(|it| it.ends()),
     );
-    common.keys.book.hear_of_fallen(&cx.records, from, removals);
+    common.keys.book.hear_of_fallen(&mut cx.records, from, removals);
 }
 
 /// A ledger that is refused still says who else has been in the group. They may be owed
@@ -256,6 +257,7 @@ fn on_refused(
     }
     common.keys.book.ask_about_refused(&mut cx.records, cx.me, theirs);
     losses::on_refused(cx, common, theirs);
+    bootstrap_peer::on_rival(cx, common, peer, theirs);
     let met = common.keys.book.meet(&mut cx.records, theirs);
     on_met(cx, common, &met);
     compare(cx, common, presence, peer, theirs);
@@ -291,9 +293,19 @@ fn compare(
     }
     let refused = keys.book.refused_by(cx.now, cx.me, (peer, theirs));
     presence.on_compared(peer, refused.as_ref().is_none_or(|it| !it.is_empty()));
-    if let Some(refused) = refused.filter(|_| is_stranded) {
+    if let Some(mut refused) = refused.filter(|_| is_stranded) {
+        // That ledger may also have taken a join, and overturned it since.
+        refused.extend(keys.book.updates().filter(|it| is_void_join(theirs, it)).cloned());
         keys.book.on_stranded(&mut cx.records, cx.me, &refused);
     }
+}
+
+/// Whether a ledger holds this update, and it invites people, but has given none of them a seat there.
+fn is_void_join(ledger: &Ledger, update: &SignedUpdate) -> bool {
+    let (id, invites) = (update.id(), update.invites());
+    !invites.is_empty()
+        && ledger.holds(id)
+        && invites.iter().all(|it| ledger.seats().outcome(it.profile.person, id) == Outcome::Void)
 }
 
 /// These people have become known, and may have an account open.

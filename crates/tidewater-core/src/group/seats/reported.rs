@@ -59,27 +59,6 @@ pub(in crate::group) fn on_found(records: &mut Records, common: &mut Common, per
 /// Makes a question of each of their seats, once, unless its removal waits.
 pub(in crate::group) fn ask(cx: &mut Context, common: &mut Common, reports: &Reports) {
     let reported = all(&cx.records);
-    let upgraded = Key::of(Table::Told, common.id).and("seats known");
-    if cx.records.has(&upgraded) {
-        cx.records.delete(&upgraded);
-        // Under an earlier release, a device that turned up was added again after the user's own removal.
-        // A report that the user made while out of the group removed nobody here, so that must be of the present seat.
-        let book = &common.keys.book;
-        let is_back = |&person: &PersonId| {
-            let ended =
-                book.seats().standing_seat(person).and_then(|it| it.generation.checked_sub(1));
-            let is_own = |it| {
-                book.all_removals(&cx.records, person, it).any(|it| {
-                    it.author == cx.me
-                        && book.seats().stands_under(cx.me, it.under)
-                        && it.is_for_cause()
-                })
-            };
-            !common.is_in_doubt() && ended.is_some_and(is_own)
-        };
-        let known = Vec::from_iter(reported.iter().copied().filter(is_back));
-        known.into_iter().for_each(|it| ask_not(&mut cx.records, common, it));
-    }
     // The note that a seat was left to the admins has gone with a group that the user has deleted.
     let is_for_admins =
         || doubt::was_deleted(&cx.records, common.id) && !common.keys.book.may_invite(cx.me);

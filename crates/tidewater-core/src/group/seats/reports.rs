@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     epochs::{Keys, header::EpochTag, leaf::Serial},
     ids::{GroupId, PersonId, UpdateId},
-    ledger::{book::Book, seats::Outcome, update::Cause},
+    ledger::{book::LedgerStore, seats::Outcome, update::Cause},
     records::{Key, Records, Table},
     time::Instant,
     tuning,
@@ -53,6 +53,7 @@ pub enum Carrier {
 
 impl Carrier {
     pub const ALREADY_DONE: Carrier = Carrier::Closed(UpdateState::Refused(Refusal::AlreadyDone));
+    pub const SUPERSEDED: Carrier = Carrier::Closed(UpdateState::Refused(Refusal::Superseded));
 
     /// The last word on an update that has waited, and can't be started now.
     pub fn refused_for(error: Error) -> Carrier {
@@ -148,7 +149,7 @@ impl Reports {
     }
 
     /// The ledger has been folded. The rows up to the last whose entry went with that leave memory.
-    pub fn on_folded(&mut self, records: &mut Records, book: &Book) {
+    pub fn on_folded(&mut self, records: &mut Records, book: &LedgerStore) {
         let entry =
             |row: &Row| if let Carrier::Ledger { id, .. } = row.carrier { Some(id) } else { None };
         let is_still = |row: &&Row| {
@@ -210,18 +211,29 @@ impl Reports {
         kind: UpdateKind,
         carrier: Carrier,
     ) -> UpdateId {
+        let id = UpdateId(cx.rng.random());
+        self.start_as(cx, keys, (id, kind), carrier)
+    }
+
+    /// Begins to follow an update whose request has this ID.
+    pub fn start_as(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        (id, kind): (UpdateId, UpdateKind),
+        carrier: Carrier,
+    ) -> UpdateId {
         let (state, settled) = match carrier {
             Carrier::Closed(state) => (state, true),
             _ => (UpdateState::Pending, false),
         };
         let epoch = keys.head.epoch().map(|head| head.id);
-        let report = UpdateReport { id: UpdateId(cx.rng.random()), kind, state, epoch, settled };
+        let report = UpdateReport { id, kind, state, epoch, settled };
         let order = self.first + self.rows.len() as u64;
         let (fallen, renewal, cause) = (Vec::new(), Renewal::Allowed, Cause::Ordinary);
         let row = Row { order, carrier, fallen, renewal, report, cause };
         write(&mut cx.records, self.group, &row);
         self.unsettled += usize::from(!settled);
-        let id = row.report.id;
         self.rows.push_back(row);
         while order - self.oldest >= tuning::MOST_REPORTS as u64
             && (self.oldest < self.first || self.rows.pop_front_if(|row| row.is_done()).is_some())
@@ -302,7 +314,7 @@ impl Reports {
     }
 
     /// The joins that are [held](Fate::Held): each one's place, guest and entry.
-    pub fn held(&self, book: &Book) -> Vec<(usize, PersonId, UpdateId)> {
+    pub fn held(&self, book: &LedgerStore) -> Vec<(usize, PersonId, UpdateId)> {
         let held = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
             (&UpdateKind::Join(guest), Carrier::Ledger { id, .. }) => {
                 matches!(fate(book, row), Some(Fate::Held)).then_some((at, guest, id))
@@ -317,14 +329,14 @@ impl Reports {
         self.requests(|kind| matches!(kind, UpdateKind::Remove(_)))
     }
 
-    /// Calls those of some people already done.
+    /// Drops the waiting removals of people whom the user has since asked to be in.
     pub fn close_waiting_removals(
         &mut self,
         records: &mut Records,
         is_meant: impl Fn(&PersonId) -> bool,
     ) {
         for request in self.unsigned().iter().filter(|it| is_meant(&it.person)) {
-            self.carry_again(records, request.at, Carrier::ALREADY_DONE);
+            self.carry_again(records, request.at, Carrier::SUPERSEDED);
         }
     }
 
@@ -334,7 +346,7 @@ impl Reports {
     }
 
     /// The joins that wait for a tap: each one's place and guest.
-    pub fn untapped(&self, book: &Book) -> Vec<(usize, PersonId)> {
+    pub fn untapped(&self, book: &LedgerStore) -> Vec<(usize, PersonId)> {
         let guest = |(at, row): (usize, &Row)| match (&row.report.kind, row.carrier) {
             (&UpdateKind::Join(guest), Carrier::Untapped) => Some((at, guest)),
             _ => None,
@@ -467,10 +479,11 @@ impl Reports {
                 // A member who holds it may be in no epoch, so it goes on asking even once it is settled.
                 None => {
                     self.is_in_doubt = true;
-                    // A leave has done its work here, and only has yet to be settled. So has what it follows.
-                    let is_leave = row.report.kind == UpdateKind::Remove(cx.me)
-                        || precedes_leave(&keys.book, cx.me, row.carrier);
-                    let unheard = if is_leave { UpdateState::Applied } else { LOST_SEAT };
+                    // A leave has done its work here. So has whatever the end of this seat follows: no member can
+                    // take that end without it.
+                    let is_done = row.report.kind == UpdateKind::Remove(cx.me)
+                        || precedes_end(&keys.book, cx.me, row.carrier);
+                    let unheard = if is_done { UpdateState::Applied } else { LOST_SEAT };
                     let has_hope = witness.is_some() || said != unheard && cx.now < hopes_until;
                     self.hopes_until = self.hopes_until.or(has_hope.then_some(hopes_until));
                     if has_hope { UpdateState::Pending } else { unheard }
@@ -517,13 +530,13 @@ fn judge(records: &Records, keys: &Keys, row: &Row) -> Option<UpdateState> {
     Some(if is_applied { UpdateState::Applied } else { UpdateState::Pending })
 }
 
-/// Whether only its own leave has ended this node's seat, so that whoever takes that takes this update too.
-fn precedes_leave(book: &Book, me: PersonId, carrier: Carrier) -> bool {
+/// Whether every removal of this node has seen an update, so that whoever takes one takes that too.
+fn precedes_end(book: &LedgerStore, me: PersonId, carrier: Carrier) -> bool {
     let (Carrier::Ledger { id, .. }, Some(seat)) = (carrier, book.seats().get(me)) else {
         return false;
     };
     let mut ends = book.removals(me, seat.generation).peekable();
-    ends.peek().is_some() && ends.all(|it| it.author == me && book.follows(it.id(), id))
+    ends.peek().is_some() && ends.all(|it| book.follows(it.id(), id))
 }
 
 /// What a ledger makes of a join or a removal.
@@ -549,7 +562,7 @@ enum Fate {
 
 /// An update is about one seat. While this node keeps its own, it is all one whose entry gives or
 /// ends that seat. Afterwards only its own entries count.
-fn fate(ledger: &Book, row: &Row) -> Option<Fate> {
+fn fate(ledger: &LedgerStore, row: &Row) -> Option<Fate> {
     let Carrier::Ledger { id, generation } = row.carrier else { return None };
     let (seats, mut ids) = (ledger.seats(), row.fallen.iter().copied().chain([id]));
     let stands = |person| seats.standing_seat(person).is_some_and(|s| s.generation == generation);

@@ -13,7 +13,7 @@ use crate::{
     },
     identity::Card,
     ids::{PersonId, UpdateId},
-    ledger::{Ledger, LedgerDigest, book::Book, other_side::Petition},
+    ledger::{Ledger, LedgerDigest, book::LedgerStore, other_side::MergeRequest},
     seam::GroupOutput,
     tuning,
 };
@@ -23,7 +23,7 @@ use crate::{
 pub struct Asked {
     /// One side at a time, so that a yes to colleagues is none to a thief. Its peer shows it again after
     /// a restart, as the others do theirs after the answer.
-    petition: Option<Petition>,
+    merge_request: Option<MergeRequest>,
     /// The ledgers that former members have said that they go by, if those were not this one. Each is fetched only once.
     holders: BTreeMap<PersonId, LedgerDigest>,
     /// The ledger that it was last held against.
@@ -36,36 +36,42 @@ pub struct Asked {
 
 impl Asked {
     /// The question about the other side, for a user who may add and remove.
-    pub fn other_side(&self, me: PersonId, book: &Book) -> Option<&OtherSide> {
-        let petition = self.petition.as_ref()?;
-        (book.seats().stands(me) && book.may_invite(me)).then_some(&petition.question)
+    pub fn other_side(&self, me: PersonId, book: &LedgerStore) -> Option<&OtherSide> {
+        let merge_request = self.merge_request.as_ref()?;
+        (book.seats().stands(me) && book.may_invite(me)).then_some(&merge_request.question)
     }
 
     /// About how many bytes it takes up.
     pub fn weight(&self) -> u64 {
-        self.petition.as_ref().map_or(0, |it| it.weight)
+        self.merge_request.as_ref().map_or(0, |it| it.weight)
     }
 
     /// Ends that question, if it is still the one that the user saw.
-    pub fn answer(&mut self, me: PersonId, book: &Book, id: UpdateId) -> Result<Petition, Error> {
+    pub fn answer(
+        &mut self,
+        me: PersonId,
+        book: &LedgerStore,
+        id: UpdateId,
+    ) -> Result<MergeRequest, Error> {
         let is_current = self.other_side(me, book).is_some_and(|it| it.id == id);
-        self.petition.take_if(|_| is_current).ok_or(Error::NothingToConfirm)
+        self.merge_request.take_if(|_| is_current).ok_or(Error::NothingToConfirm)
     }
 
     /// This node holds all of a peer's ledger. If that has given up its invitations, there is nobody to add.
     pub fn on_held(&mut self, peer: PersonId) {
-        self.petition.take_if(|it| it.question.from == peer && it.question.removes.is_empty());
+        self.merge_request.take_if(|it| it.question.from == peer && it.question.removes.is_empty());
     }
 
     /// Drops what another member has answered, and tells the client if it is asked something else now.
-    pub fn poll(&mut self, cx: &mut Context, book: &Book) {
+    pub fn poll(&mut self, cx: &mut Context, book: &LedgerStore) {
         if self.checked.replace(book.digest()) != Some(book.digest()) {
-            self.petition.take_if(|it| it.is_moot(&cx.records, book));
+            self.merge_request.take_if(|it| it.is_moot(&cx.records, book));
             if !book.seats().stands(cx.me) && book.may_tap(cx.me) {
                 cx.records.emit_latest(book.group(), "asked", Happening::Asked);
             }
         }
-        let people = [&book.seats().to_ask_about(cx.me)[..], &self.guests].concat();
+        let mut people = [&book.seats().to_ask_about(cx.me)[..], &self.guests].concat();
+        people.extend(book.asked_about());
         let asked = (people, self.other_side(cx.me, book).map(|it| it.id));
         if self.told != asked {
             self.told = asked;
@@ -138,20 +144,20 @@ pub fn carry_guests(
 /// A peer's ledger has been refused, in part at least.
 pub fn on_refused(cx: &mut Context, common: &mut Common, peer: (PersonId, bool), theirs: &Ledger) {
     let Common { keys, quota, asked, .. } = common;
-    let new = keys.book.petition(&cx.records, peer, theirs);
+    let new = keys.book.merge_request(&cx.records, peer, theirs);
     if let Some(new) = &new {
         let others = asked.holders.iter().filter(|it| *it.1 == new.ledger).map(|it| *it.0);
         for holder in others.filter(|&it| it != peer.0).take(1).chain([peer.0]) {
-            keys.book.allege_petitioned(&mut cx.records, new, holder);
+            keys.book.ask_about_other_side(&mut cx.records, new, holder);
         }
     }
-    let is_later = |new: &Petition, old: &Petition| {
+    let is_later = |new: &MergeRequest, old: &MergeRequest| {
         old.question.from == peer.0 || new.updates.len() >= old.updates.len()
     };
     if let Some(new) = new.filter(|_| quota.has_room_for(cx, theirs))
-        && asked.petition.as_ref().is_none_or(|old| is_later(&new, old))
+        && asked.merge_request.as_ref().is_none_or(|old| is_later(&new, old))
     {
-        asked.petition = Some(new);
+        asked.merge_request = Some(new);
     }
 }
 
@@ -166,14 +172,15 @@ pub fn on_hello(cx: &mut Context, common: &mut Common, peer: PersonId, ledger: L
         return;
     }
     asked.holders.insert(peer, ledger);
-    if let Some(petition) = asked.petition.as_ref().filter(|it| it.ledger == ledger) {
-        keys.book.allege_petitioned(&mut cx.records, petition, peer);
+    if let Some(merge_request) = asked.merge_request.as_ref().filter(|it| it.ledger == ledger) {
+        keys.book.ask_about_other_side(&mut cx.records, merge_request, peer);
     }
 }
 
 /// Takes the other side's updates, at the user's word.
 pub fn unite(cx: &mut Context, common: &mut Common, id: UpdateId) -> Result<(), Error> {
-    let Petition { question, updates, .. } = common.asked.answer(cx.me, &common.keys.book, id)?;
+    let MergeRequest { question, updates, .. } =
+        common.asked.answer(cx.me, &common.keys.book, id)?;
     tracing::debug!(?question, "the user takes the other side's updates");
     let room = common.quota.room_to_unfold(cx, &common.keys.book);
     common.keys.book.unfold(&mut cx.records, updates.iter().flat_map(|it| it.anchors()), room);
@@ -188,6 +195,20 @@ pub fn unite(cx: &mut Context, common: &mut Common, id: UpdateId) -> Result<(), 
     }
     let refusal = if lacks_room { Error::LedgerFull } else { Error::NothingToConfirm };
     if new.is_empty() { Err(refusal) } else { Ok(()) }
+}
+
+/// Lets these people back in, if they wait outside for the answer that the user has just given.
+pub fn release(cx: &mut Context, common: &mut Common, people: &[PersonId]) -> Result<(), Error> {
+    let waiting = common.waiting_list(cx);
+    let held = people.iter().filter(|&it| waiting.contains(it) && !common.seats(*it));
+    let cards = Vec::from_iter(held.filter_map(|&it| common.keys.book.card(it)));
+    if !cards.is_empty() {
+        for guest in commands::tap(cx, common, &cards)?.into_keys() {
+            common.keys.head.await_readers(&mut cx.records, [guest].into_iter());
+            common.emit(cx, GroupOutput::Tell(guest));
+        }
+    }
+    Ok(())
 }
 
 /// The cards of these people, if each still waits, or has been let in by a quicker member.

@@ -1,7 +1,7 @@
 //! This node as a box or a courier. It serves anyone, since it can't tell members from others.
 //!
-//! An old disk may have forgotten a revocation. So what it had is [withheld](Withheld) from whoever may be a
-//! colleague, until another is heard. All else goes on.
+//! An old disk may have forgotten a revocation. So the keys, messages and files that it had are [withheld](Withheld)
+//! from whoever may be a colleague, until another is heard. All else goes on: a visitor needs the removals before it writes.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +17,7 @@ use crate::{
     ids::{PersonId, Subnet},
     mail::{
         bag::{Bag, Origin, Share},
-        bundle::{Label, MAX_BUNDLE_BYTES},
+        bundle::{Contents, Label, MAX_BUNDLE_BYTES},
         talk::{Errand, Listing, MailTalk, Order, Piece, Reply, Span},
     },
     records::{Key, Table},
@@ -49,7 +49,9 @@ struct Withheld {
 
 impl Withheld {
     fn has(self, bag: &Bag, which: (Label, Order)) -> bool {
-        which.1 <= self.last && (self.is_all || !bag.is_strangers(which))
+        which.1 <= self.last
+            && (self.is_all || !bag.is_strangers(which))
+            && bag.cover(which).is_some_and(|it| it.contents() != Contents::News)
     }
 
     /// A part of the bag passes for another disk's, so that the user reads from the start when it is shown more.
@@ -71,10 +73,24 @@ impl Carrier {
         })
     }
 
-    pub fn view(&self, now: Instant) -> api::Bag {
-        let (bundles, bytes) = (self.bag.count(), self.bag.bytes());
-        let used_s_ago = self.used_at.map(|at| (now - at).as_secs());
-        api::Bag { bundles: bundles as u64, bytes, cap_bytes: tuning::BAG_BYTES, used_s_ago }
+    pub fn view(&self, cx: &Context, now: Instant) -> api::Bag {
+        api::Bag {
+            bundles: self.bag.count() as u64,
+            bytes: self.bag.bytes(),
+            cap_bytes: tuning::BAG_BYTES,
+            used_s_ago: self.used_at.map(|at| (now - at).as_secs()),
+            is_withholding: cx.recall.doubts_someone(),
+        }
+    }
+
+    /// A bundle and its age in seconds, unless it is withheld. Anyone may come to read a stick.
+    pub fn for_stick(&self, cx: &mut Context, which: (Label, Order)) -> Option<(Vec<u8>, u32)> {
+        let last = self.review_loss(cx).filter(|_| cx.recall.doubts_someone());
+        if last.is_some_and(|last| Withheld { last, is_all: true }.has(&self.bag, which)) {
+            return None;
+        }
+        let bundle = self.bag.get(&cx.organisation, which, 0, MAX_BUNDLE_BYTES)?;
+        Some((bundle, self.bag.age_s(which.0, which.1, cx.records.ran())?))
     }
 
     /// Drops what is too old, and offers itself on its own subnet. Mail is not for crossing thin links.

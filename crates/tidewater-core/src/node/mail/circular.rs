@@ -9,7 +9,7 @@ use crate::{
     identity::{self, Identity},
     ids::{GroupId, PersonId},
     mail::{
-        bundle::{Addressee, Bundle},
+        bundle::{Addressee, Bundle, Contents},
         letter::{Enclosure, Letter, Letterhead},
     },
     tuning,
@@ -27,7 +27,8 @@ pub fn write(cx: &mut Context) -> Vec<Vec<u8>> {
     let seal = |page: &[_]| {
         let mut letter = Letter::new(head);
         letter.enclose(&Enclosure::Notices(page.to_vec()));
-        codec::encode(&Bundle::seal(&anyone, &letter, (addressee, key.as_slice()), &mut cx.rng))
+        let to = (addressee, key.as_slice());
+        codec::encode(&Bundle::seal_marked(&anyone, (&letter, Contents::News), to, &mut cx.rng))
     };
     let notices = Vec::from_iter(cx.organisation.notices().cloned());
     notices.chunks(tuning::NOTICE_PAGE).map(seal).collect()

@@ -29,12 +29,20 @@ impl Desk<'_> {
         self.groups.ids().into_iter().chain(awaited.copied()).collect()
     }
 
-    /// Whether a bundle is worth fetching.
-    pub fn has_slot_in(&self, addressee: Addressee, cover: &Cover) -> bool {
-        self.slot_in(addressee, cover).is_some()
+    /// Whether a bundle could tell its group nothing.
+    pub fn is_old_news(&self, addressee: Addressee, cover: &Cover) -> bool {
+        let Addressee::Group(id) = addressee else { return false };
+        self.groups.get(id).is_ok_and(|it| it.is_old_news(self.cx, cover))
     }
 
-    fn slot_in(&self, addressee: Addressee, cover: &Cover) -> Option<usize> {
+    /// Whether one more invitation would push out none whose group has yet to come.
+    pub fn has_room_for_invitation(&self) -> bool {
+        let awaited = self.invitations.iter().filter(|&&id| !self.groups.is_on_disk(id));
+        awaited.count() < tuning::MOST_INVITATIONS
+    }
+
+    /// This node's slot in a bundle. With none it is not worth fetching.
+    pub fn slot_in(&self, addressee: Addressee, cover: &Cover) -> Option<usize> {
         self.own_slot(addressee, cover).or_else(|| match addressee {
             Addressee::Group(id) => self.groups.get(id).ok()?.slot_in(cover),
             _ => None,
@@ -74,8 +82,11 @@ impl Desk<'_> {
             // Only the ledger that follows can show that there is anything to it.
             (Some(letter), Addressee::Newcomer(_)) => {
                 self.invitations.retain(|&it| it != letter.head.group);
-                self.invitations.truncate(tuning::MOST_INVITATIONS - 1);
                 self.invitations.push_front(letter.head.group);
+                if self.invitations.len() > tuning::MOST_INVITATIONS {
+                    self.invitations.retain(|&it| !self.groups.is_on_disk(it));
+                }
+                self.invitations.truncate(tuning::MOST_INVITATIONS);
                 loaded.nothing_new += 1;
             }
             _ => loaded.damaged += 1,

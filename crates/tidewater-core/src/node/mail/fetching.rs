@@ -2,7 +2,10 @@
 //!
 //! **What has been fetched outlasts a sleep**, so short wakes add up.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use super::{
     desk::Desk,
@@ -15,7 +18,7 @@ use crate::{
     identity::CardTag,
     ids::{GroupId, PersonId},
     mail::{
-        bundle::{Addressee, Label, MAX_BUNDLE_BYTES},
+        bundle::{Addressee, Excerpt, Label, MAX_BUNDLE_BYTES},
         talk::{Errand, Listing, Order, Reply, Span},
     },
     records::{Key, Table},
@@ -24,6 +27,9 @@ use crate::{
 
 /// The last bundle under one label that has been read, by the numbers of one of a carrier's disks.
 type Cursor = (CardTag, Order);
+
+/// A span that is asked for, and how much is fetched of its bundle before it.
+type Wanted = (Span, usize);
 
 /// How far one label has been read.
 struct Mark {
@@ -38,10 +44,12 @@ struct Mark {
 #[derive(Default)]
 pub struct Marks {
     labels: BTreeMap<Addressee, Mark>,
-    /// What has come of the bundles that have yet to be opened.
+    /// What has come of the bundles that have yet to be opened: their [parts](Listed::parts), one after the other.
     fetched: BTreeMap<(Label, Order), Vec<u8>>,
     /// The last few requests for some that are unanswered, the latest first. An answer may come in a later wake.
-    asked: VecDeque<(u32, Vec<Span>)>,
+    asked: VecDeque<(u32, Vec<Wanted>)>,
+    /// What the next one is for.
+    wanted: Vec<Wanted>,
 }
 
 impl Marks {
@@ -50,23 +58,28 @@ impl Marks {
         self.labels.retain(|_, it| it.is_clean);
     }
 
+    /// Goes back to the first invitation, if any was pushed out.
+    pub fn read_invitations_again(&mut self) {
+        self.labels.retain(|to, it| it.is_clean || !matches!(to, Addressee::Newcomer(_)));
+    }
+
     pub fn keep_only(&mut self, groups: &[GroupId]) {
         self.labels.retain(|it, _| !matches!(it, Addressee::Group(id) if !groups.contains(id)));
     }
 
-    pub fn on_asked(&mut self, id: u32, spans: &[Span]) {
+    pub fn on_asked(&mut self, id: u32) {
         self.asked.truncate(tuning::FETCHES_REMEMBERED - 1);
-        self.asked.push_front((id, spans.to_vec()));
+        self.asked.push_front((id, std::mem::take(&mut self.wanted)));
     }
 
     /// Takes the answer to one of those, and says whether it was one.
     pub fn on_pieces(&mut self, id: u32, pieces: &[Bytes]) -> bool {
         let at = self.asked.iter().position(|it| it.0 == id);
         let Some((_, spans)) = at.and_then(|at| self.asked.remove(at)) else { return false };
-        for (span, piece) in spans.iter().zip(pieces).filter(|it| it.1.len() <= it.0.bytes as usize)
-        {
+        let fits = |((span, _), piece): &(&Wanted, &Bytes)| piece.len() <= span.bytes as usize;
+        for ((span, before), piece) in spans.iter().zip(pieces).filter(fits) {
             let held = self.fetched.entry(span.of).or_default();
-            let new = held.len().checked_sub(span.offset as usize).and_then(|had| piece.get(had..));
+            let new = held.len().checked_sub(*before).and_then(|had| piece.get(had..));
             held.extend_from_slice(new.unwrap_or_default());
         }
         true
@@ -84,7 +97,7 @@ impl Marks {
     }
 
     fn lacks(&self, bundle: &Listed) -> bool {
-        bundle.want == Want::Now && self.held(bundle) < bundle.length
+        bundle.want == Want::Now && self.held(bundle) < bundle.parts().iter().map(Range::len).sum()
     }
 }
 
@@ -98,9 +111,26 @@ struct Listed {
     which: (Addressee, Order),
     length: usize,
     want: Want,
+    /// Bundles of files have none, since those that are put off are known only by their lengths.
+    excerpt: Option<Excerpt>,
 }
 
 impl Listed {
+    /// What is fetched of it.
+    fn parts(&self) -> [Range<usize>; 2] {
+        self.excerpt.as_ref().map_or([0..0, 0..self.length], |it| it.parts(self.length))
+    }
+
+    /// What is left of those once so much is held, each with how much comes before it.
+    fn rest(&self, held: usize) -> impl Iterator<Item = (Range<usize>, usize)> + use<> {
+        let [first, second] = self.parts();
+        let rest = |(part, before): (Range<usize>, usize)| {
+            (part.start + held.saturating_sub(before)..part.end, held.max(before))
+        };
+        let before = first.len();
+        [(first, 0), (second, before)].map(rest).into_iter().filter(|it| !it.0.is_empty())
+    }
+
     fn of(&self) -> (Label, Order) {
         (self.which.0.label(), self.which.1)
     }
@@ -154,6 +184,7 @@ impl Fetching {
                 which: (addressee, order),
                 length,
                 want: Want::Now,
+                excerpt: None,
             })
         });
         Fetching { listed: listed.collect(), ..Fetching::new(carrier, VecDeque::new()) }
@@ -179,7 +210,12 @@ impl Fetching {
                 if dealings.marks.lacks(first) {
                     return Step::Ask(self.get(&mut dealings.marks));
                 }
+                if let addressee @ Addressee::Newcomer(_) = first.which.0 {
+                    dealings.marks.of(desk, self.carrier, addressee).is_clean &=
+                        desk.has_room_for_invitation();
+                }
                 let bytes = dealings.marks.fetched.remove(&first.of()).unwrap_or_default();
+                let bytes = first.excerpt.as_ref().map(|it| it.restore(&bytes)).unwrap_or(bytes);
                 (self.reading, first.want) = (desk.open(&bytes, uncounted), Want::No);
             }
             if let Some(wait) = self.reading.as_mut().and_then(|it| desk.read_on(it, uncounted)) {
@@ -239,15 +275,17 @@ impl Fetching {
         }
         let (until, mut last) = (*self.until.get_or_insert(listing.last), *after);
         for (order, length, cover) in listing.bundles {
-            let length = length as usize;
+            let (length, slot) = (length as usize, desk.slot_in(addressee, &cover));
             let want = match () {
                 _ if own == Some(order) || length > MAX_BUNDLE_BYTES => Want::No,
-                _ if !desk.has_slot_in(addressee, &cover) => Want::No,
+                _ if slot.is_none() || desk.is_old_news(addressee, &cover) => Want::No,
                 _ if cover.has_files() && put_off < tuning::MOST_FILES_PUT_OFF => Want::Later,
                 _ => Want::Now,
             };
             if last < order && order <= until {
-                self.listed.push_back(Listed { which: (addressee, order), length, want });
+                let slot = slot.filter(|_| !cover.has_files());
+                let excerpt = slot.and_then(|it| Excerpt::new(cover, it));
+                self.listed.push_back(Listed { which: (addressee, order), length, want, excerpt });
                 last = order;
             }
         }
@@ -263,14 +301,16 @@ impl Fetching {
             marks.fetched.retain(|&which, _| which == self.listed[0].of());
         }
         let mut room = self.stride;
-        let span = |it: &Listed| {
-            let (of, offset) = (it.of(), marks.held(it));
-            let bytes = (it.length - offset).min(room);
+        let span = |(of, (part, before)): (_, (Range<usize>, usize))| {
+            let bytes = part.len().min(room);
             room -= bytes;
-            (bytes > 0).then_some(Span { of, offset: offset as u32, bytes: bytes as u32 })
+            let span = Span { of, offset: part.start as u32, bytes: bytes as u32 };
+            (bytes > 0).then_some((span, before))
         };
         let lacked = self.listed.iter().filter(|it| marks.lacks(it));
-        self.spans = lacked.take(tuning::MOST_ASKED).map_while(span).collect();
+        let parts = lacked.flat_map(|it| it.rest(marks.held(it)).map(|part| (it.of(), part)));
+        marks.wanted = parts.take(tuning::MOST_ASKED).map_while(span).collect();
+        self.spans = marks.wanted.iter().map(|it| it.0).collect();
         Errand::Get(self.spans.clone())
     }
 
@@ -287,7 +327,7 @@ impl Fetching {
 
     /// The first that is listed has been read, or is not to be now.
     fn pass_first(&mut self, desk: &mut Desk, dealings: &mut Dealings, read: Option<&Reading>) {
-        let Some(Listed { which: (addressee, order), length, want }) = self.listed.pop_front()
+        let Some(Listed { which: (addressee, order), length, want, .. }) = self.listed.pop_front()
         else {
             return;
         };

@@ -51,6 +51,12 @@ pub struct Post {
 }
 
 impl Post {
+    /// Visits every carrier at once, for those who are out of reach. A visit that is under way begins anew.
+    pub fn hurry(&mut self, now: Instant) {
+        self.visitors.iter_mut().for_each(Visitor::hurry);
+        self.look_at = self.look_at.map(|_| now);
+    }
+
     pub fn load(cx: &Context) -> Post {
         let known: Vec<Acquaintance> = cx.records.get(&carriers_key()).unwrap_or_default();
         let visitors = Vec::from_iter(known.into_iter().map(|it| Visitor::new(cx, it)));
@@ -101,14 +107,24 @@ impl Node {
         let holds_back = |&id: &GroupId| self.listed(id).is_ok_and(|it| it.holds_back(&self.cx));
         let listed = self.groups.iter().filter(|it| self.listed(it.id()).is_ok());
         let left_out = listed.flat_map(|it| {
-            it.files_left_out.iter().map(|&message| api::FileLeftOut { group: it.id(), message })
+            it.files_left_out(&self.cx)
+                .iter()
+                .map(|&message| api::FileLeftOut { group: it.id(), message })
         });
         api::Mail {
             files_left_out: left_out.collect(),
-            bag: self.post.carrier.as_ref().map(|it| it.view(now.instant)),
+            bag: self.post.carrier.as_ref().map(|it| it.view(&self.cx, now.instant)),
             carriers: self.post.visitors.iter().map(|it| it.view(&self.cx, now.instant)).collect(),
             held_back: self.groups().into_iter().filter(holds_back).collect(),
         }
+    }
+
+    /// Whether a box or a courier has confirmed that it holds one of this node's messages.
+    pub fn is_with_carrier(&mut self, group: GroupId, id: crate::ids::MessageId) -> bool {
+        self.post.visitors.iter().filter_map(|it| it.left(group)).any(|left| {
+            self.groups.with(&mut self.cx, group, |it, cx| it.has_left_in(cx, left, id))
+                == Some(Some(true))
+        })
     }
 
     /// Makes this node a box or a courier; or ends that, and drops all that it carries.

@@ -13,10 +13,11 @@ use crate::{
     ids::{FileId, GroupId},
     mail::{
         bag::{Origin, Refusal, Share},
-        bundle::{Label, MAX_BUNDLE_BYTES},
+        bundle::Label,
         stick::{self, Found, Unpacker},
         talk::Order,
     },
+    messages::sos,
     node::Node,
     time::Now,
     tuning,
@@ -73,17 +74,16 @@ impl Node {
                 [false, true].map(|it| carried(it).unwrap_or_default());
             stick.groups = self.groups.ids();
             stick.groups.retain(|&id| self.groups.writes_mail(&self.cx, &self.consent, id));
+            // The last is written first.
+            stick.groups.sort_by_cached_key(|&id| sos::is_any_open(&self.cx.records, id));
             bytes.extend(stick::HEADER);
             bytes.extend(circular::write(&mut self.cx).iter().flat_map(|it| stick::record(it, 0)));
         }
         while bytes.len() < tuning::MAIL_PIECE_BYTES && !stick.has_ended {
             if let Some((order, label)) = stick.carried.pop_first() {
-                let record = self.post.carrier.as_ref().and_then(|it| {
-                    let bundle =
-                        it.bag.get(&self.cx.organisation, (label, order), 0, MAX_BUNDLE_BYTES)?;
-                    Some(stick::record(&bundle, it.bag.age_s(label, order, self.cx.records.ran())?))
-                });
-                bytes.extend(record.unwrap_or_default());
+                let carrier = self.post.carrier.as_ref();
+                let carried = carrier.and_then(|it| it.for_stick(&mut self.cx, (label, order)));
+                bytes.extend(carried.iter().flat_map(|(it, age_s)| stick::record(it, *age_s)));
             } else if let Some((id, consignment)) = &mut stick.consignment {
                 match self
                     .groups

@@ -26,6 +26,7 @@ use crate::{
         inventory::Print,
         talk::{Errand, MailTalk, Order, Piece, Reply},
     },
+    messages::sos,
     seam::{Output, View},
     time::Instant,
     tuning,
@@ -195,8 +196,8 @@ impl Visit {
                     debug_assert!(!matches!(errand, Errand::Put(_)) || self.has_read());
                     dealings.turn ^= 1;
                     let id = desk.cx.rng.random::<u32>() & !1 | dealings.turn;
-                    if let Errand::Get(spans) = &errand {
-                        dealings.marks.on_asked(id, spans);
+                    if let Errand::Get(_) = &errand {
+                        dealings.marks.on_asked(id);
                     }
                     self.asked = Some(Asked { id, errand: errand.clone(), at: (now, now) });
                     say(desk.cx, carrier, MailTalk::Ask(id, errand));
@@ -247,10 +248,11 @@ impl Visit {
         }
         if self.states.is_none() {
             (self.states, self.files) = (Some(states(desk)), Vec::new());
-            // A wake may be too short for all. Unsaved messages go first, and then whichever has waited longest.
+            // A wake may be too short for all. An SOS goes first, then unsaved messages, and then whichever has waited longest.
             self.unwritten.sort_by_cached_key(|id| {
                 let has_unsaved = desk.groups.get(*id).is_ok_and(Group::has_unsaved);
-                (has_unsaved, Reverse(dealings.left.get(id).and_then(|it| it.1)))
+                let has_sos = sos::is_any_open(&desk.cx.records, *id);
+                (has_sos, has_unsaved, Reverse(dealings.left.get(id).and_then(|it| it.1)))
             });
         }
         while let Some(group) = self.unwritten.pop() {

@@ -12,8 +12,8 @@ use super::{
 use crate::{
     api::{self, CarrierState},
     context::Context,
-    group::mail::Charge,
-    ids::PersonId,
+    group::mail::{Charge, Left},
+    ids::{GroupId, PersonId},
     mail::talk::{Acquaintance, Reply},
     seam::{Output, View},
     time::Instant,
@@ -33,6 +33,8 @@ pub struct Visitor {
     seldom_due_at: Instant,
     /// Whether the next is for every group.
     is_insisted_on: bool,
+    /// Whether it is due now, whoever else sees to a group's mail.
+    is_hurried: bool,
     /// Whether the node has slept since it last read there,
     has_slept: bool,
     /// and until when its messages wait for the first answer.
@@ -62,6 +64,7 @@ impl Visitor {
             due_at: cx.now,
             seldom_due_at: cx.now,
             is_insisted_on: false,
+            is_hurried: false,
             has_slept: false,
             awaited_until: None,
             call_at: None,
@@ -99,6 +102,11 @@ impl Visitor {
         }
     }
 
+    /// What this node has left there for a group, as far as a visit of this run has shown.
+    pub fn left(&self, group: GroupId) -> Option<&Left> {
+        self.dealings.left.get(&group).filter(|it| it.1.is_some()).map(|it| &it.0)
+    }
+
     /// Whether it served this node when it was last tried.
     pub fn is_near(&self) -> bool {
         matches!(self.last, Some((CarrierState::Visited | CarrierState::Full, _)))
@@ -123,6 +131,12 @@ impl Visitor {
 
     pub fn insist(&mut self) {
         self.is_insisted_on = true;
+    }
+
+    /// A visit that is still reading has yet to plan what it writes, and goes on.
+    pub fn hurry(&mut self) {
+        self.visit.take_if(|it| it.has_read());
+        self.is_hurried = true;
     }
 
     pub fn on_woken(&mut self) {
@@ -151,6 +165,9 @@ impl Visitor {
             self.was_silent = self.call_at.take().is_some();
         }
         if self.visit.is_none() {
+            if desk.has_room_for_invitation() {
+                self.dealings.marks.read_invitations_again();
+            }
             self.visit = self.begin(desk);
         }
         let Desk { cx, groups, .. } = desk;
@@ -192,19 +209,23 @@ impl Visitor {
         let is_back = matches!(self.last, Some((CarrierState::OutOfReach, at)) if cx.view().heard_at(self.person()) > Some(at));
         let is_due = self.due_at <= cx.now || is_back;
         let is_thorough = self.is_insisted_on || is_due && self.seldom_due_at <= cx.now;
-        let least = if self.is_insisted_on || self.has_slept || is_due && self.known.is_named {
-            Charge::None
-        } else if is_due {
-            if is_thorough { Charge::Deputy } else { Charge::Senior }
-        } else {
-            let is_pressed = |it: &crate::group::Group| {
-                it.is_lonely(cx)
-                    && groups.writes_mail(cx, consent, it.id())
-                    && self.dealings.is_behind(cx, it)
-            };
-            (matches!(self.last, Some((CarrierState::Visited, _))) && groups.iter().any(is_pressed))
+        let is_hurried = std::mem::take(&mut self.is_hurried);
+        let least =
+            if self.is_insisted_on || self.has_slept || is_hurried || is_due && self.known.is_named
+            {
+                Charge::None
+            } else if is_due {
+                if is_thorough { Charge::Deputy } else { Charge::Senior }
+            } else {
+                let is_pressed = |it: &crate::group::Group| {
+                    it.is_lonely(cx)
+                        && groups.writes_mail(cx, consent, it.id())
+                        && self.dealings.is_behind(cx, it)
+                };
+                (matches!(self.last, Some((CarrierState::Visited, _)))
+                    && groups.iter().any(is_pressed))
                 .then_some(Charge::Lonely)?
-        };
+            };
         if least != Charge::Lonely {
             self.due_at = cx.now + tuning::VISIT_INTERVAL;
         }

@@ -317,3 +317,20 @@ fn a_short_file_is_not_held_up_by_its_senders_long_ones() {
     println!("behind long ones it took {took:?}");
     assert!(took < secs(15));
 }
+
+/// A text takes longer on such a link than the queue that the pace of files allows.
+#[test]
+#[should_panic(expected = "files crawl")]
+fn known_issue_files_get_half_of_what_text_leaves_of_a_link_of_128_kbit() {
+    let (mut mesh, group) = sites(1, 128, 0.0);
+    let link_bytes = 128_000.0 / 8.0 * 120.0;
+    let of_text = crossings(&mut mesh, 1, |mesh| _ = chat(mesh, group, 240, |_| false))[0];
+    let photos = Vec::from_iter((0..10).map(|by| send(&mut mesh, by, group, PHOTO)));
+    let all = crossings(&mut mesh, 1, |mesh| _ = chat(mesh, group, 240, |_| false))[0];
+    let held =
+        |it: &Sent| (SITE..2 * SITE).filter_map(|at| Some(it.progress(&mesh, at)?.held)).max();
+    let of_files = f64::from(photos.iter().filter_map(held).sum::<u32>());
+    let [of_text, of_files, all] = [of_text, of_files, all].map(|it| it / link_bytes);
+    println!("of the link: text {of_text:.2}, files {of_files:.2}, all {all:.2}");
+    assert!(of_files >= (1.0 - of_text) / 2.0, "files crawl");
+}

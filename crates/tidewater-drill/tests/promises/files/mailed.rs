@@ -15,6 +15,10 @@ fn mail_says_at_both_ends_that_a_large_file_stays_behind_and_that_has_reached_no
     let reached = [small, large]
         .map(|it| mesh.command(0, |node, now| node.call_roll(now, group, it.id)).reached.len());
     assert_eq!(reached, [1, 0]);
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| {
+        mesh.node(0).is_some_and(|(node, now)| node.mail(now).files_left_out.is_empty())
+    });
 }
 
 #[test]

@@ -295,3 +295,15 @@ fn small_files_come_once_a_low_disk_is_freed() {
     mesh.call(7, |node, _| node.set_spare_bytes(u64::MAX));
     mesh.wait_for(secs(70), |mesh| files.iter().all(|it| it.is_at(mesh, [7])));
 }
+
+#[test]
+fn hundreds_of_photos_are_saved_as_soon_as_a_member_who_was_off_has_them() {
+    let (mut mesh, group) = accepted(3, 3);
+    mesh.run_for(secs(15));
+    mesh.inflict(2, NodeFault::Kill);
+    let sent = Vec::from_iter((0..400).map(|_| send(&mut mesh, 0, group, 2000)));
+    mesh.run_for(secs(1000));
+    mesh.inflict(2, NodeFault::Start);
+    mesh.wait_for(secs(120), |mesh| sent.iter().all(|it| it.is_at(mesh, 0..3)));
+    mesh.wait_for(secs(70), |mesh| sent.iter().all(|it| it.is_saved(mesh)));
+}

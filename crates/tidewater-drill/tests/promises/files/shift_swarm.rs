@@ -1,5 +1,6 @@
 //! Random days of files, handovers, leaves, deletions, restarts and whole changes of shift. *Rough* ones also have
 //! expiry, splits, lost disks and people who come back. *Small* ones begin with one or two, among whom nothing is saved.
+//! *Layered* ones have many handovers of the same hours, with the files or without, and kept for different times.
 //!
 //! The judge looks only at disks, and at what the users have done. `SHIFT_SEEDS=100..900` runs other
 //! seeds than CI does.
@@ -12,10 +13,15 @@ use tidewater_core::{
     Disk, FileId,
     api::{Extension, Standing},
     ledger::settings::Setting,
+    messages::quotes::Quotes,
 };
 use tidewater_drill::scenario::NodeFault;
 
-use super::{shifts::hand_over, *};
+use super::{
+    shifts::{hand_over, share},
+    *,
+};
+use crate::handovers::quotable;
 
 const NODES: NodeIndex = 14;
 
@@ -34,6 +40,7 @@ enum Kind {
     Plain,
     Rough,
     Small,
+    Layered,
 }
 
 struct Day {
@@ -83,8 +90,11 @@ impl Day {
             day.relieve(0, 1);
             day.relieve(0, 1);
         }
+        let hours = (kind == Kind::Layered).then(|| day.write_hours());
         for _ in 0..30 {
-            if kind == Kind::Rough && day.rng.u8(..3) == 0 {
+            if let Some(hours) = &hours {
+                day.layer(hours)
+            } else if kind == Kind::Rough && day.rng.u8(..3) == 0 {
                 day.disturb()
             } else {
                 day.act()
@@ -134,16 +144,89 @@ impl Day {
                 self.deleted.remove(&whom);
             }
             3 => self.leave_in_a_split(),
-            _ => {
-                self.mesh.restart(by, NodeFault::Wipe);
-                self.watch(40);
-                self.mesh.call(by, |node, now| {
-                    node.accept(now, group).and(node.pass_over_all(now, group))
-                });
-            }
+            _ => self.wipe(by),
         }
         self.watch(20);
         Some(())
+    }
+
+    /// The first shift writes a text and some files, and hands those to a few of many joiners.
+    /// Returns the quotes of the text alone, and of all.
+    fn write_hours(&mut self) -> [Quotes; 2] {
+        let (group, old) = (self.group, self.members.clone());
+        crate::save(&mut self.mesh, 0, group, "photos follow");
+        let text = quotable(&self.mesh, 0, group);
+        while self.files.len() < 3 {
+            self.write(0);
+        }
+        let all = quotable(&self.mesh, 0, group);
+        let end = self.rng.u32(NODES - 2..=NODES);
+        self.admit(0, self.next()..end);
+        self.hand_some(0, &all, true);
+        if self.rng.u8(..4) > 0 {
+            old.into_iter().for_each(|it| self.leave_and_delete(it, 2));
+            self.watch(100);
+        }
+        [text, all]
+    }
+
+    fn layer(&mut self, [text, all]: &[Quotes; 2]) -> Option<()> {
+        let file = self.files[0].0;
+        let readers = self.saved[&file].iter().filter(|it| *it.1 == u64::MAX).map(|it| *it.0);
+        let (by, group) = (self.running(&Nodes::from_iter(readers) & &self.members)?, self.group);
+        match self.rng.u8(..16) {
+            0..2 => self.hand_some(by, text, false),
+            2..6 => {
+                let keep_s = [None, Some(120), Some(300), Some(900)][self.rng.usize(..4)];
+                self.mesh.call(by, |node, now| node.set(now, group, Setting::Keep(keep_s)));
+                self.watch(20);
+                self.hand_some(by, all, true);
+            }
+            6..9 if self.members.len() > 1 => self.leave_and_delete(by, 2),
+            9 => self.mesh.call(by, |node, _| node.set_file_cap(8))?,
+            10 => self.admit(by, self.next()..NODES.min(self.next() + 1)),
+            11 => self.running(self.members.clone()).map(|it| self.wipe(it))?,
+            12 => self.mesh.inflict(by, NodeFault::Kill),
+            13 => {
+                let node = self.running(self.members.clone())?;
+                self.mesh.restart(node, NodeFault::PowerLoss);
+            }
+            _ => (0..NODES).for_each(|node| self.start(node)),
+        }
+        self.watch(20);
+        Some(())
+    }
+
+    fn admit(&mut self, by: NodeIndex, new: std::ops::Range<NodeIndex>) {
+        let group = self.group;
+        new.clone().for_each(|it| _ = self.mesh.add(by, group, it));
+        self.members.extend(new.clone());
+        self.watch(20);
+        new.for_each(|it| _ = self.mesh.call(it, |node, now| node.accept(now, group)));
+    }
+
+    /// Hands lasting quotes to some members.
+    fn hand_some(&mut self, by: NodeIndex, quotes: &Quotes, has_files: bool) {
+        let (others, count) = (&self.members - &[by].into(), self.rng.usize(1..8));
+        let to = self.rng.choose_multiple(others, count);
+        let (before, until) = (self.on_any_disk(), self.expiry(by));
+        let Ok(id) = share(&mut self.mesh, by, self.group, quotes, &to) else { return };
+        if !self.follow(by, id, &before, until).is_empty() && has_files {
+            for (file, _) in &self.files {
+                for &it in &to {
+                    let known = self.saved.get_mut(file).unwrap().entry(it).or_default();
+                    *known = until.max(*known);
+                }
+            }
+        }
+    }
+
+    fn wipe(&mut self, node: NodeIndex) {
+        let group = self.group;
+        self.mesh.restart(node, NodeFault::Wipe);
+        self.watch(40);
+        self.mesh
+            .call(node, |node, now| node.accept(now, group).and(node.pass_over_all(now, group)));
     }
 
     fn leave_in_a_split(&mut self) {
@@ -203,7 +286,7 @@ impl Day {
         until: u64,
     ) -> BTreeSet<Thing> {
         // Where messages expire, it may wait for a commit.
-        self.watch(if self.kind == Kind::Rough { 4 } else { 0 });
+        self.watch(if matches!(self.kind, Kind::Rough | Kind::Layered) { 4 } else { 0 });
         let mut new = &self.on_disk(by) - before;
         self.watch(20);
         if self.mesh.delivery(by, self.group, id).state != DeliveryState::Saved {
@@ -356,6 +439,7 @@ impl Day {
 #[test_case::test_case(Kind::Plain; "on plain days")]
 #[test_case::test_case(Kind::Rough; "on rough days")]
 #[test_case::test_case(Kind::Small; "on small days")]
+#[test_case::test_case(Kind::Layered; "on layered days")]
 fn no_erasure_leaves_a_saved_thing_that_anyone_may_read_on_fewer_than_three_disks(kind: Kind) {
     let seeds = std::env::var("SHIFT_SEEDS").unwrap_or("0..16".into());
     let (first, end) = seeds.split_once("..").unwrap();

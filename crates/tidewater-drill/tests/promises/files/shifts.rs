@@ -1,6 +1,9 @@
 //! What is left when those who hold a file hand over, leave and delete the group.
 
-use tidewater_core::api::{Extension, Happening, Revision};
+use tidewater_core::{
+    api::{Extension, Happening, Revision},
+    messages::quotes::Quotes,
+};
 use tidewater_drill::scenario::NodeFault;
 
 use super::*;
@@ -19,9 +22,19 @@ pub fn hand_over(
     group: GroupId,
     to: &[NodeIndex],
 ) -> Result<MessageId, Error> {
-    let (quotes, to) = (quotable(mesh, by, group), to.iter().map(|&it| mesh.person(it)).collect());
+    share(mesh, by, group, &quotable(mesh, by, group), to)
+}
+
+pub fn share(
+    mesh: &mut Script,
+    by: NodeIndex,
+    group: GroupId,
+    quotes: &Quotes,
+    to: &[NodeIndex],
+) -> Result<MessageId, Error> {
+    let to = to.iter().map(|&it| mesh.person(it)).collect();
     let share = |node: &mut Node, now| {
-        let sealed = node.sealer(group, None)?.seal_handover(&quotes, to, 0)?;
+        let sealed = node.sealer(group, None)?.seal_handover(quotes, to, 0)?;
         node.send_handover(now, sealed, None)
     };
     mesh.call(by, share).unwrap().inspect(|_| mesh.run_for(ms(10)))
@@ -308,6 +321,60 @@ fn reliefs_leave_no_lasting_file_to_those_whose_handover_expires(is_eviction: bo
     assert_eq!(Vec::from_iter(sent.iter().map(holders)), [3; 6]);
 }
 
+/// Seven others are handed the same hours for good without the files, and then with them for a while.
+#[test_case::test_case(true; "by an eviction")]
+#[test_case::test_case(false; "by a deletion")]
+fn a_lasting_file_outlasts_the_short_handover_of_those_to_whom_it_was_left(is_eviction: bool) {
+    let (mut mesh, group) = accepted(14, 3);
+    crate::save(&mut mesh, 0, group, "photos follow");
+    let text = quotable(&mesh, 0, group);
+    let sent = Vec::from_iter((0..6).map(|it| save(&mut mesh, 0, group, PHOTO + it)));
+    join(&mut mesh, 0, group, &Vec::from_iter(3..14));
+    let (all, late) = (quotable(&mesh, 0, group), Vec::from_iter(7..14));
+    mesh.run_for(secs(15));
+    mesh.inflict(6, NodeFault::Kill);
+    hand_over(&mut mesh, 0, group, &[3, 4, 5, 6]).unwrap();
+    mesh.wait_for(secs(60), |mesh| sent.iter().all(|it| it.is_at(mesh, 3..6)));
+    leave_and_delete(&mut mesh, 0..3, group);
+    share(&mut mesh, 3, group, &text, &late).unwrap();
+    crate::expiry::keep(&mut mesh, 3, group, Some(900));
+    share(&mut mesh, 3, group, &all, &late).unwrap();
+    mesh.wait_for(secs(120), |mesh| sent.iter().all(|it| it.is_at(mesh, 7..14)));
+    match is_eviction {
+        true => (3..6).for_each(|it| _ = mesh.call(it, |node, _| node.set_file_cap(8))),
+        false => leave_and_delete(&mut mesh, 3..6, group),
+    }
+    mesh.run_for(secs(2400));
+    let holders = |it: &Sent| (0..14).filter(|&node| has_blob(&mesh, node, it)).count();
+    assert!(sent.iter().all(|it| holders(it) >= 3), "a file is on fewer than three disks");
+    mesh.inflict(6, NodeFault::Start);
+    sent.iter().for_each(|it| _ = it.open(&mut mesh, 6));
+}
+
+#[test_case::test_matrix([PHOTO, PLAN])]
+fn a_handed_file_gets_new_keepers_who_cannot_read_it(size: usize) {
+    let (mut mesh, group) = accepted(8, 1);
+    let sent = send(&mut mesh, 0, group, size);
+    mesh.run_for(secs(5));
+    join(&mut mesh, 0, group, &Vec::from_iter(1..8));
+    let handover = hand_over(&mut mesh, 0, group, &[7]).unwrap();
+    mesh.wait_for(secs(120), |mesh| is_saved(mesh, group, handover));
+    let mut live = Vec::from_iter(0..7);
+    for _ in 0..3 {
+        let at = live.iter().position(|&it| has_blob(&mesh, it, &sent)).unwrap();
+        let lost = live.remove(at);
+        mesh.remove(7, group, lost);
+        mesh.inflict(lost, NodeFault::Destroy);
+        mesh.run_for(secs(120));
+        let onlookers = live.iter().filter(|&&it| has_blob(&mesh, it, &sent));
+        assert!(onlookers.count() >= 2, "a lost copy is not made again");
+    }
+    mesh.restart(7, NodeFault::Wipe);
+    mesh.wait_for(secs(60), |mesh| mesh.group(7, group).is_some());
+    mesh.command(7, |node, now| node.accept(now, group));
+    sent.open(&mut mesh, 7);
+}
+
 /// Each of those files has a length of its own.
 fn has_blob(mesh: &Script, node: NodeIndex, sent: &Sent) -> bool {
     let pieces = 1 + sent.bytes.len().div_ceil(tidewater_core::files::BLOCK_BYTES);
@@ -334,4 +401,17 @@ fn onlookers_take_more_files_from_a_removed_sharer_only_if_that_was_without_caus
     mesh.run_for(secs(900));
     assert_eq!(is_saved(&mesh, group, handover), !has_cause);
     assert_eq!([1, 2].map(|it| blobs(&mesh, it) > 20), [!has_cause; 2]);
+}
+
+#[test]
+fn each_of_seventy_handovers_of_one_photo_is_saved() {
+    let (mut mesh, group) = accepted(4, 3);
+    let sent = save(&mut mesh, 0, group, 3000);
+    join(&mut mesh, 0, group, &[3]);
+    let quotes = quotable(&mesh, 0, group);
+    for _ in 0..70 {
+        let id = share(&mut mesh, 0, group, &quotes, &[3]).unwrap();
+        mesh.wait_for(secs(60), |mesh| mesh.delivery(0, group, id).state == DeliveryState::Saved);
+    }
+    sent.open(&mut mesh, 3);
 }

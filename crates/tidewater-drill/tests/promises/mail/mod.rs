@@ -3,11 +3,13 @@
 mod ages;
 mod bounds;
 mod carriers;
+mod crowds;
 mod orders;
 mod photos;
 mod replays;
 mod revocations;
 mod secrecy;
+mod sos;
 mod sticks;
 mod syncs;
 mod wakes;

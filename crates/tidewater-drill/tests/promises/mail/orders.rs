@@ -135,3 +135,20 @@ fn eighty_who_acknowledge_an_order_on_a_jammed_link_cause_no_message_and_no_bund
 fn five_hundred_who_acknowledge_an_order_on_a_jammed_link_cause_no_message_and_no_bundle() {
     acknowledge_in_a_jam(500);
 }
+
+#[test]
+fn a_phones_acknowledgement_is_left_at_the_box_before_the_phone_is_put_away() {
+    let mesh = Script::start_with_sleepers(seed(), 3, LinkKeys::default(), (0..2).into());
+    let (mut mesh, group) = team(mesh, 2);
+    appoint(&mut mesh, 2, 0..2);
+    super::wake(&mut mesh, 0);
+    let id = order(&mut mesh, 0, group, "leave the valley");
+    mesh.run_for(secs(20));
+    super::wake(&mut mesh, 1);
+    mesh.wait_for(secs(20), |mesh| mesh.inbox(1, group).len() == 1);
+    mesh.command(1, |node, now| node.acknowledge(now, group, id));
+    mesh.run_for(secs(2));
+    super::wake(&mut mesh, 0);
+    mesh.run_for(secs(30));
+    assert_eq!(roll_call(&mut mesh, 0, group, id).acknowledged, [mesh.person(1)]);
+}

@@ -166,3 +166,14 @@ fn a_photo_that_was_passed_over_in_a_request_is_fetched_from_the_box_once_that_i
     mesh.run_for(secs(90));
     assert_eq!(whole(&mesh, group, &photos), 1);
 }
+
+#[test]
+fn photos_go_on_crossing_a_box_with_no_text_to_prompt_them() {
+    let (mut mesh, [group, _]) = apart();
+    let photos = send_photos(&mut mesh, group, 210);
+    for member in [0, 1].repeat(5) {
+        go_to_box(&mut mesh, member);
+        mesh.run_for(secs(150));
+    }
+    assert_eq!(whole(&mesh, group, &photos), photos.len());
+}

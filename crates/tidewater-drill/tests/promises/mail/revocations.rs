@@ -97,8 +97,7 @@ fn a_restored_box_that_has_heard_an_officer_serves_a_lone_visitor_also_after_a_r
 }
 
 #[test]
-#[should_panic(expected = "the revoked device has read it")]
-fn known_issue_a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing() {
+fn a_restored_box_that_has_heard_only_the_unaware_hands_a_revoked_device_nothing() {
     let (mut mesh, group) = restored_box();
     mesh.inflict(2, NodeFault::Start);
     mesh.run_for(secs(60));
@@ -117,6 +116,51 @@ fn a_restored_box_lets_its_first_visitor_finish_and_gives_it_the_old_once_anothe
     assert!(!has(&mesh, 2, group, "secret"));
     mesh.inflict(4, NodeFault::Start);
     mesh.wait_for(secs(900), |mesh| has(mesh, 2, group, "secret"));
+}
+
+#[test]
+fn a_restored_boxs_stick_has_its_old_messages_only_once_it_has_heard_its_colleagues() {
+    let (mut mesh, group) = restored_box();
+    mesh.run_for(secs(5));
+    let early = write(&mut mesh, 3);
+    assert!(super::mail(&mesh, 3).bag.unwrap().is_withholding);
+    [0, 4].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Start));
+    mesh.wait_for(secs(600), |mesh| !super::mail(mesh, 3).bag.unwrap().is_withholding);
+    let late = write(&mut mesh, 3);
+    [0, 3, 4].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.inflict(1, NodeFault::Start);
+    [&early, &late].into_iter().for_each(|it| _ = load(&mut mesh, 1, it));
+    assert!(!has(&mesh, 1, group, "secret"), "the revoked device has read it");
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.inflict(2, NodeFault::Start);
+    load(&mut mesh, 2, &late);
+    assert!(has(&mesh, 2, group, "secret"));
+}
+
+/// Node 0 removes node 1 while node 2 is away, and leaves that in the box, which is then put back from a copy.
+#[test]
+fn a_restored_box_hands_on_the_removals_of_its_old_disk() {
+    for by_stick in [false, true] {
+        let ((mut mesh, group), carrier) = (organised(5, 3), 3);
+        appoint(&mut mesh, carrier, 0..3);
+        mesh.run_for(secs(10));
+        [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        let removed = mesh.person(1);
+        mesh.command(0, |node, now| node.remove(now, group, removed));
+        mesh.send(0, group, "old");
+        mesh.run_for(secs(90));
+        [0, 4].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+        mesh.inflict(carrier, NodeFault::Backup);
+        mesh.restart(carrier, NodeFault::Restore);
+        let file = write(&mut mesh, carrier);
+        by_stick.then(|| mesh.inflict(carrier, NodeFault::Kill));
+        mesh.inflict(2, NodeFault::Start);
+        by_stick.then(|| load(&mut mesh, 2, &file));
+        mesh.run_for(secs(200));
+        let members = mesh.group(2, group).unwrap().members;
+        assert!(members.iter().all(|it| it.id != removed), "the box has hidden the removal");
+        assert!(!has(&mesh, 2, group, "old"));
+    }
 }
 
 /// Nodes 0 and 1 are not enrolled, and never meet. The box's only colleague, node 3, is gone.

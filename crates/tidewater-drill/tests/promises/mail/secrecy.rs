@@ -111,7 +111,7 @@ fn a_courier_who_drops_its_own_removal_from_a_stick_is_copied_no_brief() {
         mesh.command(0, |node, now| node.rename(now, group, &numbered(step, 80)));
         mesh.run_for(secs(1));
     }
-    crate::forerunners::pin(&mut mesh, 0, group);
+    crate::premature_messages::pin(&mut mesh, 0, group);
     mesh.run_for(secs(120));
     let bundles = forensics::bundles_in(&write(&mut mesh, 0));
     super::load(&mut mesh, 3, &super::file_of(&bundles[1..]));
@@ -154,7 +154,7 @@ fn a_brief_whose_ledger_never_comes_is_copied_for_someone_who_is_invited_afterwa
         mesh.run_for(secs(1));
     }
     mesh.commit(0, group, 1);
-    crate::forerunners::pin(&mut mesh, 0, group);
+    crate::premature_messages::pin(&mut mesh, 0, group);
     mesh.run_for(secs(120));
     let bundles = forensics::bundles_in(&write(&mut mesh, 0));
     super::load(&mut mesh, 3, &super::file_of(&bundles[1..]));

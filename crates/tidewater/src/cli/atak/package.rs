@@ -65,7 +65,7 @@ pub fn prepare(
         "the feed's keys are for another address, or are out of date; use --renew, and import the new package"
     );
     ensure!(
-        keys.origin.is_none_or(|it| path.metadata().is_ok_and(|file| it == Origin::of(&file))),
+        keys.origin.is_none_or(|it| Origin::of(&path).is_ok_and(|file| it == file)),
         "the feed's keys are from a copy, and may have been shut out since; use --renew, and import the new package"
     );
     if let Some(package) = package {

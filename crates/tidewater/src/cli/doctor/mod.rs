@@ -134,7 +134,8 @@ impl Findings {
         let is_box =
             client.get::<tidewater_core::api::Mail>("/v1/mail").is_ok_and(|it| it.bag.is_some());
         self.examine_groups(&groups, is_box);
-        self.examine_kit(&client);
+        self.examine_kit(&client, &groups);
+        self.examine_admins(&groups);
         if let Some(advice) = super::gate::expiry_warning(&client) {
             self.add(Level::Warning, "gate", advice);
         }

@@ -1,14 +1,18 @@
 //! What Linux says of a datagram besides its bytes, and of one that it could not send.
 
 use std::{
-    io::{self, IoSliceMut},
+    io::{self, IoSlice, IoSliceMut},
     net::SocketAddr,
     os::fd::AsRawFd,
     time::{Duration, SystemTime},
 };
 
-use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+use nix::{
+    libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo},
+    sys::socket::{
+        ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg,
+        setsockopt, sockopt,
+    },
 };
 use socket2::Socket;
 use tidewater_core::Arrival;
@@ -54,6 +58,20 @@ pub fn receive(socket: &Socket, buffer: &mut [u8]) -> io::Result<(usize, Arrival
         }
     }
     Ok((message.bytes, arrival))
+}
+
+/// Sends by the interface of that number. Android's routing rules then take that interface's own table.
+pub fn send_by(socket: &Socket, index: u32, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+    let any = in_addr { s_addr: 0 };
+    let v4 = in_pktinfo { ipi_ifindex: index.cast_signed(), ipi_spec_dst: any, ipi_addr: any };
+    let v6 = in6_pktinfo { ipi6_ifindex: index, ipi6_addr: in6_addr { s6_addr: [0; _] } };
+    let control = match to.ip().to_canonical().is_ipv4() {
+        true => ControlMessage::Ipv4PacketInfo(&v4),
+        false => ControlMessage::Ipv6PacketInfo(&v6),
+    };
+    let (slices, to) = ([IoSlice::new(datagram)], SockaddrStorage::from(to));
+    sendmsg(socket.as_raw_fd(), &slices, &[control], MsgFlags::empty(), Some(&to))?;
+    Ok(())
 }
 
 /// Drops what ICMP has said of earlier datagrams, and says whether there was any. Anyone can forge it.

@@ -39,6 +39,8 @@ pub struct Socket {
     inner: AsyncFd<OwnedFd>,
     address: SocketAddr,
     links: watch::Receiver<Vec<Link>>,
+    /// Whether it chooses among those itself, in place of the system's routes.
+    keeps_to_links: bool,
     neighbours: Neighbours,
     /// When it last had nothing to receive.
     empty_at: Instant,
@@ -65,6 +67,7 @@ impl Socket {
             address: socket.local_addr()?,
             inner: watch_for_reading(socket.into())?,
             links,
+            keeps_to_links: false,
             neighbours,
             empty_at: Instant::now(),
         })
@@ -79,6 +82,11 @@ impl Socket {
     /// Goes by these links from now on.
     pub fn follow(&mut self, links: watch::Receiver<Vec<Link>>) {
         self.links = links;
+    }
+
+    /// Sends by no other interface than those of its links, wherever the default route leads.
+    pub fn keep_to_links(&mut self) {
+        self.keeps_to_links = true;
     }
 
     /// Where it is bound, with the port that the system chose if it was 0.
@@ -166,9 +174,26 @@ impl Socket {
 
     fn send_to(&self, to: SocketAddr, datagram: &[u8]) -> io::Result<()> {
         let socket = SockRef::from(&self.inner);
-        let send = || socket.send_to(datagram, &to.into()).map(drop);
+        let interface = self.interface_for(to)?;
+        let send = || match interface {
+            Some(index) => system::send_by(&socket, index, to, datagram),
+            None => socket.send_to(datagram, &to.into()).map(drop),
+        };
         // A failure may be about an earlier datagram, to someone else.
         send().or_else(|error| if system::drop_complaints(&socket) { send() } else { Err(error) })
+    }
+
+    /// That of a neighbour's link, or else of the first link in that family. None leaves it to the system.
+    fn interface_for(&self, to: SocketAddr) -> io::Result<Option<u32>> {
+        let ip = to.ip().to_canonical();
+        let has_scope = matches!(to, SocketAddr::V6(it) if it.scope_id() != 0);
+        if !self.keeps_to_links || ip.is_loopback() || has_scope {
+            return Ok(None);
+        }
+        let links = self.links.borrow();
+        let near = links.iter().find(|link| link.subnet().is_some_and(|it| it.contains(&ip)));
+        let far = || links.iter().find(|it| it.ip.is_ipv4() == ip.is_ipv4() && !it.needs_scope());
+        Ok(Some(near.or_else(far).ok_or(io::ErrorKind::NetworkUnreachable)?.index))
     }
 
     fn is_neighbour(&self, to: SocketAddr) -> bool {

@@ -1,0 +1,30 @@
+//! After a lost disk, a group of two waits for the [settings backup](crate::settings_backup).
+//!
+//! Its only other member may be someone whom the user has [removed](super::replay), and then only a backup holder knows. The
+//! node does not know who those are. But they are members of its other groups, and hand back their copies when they are
+//! greeted. So it waits for a copy from someone else, or until those groups have heard all their members.
+
+use std::collections::BTreeSet;
+
+use crate::{context::Context, group::common::Common, ids::PersonId};
+
+/// Notes whom a group has yet to hear, and says whether it has to wait for those of the others.
+pub fn follow(cx: &mut Context, common: &Common) -> bool {
+    let owed = common.doubt.as_ref().and_then(|it| it.owed()).unwrap_or_default();
+    let members = Vec::from_iter(owed.iter().copied().filter(|&it| common.seats(it)));
+    if members.is_empty() || !common.seats(cx.me) || common.is_dismissed {
+        cx.backup_holders.forget(common.id);
+    } else {
+        cx.backup_holders.note_unheard(common.id, members);
+    }
+    let waits = !awaited(cx, common).is_empty();
+    waits.then(|| cx.backup_holders.note_waiter());
+    waits
+}
+
+/// Those for whom a group waits, since any of them may have a copy.
+pub fn awaited(cx: &Context, common: &Common) -> BTreeSet<PersonId> {
+    let members = common.keys.book.seats().standing();
+    let is_pair = members.len() == 2 && common.seats(cx.me) && common.is_in_doubt();
+    if is_pair { cx.backup_holders.awaited(members) } else { BTreeSet::new() }
+}

@@ -1,0 +1,61 @@
+//! A node's own groups keep out no others, and it says so when others' do.
+
+use tidewater_core::GroupId;
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{handovers::accepted, ms, secs};
+
+/// Founds groups with one guest each.
+fn found(mesh: &mut Script, by: NodeIndex, guest: NodeIndex, count: usize) -> Vec<GroupId> {
+    let one = |_| {
+        let group = mesh.command(by, |node, now| node.create_group(now, "incident"));
+        mesh.add(by, group, guest);
+        mesh.run_for(ms(20));
+        group
+    };
+    let groups = (0..count).map(one).collect();
+    mesh.run_for(secs(30));
+    groups
+}
+
+fn count(mesh: &Script, at: NodeIndex) -> usize {
+    mesh.node(at).unwrap().0.groups().len()
+}
+
+fn is_warned(mesh: &Script, at: NodeIndex) -> bool {
+    let (node, now) = mesh.node(at).unwrap();
+    node.warnings(now).has_too_many_groups
+}
+
+#[test]
+fn a_thousand_groups_that_were_left_keep_out_no_invitation() {
+    let (mut mesh, _) = accepted(3, 3);
+    for group in found(&mut mesh, 0, 1, 1000) {
+        mesh.remove(0, group, 0);
+    }
+    mesh.run_for(secs(30));
+    let flood = found(&mut mesh, 2, 0, 1)[0];
+    mesh.send(2, flood, "go to the school");
+    mesh.run_for(secs(10));
+    assert_eq!(mesh.inbox(0, flood), ["go to the school"]);
+    assert!(!is_warned(&mesh, 0));
+}
+
+#[test]
+fn a_wiped_node_gets_back_over_a_thousand_groups() {
+    let (mut mesh, _) = accepted(3, 3);
+    (1..3).for_each(|guest| _ = found(&mut mesh, 0, guest, 520));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.run_for(secs(60));
+    assert_eq!(count(&mesh, 0), 1041);
+}
+
+#[test]
+fn a_thousand_unopened_groups_give_a_warning_and_the_next_comes_once_one_is_accepted() {
+    let (mut mesh, _) = accepted(2, 2);
+    let groups = found(&mut mesh, 1, 0, 1001);
+    assert_eq!((count(&mesh, 0), is_warned(&mesh, 0)), (1001, true));
+    groups[..2].iter().for_each(|&it| mesh.command(0, |node, now| node.accept(now, it)));
+    mesh.run_for(secs(30));
+    assert_eq!((count(&mesh, 0), is_warned(&mesh, 0)), (1002, false));
+}

@@ -1,0 +1,215 @@
+//! A copy of the brief counts as its original would, and someone who is out can still pass one on.
+
+use test_case::test_case;
+use tidewater_core::{
+    GroupId,
+    api::{Content, Extension, Marker, Symbol},
+};
+use tidewater_drill::{
+    NodeIndex,
+    scenario::{NodeFault, NodeSet},
+    sim::Script,
+};
+
+use crate::{
+    admins::choose,
+    expiry::{GONE_S, KEEP_S, keep},
+    handovers::{accepted, brief, join, pin},
+    ms,
+    present::somewhere,
+    secs,
+};
+
+/// With a question mark for each pin that is unconfirmed.
+fn shown(mesh: &Script, at: NodeIndex, group: GroupId) -> Vec<String> {
+    let pins = mesh.node(at).unwrap().0.brief(group).unwrap().pins;
+    pins.into_iter().map(|it| it.text + if it.is_unconfirmed { "?" } else { "" }).collect()
+}
+
+fn split(mesh: &mut Script, sides: [&[NodeIndex]; 2]) {
+    mesh.partition(sides.map(|it| NodeSet::from_iter(it.iter().copied())));
+}
+
+/// Nodes 0 and 1 have the brief. Node 2, who lacks it, adds node 3, who removes all three before they have heard of that.
+fn change_shift_in_haste(mesh: &mut Script, group: GroupId) {
+    mesh.partition([0..2, 2..5]);
+    pin(mesh, 0, group, "school");
+    join(mesh, 2, group, 3);
+    (0..3).for_each(|it| _ = mesh.remove(3, group, it));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.heal();
+    mesh.run_for(secs(60));
+}
+
+#[test]
+fn a_new_shift_gets_the_brief_from_someone_whom_it_has_removed_and_passes_it_on() {
+    let (mut mesh, group) = accepted(5, 3);
+    change_shift_in_haste(&mut mesh, group);
+    assert_eq!(shown(&mesh, 3, group), ["school?"], "the new shift has no brief");
+    (1..3).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(3, NodeFault::PowerLoss);
+    join(&mut mesh, 3, group, 4);
+    assert_eq!(shown(&mesh, 4, group), ["school?"]);
+    pin(&mut mesh, 4, group, "mill");
+    (3..5).for_each(|at| assert_eq!(shown(&mesh, at, group), ["mill"]));
+}
+
+#[test]
+#[should_panic(expected = "the new shift has no SOS")]
+fn known_issue_a_hasty_shift_is_shown_an_open_sos() {
+    let (mut mesh, group) = accepted(5, 3);
+    mesh.partition([0..2, 2..5]);
+    crate::sos::raise(&mut mesh, 0, &[group]);
+    change_shift_in_haste(&mut mesh, group);
+    assert_eq!(crate::sos::open(&mesh, 3, group).len(), 1, "the new shift has no SOS");
+}
+
+#[test]
+fn a_former_members_brief_falls_once_they_are_distrusted() {
+    let (mut mesh, group) = accepted(5, 3);
+    change_shift_in_haste(&mut mesh, group);
+    assert_eq!(brief(&mesh, 3, group), ["school"]);
+    mesh.remove_for_cause(3, group, 1);
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 3, group), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "the brief has fallen")]
+fn known_issue_a_former_members_brief_outlasts_a_theft_in_their_next_seat() {
+    let (mut mesh, group) = accepted(5, 3);
+    change_shift_in_haste(&mut mesh, group);
+    mesh.inflict(2, NodeFault::Kill);
+    join(&mut mesh, 3, group, 1);
+    assert_eq!(brief(&mesh, 3, group), ["school"]);
+    mesh.remove_for_cause(3, group, 1);
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 3, group), ["school"], "the brief has fallen");
+}
+
+#[test]
+fn a_former_members_brief_expires_with_its_original() {
+    let (mut mesh, group) = accepted(5, 3);
+    keep(&mut mesh, 0, group, Some(KEEP_S));
+    change_shift_in_haste(&mut mesh, group);
+    assert_eq!(brief(&mesh, 3, group), ["school"]);
+    mesh.run_for(secs(GONE_S));
+    assert_eq!(brief(&mesh, 3, group), [""; 0]);
+}
+
+#[test]
+fn a_former_members_brief_is_confirmed_where_the_ledger_names_it() {
+    let (mut mesh, group) = accepted(4, 2);
+    choose(&mut mesh, 0, group, &[0, 1]);
+    pin(&mut mesh, 0, group, "school");
+    choose(&mut mesh, 0, group, &[]);
+    mesh.run_for(secs(5));
+    mesh.partition([0..1, 1..4]);
+    // It passes nothing on while it listens.
+    mesh.restart(1, NodeFault::Kill);
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(60), |mesh| mesh.group(2, group).is_some());
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 2, group), [""; 0], "the story needs an inviter who passes nothing on");
+    mesh.command(2, |node, now| node.accept(now, group));
+    (0..2).for_each(|it| _ = mesh.remove(2, group, it));
+    mesh.run_for(secs(60));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    assert_eq!(shown(&mesh, 2, group), ["school"]);
+}
+
+#[test]
+fn someone_who_has_left_gives_an_old_brief_to_no_later_joiner() {
+    let (mut mesh, group) = accepted(4, 3);
+    pin(&mut mesh, 0, group, "school");
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(10));
+    // The only other holders go for good, as the joiner comes.
+    mesh.restart(0, NodeFault::Kill);
+    mesh.inflict(2, NodeFault::Kill);
+    split(&mut mesh, [&[0, 3], &[1, 2]]);
+    mesh.add(0, group, 3);
+    mesh.wait_for(secs(60), |mesh| mesh.group(3, group).is_some());
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.heal();
+    mesh.command(3, |node, now| node.accept(now, group));
+    mesh.restart(1, NodeFault::Kill);
+    mesh.run_for(secs(300));
+    assert!(mesh.group(1, group).unwrap().members.iter().any(|it| it.id == mesh.person(3)));
+    assert_eq!(brief(&mesh, 3, group), [""; 0]);
+}
+
+/// Node 1 hears of a removal whose author is off, and so can't be asked when it signed.
+#[test]
+fn someone_who_adds_a_relief_and_leaves_while_a_removal_is_being_dated_passes_the_brief_on() {
+    let (mut mesh, group) = accepted(5, 4);
+    split(&mut mesh, [&[0, 2], &[1, 3, 4]]);
+    pin(&mut mesh, 1, group, "school");
+    mesh.remove_for_cause(0, group, 3);
+    mesh.run_for(secs(5));
+    let trap: (Content, _) =
+        (somewhere("a trap"), [Extension::Marker(Marker { symbol: Symbol::Hazard })]);
+    mesh.command(3, |node, now| node.send_with(now, group, trap.0, &trap.1, None));
+    mesh.run_for(secs(2));
+    [0, 3].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.heal();
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(1, group).contains(3));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.add(1, group, 4);
+    mesh.run_for(secs(1));
+    mesh.remove(1, group, 1);
+    mesh.run_for(ms(500));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 4, group), ["school"]);
+}
+
+#[test_case(false; "where anyone pins")]
+#[test_case(true; "where admins do")]
+fn a_thiefs_brief_falls_everywhere_though_a_member_has_copied_it(has_admins: bool) {
+    let (mut mesh, group) = accepted(6, 4);
+    has_admins.then(|| choose(&mut mesh, 0, group, &[0, 2, 3]));
+    pin(&mut mesh, 0, group, "school");
+    mesh.partition([0..2, 2..6]);
+    mesh.remove_for_cause(0, group, 3);
+    mesh.run_for(secs(5));
+    pin(&mut mesh, 3, group, "a trap");
+    join(&mut mesh, 2, group, 4);
+    // This one has a copy of a copy.
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(3, NodeFault::Kill);
+    (!has_admins).then(|| join(&mut mesh, 4, group, 5));
+    assert_eq!(brief(&mesh, 4, group), ["a trap"]);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    mesh.restart(1, NodeFault::Wipe);
+    mesh.run_for(secs(120));
+    for at in mesh.roster(0, group).iter() {
+        assert_eq!(shown(&mesh, at, group), ["school"], "the thief's brief holds at {at}");
+    }
+}
+
+#[test]
+fn a_copied_brief_outlasts_a_later_report_of_its_author_by_someone_who_never_had_the_original() {
+    let (mut mesh, group) = accepted(4, 2);
+    pin(&mut mesh, 0, group, "school");
+    mesh.inflict(0, NodeFault::Kill);
+    join(&mut mesh, 1, group, 2);
+    mesh.remove(1, group, 1);
+    mesh.run_for(secs(10));
+    mesh.remove_for_cause(2, group, 0);
+    join(&mut mesh, 2, group, 3);
+    (2..4).for_each(|at| assert_eq!(shown(&mesh, at, group), ["school"]));
+}
+
+#[test]
+fn the_brief_is_the_last_of_more_pins_than_are_followed_and_the_first_stays_replaced() {
+    let (mut mesh, group) = accepted(3, 2);
+    (0..520).for_each(|it| _ = pin(&mut mesh, 0, group, &format!("site {it}")));
+    join(&mut mesh, 1, group, 2);
+    (0..3).for_each(|at| assert_eq!(shown(&mesh, at, group), ["site 519"]));
+    assert_eq!(crate::handovers::quotable(&mesh, 1, group).quotes.len(), 1);
+}

@@ -1,0 +1,152 @@
+use std::time::Duration;
+
+use super::{holder::Holder, settings::Setting, *};
+
+fn choose(cast: &Cast, admins: &[usize]) -> Action {
+    Action::Set(Setting::Admins(admins.iter().map(|&it| (cast.id(it), 0)).collect()))
+}
+
+fn claim(cast: &Cast, person: usize) -> Action {
+    Action::Set(Setting::Claim(Some(cast.id(person))))
+}
+
+/// Whether an action of this holder's would count, even if it signed it regardless.
+fn counts(holder: &Holder, action: Action) -> bool {
+    let update = holder.book.draft(holder.id(), action).unwrap();
+    let is_permitted = holder.book.permits(&update);
+    let counts =
+        Ledger::clone(&holder.book).insert_all([&Signed::new(&holder.identity, update).into()]);
+    assert_eq!(counts, is_permitted);
+    counts
+}
+
+#[test]
+fn only_admins_add_remove_and_choose_also_after_a_summary_and_anyone_may_leave() {
+    let cast = Cast::new(4);
+    let [mut senior, mut junior, mut member, _] = Holder::all(&cast, 3);
+    assert!(!counts(&junior, choose(&cast, &[1])) && !counts(&junior, claim(&cast, 1)));
+    senior.sign(choose(&cast, &[0, 1]));
+    senior.summarise();
+    senior.sign(Action::Merge);
+    junior.hear(&senior);
+    member.hear(&senior);
+
+    let keep = Action::Set(Setting::Keep(Some(1)));
+    for action in
+        [cast.join(&[3]), cast.remove(0, 0), choose(&cast, &[]), choose(&cast, &[0, 1, 2]), keep]
+    {
+        assert!(!counts(&member, action.clone()) && counts(&junior, action));
+    }
+    assert!(counts(&member, cast.remove(2, 0)));
+    assert!(counts(&senior, choose(&cast, &[0])));
+    assert!(!counts(&junior, choose(&cast, &[1])) && !counts(&junior, choose(&cast, &[0])));
+}
+
+#[test]
+fn a_member_cannot_use_a_right_that_it_has_lost_by_naming_an_old_past() {
+    let cast = Cast::new(4);
+    for action in [cast.remove(0, 0), cast.join(&[3]), Action::Rename("Ops".into())] {
+        let [mut admin, mut culprit, mut witness, _] = Holder::all(&cast, 3);
+        let choice = admin.sign(choose(&cast, &[0]));
+        let backdated = culprit.sign(action);
+        culprit.be_told(&[choice]);
+        culprit.sign(Action::Merge);
+        admin.hear(&culprit);
+        admin.be_told(std::slice::from_ref(&backdated));
+        assert!(!admin.book.holds(backdated.id()));
+
+        // Had another member taken it first, as in a split, it would have counted.
+        witness.be_told(std::slice::from_ref(&backdated));
+        admin.hear(&witness);
+        assert!(admin.book.holds(backdated.id()));
+    }
+}
+
+#[test]
+fn a_members_own_word_renames_nothing_but_a_rename_that_another_has_taken_stands() {
+    let cast = Cast::new(3);
+    let [mut admin, mut member, _] = Holder::all(&cast, 3);
+    admin.sign(choose(&cast, &[0]));
+    member.hear(&admin);
+    let rename = member.book.draft(member.id(), Action::Rename("Ops".into())).unwrap();
+    assert!(!member.book.permits(&rename));
+    let rename: SignedUpdate = Signed::new(&member.identity, rename).into();
+    assert!(Ledger::clone(&admin.book).insert_all([&rename]), "a stored ledger must still load");
+    member.sign(rename.action.clone());
+    admin.hear(&member);
+    assert!(!admin.book.holds(rename.id()));
+}
+
+#[test]
+fn an_honest_member_whose_update_came_too_late_gives_it_up() {
+    let cast = Cast::new(3);
+    let [mut admin, mut late, _] = Holder::all(&cast, 3);
+    admin.sign(choose(&cast, &[0]));
+    late.sign(cast.remove(2, 0));
+    late.hear(&admin);
+    assert!(late.book.doubts_own_word());
+    late.hear_in_pages(&admin, usize::MAX, true);
+    assert_eq!(late.book.digest(), admin.book.digest());
+    assert_eq!(Vec::from_iter(late.book.questions()), [cast.id(2)]);
+}
+
+#[test]
+fn a_group_whose_admins_have_all_left_is_open_and_coming_back_makes_nobody_an_admin() {
+    let cast = Cast::new(3);
+    let [mut admin, mut member, _] = Holder::all(&cast, 3);
+    admin.sign(choose(&cast, &[0]));
+    admin.sign(cast.remove(0, 0));
+    member.hear(&admin);
+    member.sign(Action::Join(vec![invite(&cast.people[0], 1)]));
+    assert!(member.book.seats().stands(cast.id(0)) && counts(&member, cast.remove(2, 0)));
+    assert_eq!(member.book.authority().chooser, Some(cast.id(1)));
+}
+
+#[test]
+fn a_claim_is_not_made_good_early_nor_once_an_admin_has_answered() {
+    let cast = Cast::new(3);
+    for (wait, is_answered) in [(1, false), (2, false), (2, true)] {
+        let [mut admin, mut claimant, mut member] = Holder::all(&cast, 3);
+        admin.sign(choose(&cast, &[0]));
+        claimant.hear(&admin);
+        claimant.sign(claim(&cast, 1));
+        member.hear(&claimant);
+        if is_answered {
+            admin.hear(&claimant);
+            let answer = admin.rest().unwrap();
+            admin.sign(answer);
+            member.hear(&admin);
+        }
+        claimant.sign(choose(&cast, &[0, 1]));
+        member.now = member.now + wait * (tuning::CLAIM_WAITS.0 / 2 + Duration::from_secs(1));
+        member.hear(&claimant);
+        let is_admin = member.book.authority().admins.contains(&cast.id(1));
+        assert_eq!(is_admin, wait == 2 && !is_answered);
+    }
+}
+
+#[test]
+fn an_office_passes_only_by_a_succession_that_follows_its_authors_join() {
+    let cast = Cast::new(3);
+    let [mut admin, mut member, _] = Holder::all(&cast, 3);
+    admin.sign(choose(&cast, &[0, 2]));
+    admin.sign(cast.remove(2, 0));
+    let join = admin.sign(Action::Join(vec![invite(&cast.people[2], 1)]));
+    member.hear(&admin);
+    assert_eq!(admin.book.authority().admins, [cast.id(0)], "an invitation gives no office");
+    let (old, new) = ((cast.id(2), 0), (cast.id(2), 1));
+    let admins_after = |by: &Holder, link| {
+        let update = by.book.draft(by.id(), Action::Set(Setting::Succession(vec![link]))).unwrap();
+        assert_eq!(update.after, [join.id()]);
+        let mut ledger = Ledger::clone(&by.book);
+        let counts = ledger.insert_all([&Signed::new(&by.identity, update).into()]);
+        assert_eq!(ledger.summary().settings.offices(), ledger.settings().offices());
+        counts.then(|| ledger.authority().admins)
+    };
+    assert_eq!(admins_after(&admin, (old, new)), Some(vec![cast.id(0), cast.id(2)]));
+    let own = (cast.id(1), 0);
+    for link in [(old, new), (old, own), ((cast.id(0), 0), own)] {
+        assert_eq!(admins_after(&member, link), None);
+    }
+    assert_eq!(admins_after(&admin, (old, own)), None);
+}

@@ -1,0 +1,279 @@
+//! Which calls for help are open in a group, and who has been sent each.
+//!
+//! An SOS is what its messages [say together](Sos::merge), and is closed once any says so. The rows have no
+//! position: that is read from the archive, and expires there.
+//!
+//! As with [the brief](super::pins), a seat that was not sent something is [owed] a copy, by whoever has it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{archive, present::Present, twins::Place};
+use crate::{
+    api::{Located, Message, OpenSos, Sos, SosStep},
+    epochs::{header::Epoch, keyring},
+    ids::{GroupId, MessageId, PersonId},
+    records::{Key, Records, Table},
+};
+
+/// One sender's latest message of one step, in one epoch and one run. It says all that their earlier ones did.
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    /// Only its name and its step.
+    sos: Sos,
+    place: Place,
+    came_at_unix_s: u64,
+    /// The note of a closing stays for as long as any message of its SOS does.
+    has_expired: bool,
+}
+
+/// The notes of one SOS.
+struct Call(Vec<Note>);
+
+/// Takes in a message that has been sealed and is not marked. It may be given again.
+pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    let Some(sos) = message.sos() else { return };
+    let key = key(group, sos, place);
+    if records.get::<Note>(&key).is_none_or(|it| it.place.2.count < place.2.count) {
+        let (sos, came_at_unix_s) = (sos.next(sos.step), records.unix_s.unwrap_or_default());
+        records.put(&key, &Note { sos, place, came_at_unix_s, has_expired: false });
+    }
+}
+
+/// Takes back a message that has been noted, and says whether it is of an SOS. The others then have to be noted anew.
+pub fn undo(records: &mut Records, group: GroupId, message: &Message, place: Place) -> bool {
+    let Some(sos) = message.sos() else { return false };
+    records.erase_all(&key(group, sos, place));
+    true
+}
+
+/// Erases what a message that has expired has left here.
+pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
+    let Some(sos) = message.sos() else { return };
+    let (key, all) = (key(group, sos, place), of_call(group, sos));
+    match records.get::<Note>(&key).filter(|_| sos.step.closes()) {
+        Some(note) => records.put(&key, &Note { has_expired: true, ..note }),
+        None => records.erase_all(&key),
+    }
+    if records.scan::<Note>(&all, usize::MAX).iter().all(|it| it.has_expired) {
+        records.erase_all(&all);
+    }
+}
+
+/// The user has deleted this message, with its group.
+pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
+    let Some(sos) = message.sos().filter(|it| !it.step.closes()) else { return };
+    for note in records.scan::<Note>(&of_call(group, sos), usize::MAX) {
+        let noted = archive::message_at(records, group, note.place);
+        if noted.is_none_or(|it| it.1.id == message.id) && !note.has_expired {
+            records.erase_all(&key(group, &note.sos, note.place));
+        }
+    }
+}
+
+/// The user has deleted all of them.
+pub fn forget_all(records: &mut Records, group: GroupId) {
+    records.erase_all(&all(group));
+}
+
+/// Whether the group has any message of an SOS.
+pub fn has_any(records: &Records, group: GroupId) -> bool {
+    records.has_any(&all(group))
+}
+
+/// Whether any has been sent and not closed.
+pub fn is_any_open(records: &Records, group: GroupId) -> bool {
+    Call::all(records, group).any(|it| !it.is_closed())
+}
+
+/// Whether a message that has been sealed closes this one.
+pub fn is_closed(records: &Records, group: GroupId, sos: &Sos) -> bool {
+    Call(records.scan(&of_call(group, sos), usize::MAX)).is_closed()
+}
+
+/// Where the messages are that count.
+pub fn places(records: &Records, group: GroupId) -> impl Iterator<Item = Place> {
+    let notes = records.scan::<Note>(&all(group), usize::MAX);
+    notes.into_iter().filter(|it| !it.has_expired).map(|it| it.place)
+}
+
+/// For how long the longest-lived message that has this SOS open is kept. The highest number means for good.
+pub fn life_s(records: &Records, group: GroupId, sos: &Sos) -> Option<u32> {
+    let call = Call(records.scan(&of_call(group, sos), usize::MAX));
+    let epochs = call.epochs(records, group, |it| !it.sos.step.closes());
+    epochs.iter().map(|it| it.header.keep_s.unwrap_or(u32::MAX)).max()
+}
+
+/// Those that are open, the latest first. The user's messages that are `waiting` count already.
+pub fn open(present: Present, waiting: &[Message], unix_s: u64) -> Vec<OpenSos> {
+    let (records, group) = (present.records, present.group());
+    let own = Vec::from_iter(waiting.iter().filter_map(|it| Some((it.sos()?, it))));
+    let mut words = BTreeMap::<_, Vec<Word>>::new();
+    for call in Call::all(records, group).filter(|it| !it.is_closed()) {
+        words.insert(call.0[0].sos.name(), call.words(present));
+    }
+    for &(sos, message) in own.iter().filter(|it| !is_closed(records, group, it.0)) {
+        let word = Word::new(sos, message, None, unix_s);
+        words.entry(sos.name()).or_default().push(word);
+    }
+    let is_closing = |words: &&Vec<Word>| words.iter().any(|it| it.sos.step.closes());
+    let words = words.values().filter(|it| !is_closing(it));
+    let mut all = Vec::from_iter(words.filter_map(|it| view(present, it, unix_s)));
+    all.sort_by_key(|it| std::cmp::Reverse((it.sos.raised_at_unix_s, it.sos.id)));
+    all
+}
+
+fn view(present: Present, words: &[Word], unix_s: u64) -> Option<OpenSos> {
+    let sos = merged(words)?;
+    let by_caller = |step| words.iter().find(|it| (it.sender, it.sos.step) == (sos.caller, step));
+    let message = by_caller(SosStep::Raise).or(by_caller(SosStep::Locate)).map(|it| it.id);
+    let located = sos.sighting.map(|sighting| {
+        let bearers = words.iter().filter(|it| it.sos.sighting == sos.sighting);
+        let since = bearers.map(|it| it.came_at_unix_s).fold(sighting.found_at_unix_s, u64::min);
+        Located {
+            person: sos.caller,
+            location: sighting.location,
+            age_s: unix_s.saturating_sub(since),
+        }
+    });
+    Some(OpenSos {
+        located,
+        message,
+        passed_on_by: message.is_none().then_some(words[0].sender),
+        is_unconfirmed: !words.iter().any(|it| it.is_of_own_seat(present)),
+        sos,
+    })
+}
+
+/// The copies that some of these members are owed.
+pub fn owed(present: Present, members: &[PersonId]) -> Vec<Sos> {
+    let owed = |call: Call| match call.is_closed() {
+        true => call.closing_owed(present, members),
+        false => call.copy_owed(present, members),
+    };
+    Call::all(present.records, present.group()).filter_map(owed).collect()
+}
+
+impl Call {
+    fn all(records: &Records, group: GroupId) -> impl Iterator<Item = Call> {
+        let mut calls = BTreeMap::<_, Vec<Note>>::new();
+        for note in records.scan::<Note>(&all(group), usize::MAX) {
+            calls.entry(note.sos.name()).or_default().push(note);
+        }
+        calls.into_values().map(Call)
+    }
+
+    fn is_closed(&self) -> bool {
+        self.0.iter().any(|it| it.sos.step.closes())
+    }
+
+    /// Whoever may have read that it is open has to be sent a closing that is still kept.
+    fn closing_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
+        let (Present { records, keys, .. }, group) = (present, present.group());
+        let opened = self.epochs(records, group, |it| !it.sos.step.closes());
+        let closed = self.epochs(records, group, |it| it.sos.step.closes());
+        let is_owed = |&person: &PersonId| {
+            !closed.iter().any(|it| present.is_of_seat(person, it))
+                && opened.iter().any(|it| keys.keyring.is_reader(&it.roster, person))
+        };
+        members.iter().any(is_owed).then(|| self.0[0].sos.next(SosStep::CopyClosed))
+    }
+
+    /// Each seat has to be sent that it is open, the last position, and every responder.
+    ///
+    /// This node passes on nothing that may have been closed while it was out. Nor what a sender with more in their
+    /// ledger has said: those whom that left out may be people whom they had removed, and no joiners.
+    fn copy_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
+        let mut words = self.words(present);
+        words.retain(|Word { sealed, .. }| {
+            sealed.as_ref().is_some_and(|(epoch, _)| {
+                present.keys.book.has_all(present.records, &epoch.header.ledger)
+            })
+        });
+        words.iter().any(|it| it.is_of_own_seat(present)).then_some(())?;
+        let all = merged(&words)?;
+        let is_lacked = |says: &dyn Fn(&Sos) -> bool| {
+            let sent = words.iter().rev().filter(|it| says(&it.sos));
+            let epochs = Vec::from_iter(sent.filter_map(|it| Some(&it.sealed.as_ref()?.0)));
+            members.iter().any(|&person| !epochs.iter().any(|it| present.is_of_seat(person, it)))
+        };
+        (is_lacked(&|it| it.sighting == all.sighting)
+            || all.responders.iter().any(|person| is_lacked(&|it| it.responders.contains(person))))
+        .then_some(all)
+    }
+
+    /// The epochs of some of its messages that are still here, the highest first.
+    fn epochs(
+        &self,
+        records: &Records,
+        group: GroupId,
+        is_meant: fn(&Note) -> bool,
+    ) -> Vec<Arc<Epoch>> {
+        let notes = self.0.iter().filter(|it| !it.has_expired && is_meant(it));
+        let tags = std::collections::BTreeSet::from_iter(notes.map(|it| it.place.0));
+        tags.into_iter().rev().filter_map(|it| Some(keyring::load(records, group, it)?.0)).collect()
+    }
+
+    fn words(&self, present: Present) -> Vec<Word> {
+        let read = |note: &Note| {
+            let (epoch, message) =
+                archive::message_at(present.records, present.group(), note.place)?;
+            Some(Word::new(
+                message.sos()?,
+                &message,
+                Some((epoch, note.place)),
+                note.came_at_unix_s,
+            ))
+        };
+        self.0.iter().filter_map(read).collect()
+    }
+}
+
+/// What one message says.
+struct Word {
+    sos: Sos,
+    id: MessageId,
+    sender: PersonId,
+    /// None while it waits in this node's outbox.
+    sealed: Option<(Arc<Epoch>, Place)>,
+    came_at_unix_s: u64,
+}
+
+impl Word {
+    fn new(
+        sos: &Sos,
+        message: &Message,
+        sealed: Option<(Arc<Epoch>, Place)>,
+        came_at_unix_s: u64,
+    ) -> Word {
+        Word { sos: sos.clone(), id: message.id, sender: message.sender, sealed, came_at_unix_s }
+    }
+
+    fn is_of_own_seat(&self, present: Present) -> bool {
+        self.sealed.as_ref().is_none_or(|(_, place)| present.is_of_own_seat(place.0))
+    }
+}
+
+/// The copy that says all that these do.
+fn merged(words: &[Word]) -> Option<Sos> {
+    let mut all = words.first()?.sos.next(SosStep::Copy);
+    for word in words {
+        debug_assert!(word.sos.name() == all.name() && !word.sos.step.closes());
+        all.merge(&word.sos);
+    }
+    Some(all)
+}
+
+fn all(group: GroupId) -> Key {
+    Key::of(Table::Marker, group).and("sos")
+}
+
+fn of_call(group: GroupId, sos: &Sos) -> Key {
+    all(group).and(sos.caller.0).and(sos.id.0)
+}
+
+fn key(group: GroupId, sos: &Sos, (epoch, sender, number): Place) -> Key {
+    let by = of_call(group, sos).and(epoch.key()).and(sender.to_be_bytes());
+    by.and(number.run).and([sos.step as u8])
+}

@@ -1,0 +1,76 @@
+# Where the time goes, on 12,000 real processes
+
+**The question.** At full size, what does a message wait for, and how far is that from what the hardware allows? [The last run of `full.toml`](twelve-thousand.md) had a p99 of 30 s, and nobody knew whether the cores or the protocol caused it.
+One machine carries 1,000 nodes, so it can't tell. We began with 60 machines of 8 cores. `full.toml` filled those after the heal, which left the question open, so it ran once more on 120, with the same seed.
+
+**The answer.** With cores to spare all five promises held, and the p99 was 1.1 s. Steady chat is within 1.3 times the limit for the typical reading, and 2.9 times for the slowest 1%.
+**After a split or a heal, nodes mostly wait for each other:** a backlog takes 30 times what the radios need. With too few cores a heal tips the mesh into a jam that lasts as long as the load.
+
+## Method
+
+    bench/timetable.py play target/release --out run scenarios/full.toml --seed 28065001 --machines … --machine N
+    bench/timetable.py print scenarios/full.toml run/history.jsonl TRACE...
+
+One run of each, at 51332362, in the release profile, on seeds that nothing was tuned on. Every reading is timed. Those of one message in 16 were followed back through the nodes' logs, and none of those failed to follow.
+The logs cost the nodes some time, which was not measured. The machines were virtual AMD EPYCs with one disk each, and their speeds vary by up to a factor of two. Tunnels between them use their own cores.
+The host withheld 0.3 to 1 core of the median machine's 8, and up to 4.8 of the worst one's. Each machine's logs were put on the drill's clock by its quickest showing, so a stage between two machines can be off by a few milliseconds.
+
+## The table
+
+`full.toml` on 120 machines: 3,000 groups, 71,584 messages and 16.7 million readings, over radios of 2 Mbit/s with 20 to 30 ms of delay and 5% loss. It splits at 40 s, and heals at 75. Times are in milliseconds.
+
+| | steady chat, 0 to 40 s | chat within each side, 40 to 75 s | chat after the heal | the backlog, from the heal |
+|---|--:|--:|--:|--:|
+| **The limit:** typical; slowest 1% | 83; 141 | the same | the same | 270 |
+| **A reading:** typical; slowest 1% | **105; 408** | **107; 2,420** | **144; 7,943** | **7,767; 15,571** |
+| The typical message has reached half of its readers; 90%; the last | 88; 147; 328 | 87; 159; 284 | 118; 178; 330 | 4,728; 6,462; 9,149 |
+| Half of the nodes have finished; 90%; the last | | | | 9,057; 13,088; 18,719 |
+| *Up to the 90%, a reading's mean time:* | | | | |
+| computing, or waiting for a core (`call`, `core`, `client`) | 4.5 (4%) | 5.4 (4%) | 7.2 (5%) | |
+| sending: in the radio and in flight (`flight`) | 84.4 (78%) | 80.9 (64%) | 110.2 (75%) | |
+| on disk (`sync1`, `sync2`) | 12.5 (12%) | 12.9 (10%) | 12.7 (9%) | |
+| waiting: for a repair; its turn to leave; a handshake | 5.2; 1.9; 0.1 (7%) | 6.6; 8.7; 12.6 (22%) | 10.5; 6.3; 0.6 (12%) | |
+| *The slowest 1%, by their longest stages:* | fetched 344, disk 201, flight 131 | **fetched 3,027,** turn to leave 487, order 200 | **order 8,408,** turn to leave 405 | |
+| *The median machine:* cores busy, of 8, and of those the drill's | 2.6; 0.5 | 2.8; 0.4 | 3.3; 0.5 | |
+| *Its mean node:* share of the time in a sync | 3.8% | 1.7% | 4.2% | |
+| *The mean node's* radio: share of the time sending | 2.0% | 2.3% | 2.1%, after the backlog | 5.4%, in the first 16 s |
+
+**How the limits are counted.** Nine readings in ten are in groups of over 100. The quickest way to 500 is two hops of 22 copies. A hop has 25 ms of delay, and a copy of 370 bytes takes 1.5 ms, so the middle reader waits 2 × (25 + 16.5) = 83 ms.
+With 5% loss, the best p99 that a search of trees and repairs found within 1.6 times the least air is 141 ms. The backlog is 2.35 million readings of 340 bytes: 67 KB for the mean node, which its radio carries in 270 ms.
+That supposes that the heal is known at once. Opening them takes the mean node 30 ms.
+
+**Why the last were last.**
+
+| | |
+|---|---|
+| Steady chat | **Slow machines, and a fault.** Three machines of 120 have 19% of the slowest readings, and their disks take 200 ms of those. The fetched ones are probably those that were in flight when the mesh split: the run's longest wait was sent 31 ms before it |
+| During the split | **Waiting for others.** Two readers in five are gone at once. A push waits for a dead relay, then for a handshake with its standby, and where both are gone the reader has to fetch. No machine has over 2% of these |
+| After the heal | **Waiting for others.** A new message is held until its sender's backlog has come, since each sender's messages are shown in order |
+| The backlog | **Waiting for others.** The air jumps in the first second, so the heal is noticed at once. Then radios are idle 95% of the time, and machines over half of it. Keys take until 6.3 s in the slowest group. What a fetch waits for was not followed |
+
+## The same, with too few cores
+
+| | `full.toml`, 120 machines | `full.toml`, 60 | `city.toml`, 59; seed 28065002 |
+|---|--:|--:|--:|
+| The drill's `shown_ms`: p50; p99. It leaves out what waits for a backlog | 117; **1,082** | 481; **50,599** | 137; **3,129** |
+| Steady chat: typical; slowest 1% | 105; 408 | 122; 2,111 | 151; 2,248 |
+| During the split | 107; 2,420 | 334; 13,475 | 112; 7,638 |
+| After the heal | 144; 7,943 | 8,070; 63,486 | 144; 4,836 |
+| Half of the nodes have their backlog; 90%; the last, in s | 9.1; 13.1; 18.7 | 58; 71; 97 | 10.6; 15.0; 46.6 |
+| The median machine's busy cores, before; during; after | 2.6; 2.8; 3.3 | 4.5; 6.5; **7.2** | 3.9; 3.8; 4.4 |
+| Air over its floor | 2.2 | **4.5** | 1.7 |
+| Never shown | 0 | 0 | 0 |
+| Promises broken | none | **convergence, 6,208 times** | **convergence, twice** |
+
+On 60 machines a node had about 30 ms of processor a second. Once that was used up, the mesh sent twice as much in all, and keys settled only 40 s after the load had ended. **So the earlier collapse was very likely of the cores, but the protocol feeds it:** a late ack brings repeats, standbys and fetches, which cost more processor.
+A real node has a core to itself, so this is first of all a limit of the test. It would matter where a gate or a slow box carries hundreds.
+
+In `city.toml` the typical reading's limit is about 20 ms: 80 copies on one access point at 0.2 ms each, and the backbone's delay. Up to the 90% it spends 99 ms in flight, 28 on disk, 27 computing and 20 waiting. The mean access point is offered 76% of its time, where its floor is 17%, so the flight is mostly its queue.
+Its slowest 1% wait for the same things as those of `full.toml`: 13.6 s to be fetched during the split, and 6.1 s for their order after it. Both breaches are of one small group, 15 s into the split, and were not traced.
+
+## What to do, by this table
+
+1. **Change how a backlog is coordinated.** It is the p99 of the whole run, through order. Bytes and cores have room for ten times the speed.
+2. **Go round many dead relays at once.** A split costs each duty a timeout and a handshake, one after another.
+3. **Offer less when a node is late itself,** so that a lack of processor is not a jam.
+4. On shared air, fewer datagrams for each reading. On a radio of its own, steady chat has under a third left to gain in the typical reading.
