@@ -1264,3 +1264,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I760 | open | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
 | I761 | open | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
 | I762 | open | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
+| I872 | fixed | [A conversation stopped following its end](bug-a-conversation-stopped-following.md) |

@@ -6,6 +6,7 @@ import { PHONE, phrase } from "./harness/responder.js";
 import { cast, testInEachBrowser } from "./harness/scene.js";
 
 const phone = { viewport: PHONE };
+const unreadAt = async (node) => (await node.api("GET", "/app/conversations"))[0].unread;
 
 testInEachBrowser("an order is acknowledged across a split", async (t) => {
   const { mesh, nodes, open, openAt } = await cast(t, "Base", "Radio", "Logistics", "Medic 2");
@@ -75,13 +76,33 @@ test("a jump past 141 messages leaves an urgent one and a mention unread and in 
   // The conversation still follows what comes next.
   await nodes[0].say(group, "A long one.\n".repeat(12));
   await medic.reads("A long one.");
-  await until("that is read", async () => (await medic.page.title()).includes("(2)"));
+  await until("that is read", async () => (await unreadAt(nodes[1])) === 2);
+  await until("the title says so", async () => (await medic.page.title()).includes("(2)"));
   await medic.press("1 for you");
   await until("the mention is read", async () => (await medic.page.title()).includes("(1)"));
   await medic.page.reload();
   await medic.pinned.getByText("Report 60.").waitFor();
   await medic.press("Seen");
   await until("all is dealt with", async () => (await medic.page.title()) === "Tidewater");
+});
+
+test("a conversation that grows just as it is scrolled to its end still follows", async (t) => {
+  const { nodes, openAt } = await cast(t, "Base", "Medic 2");
+  const group = await nodes[0].found("North sector", [nodes[1]]);
+  for (let n = 0; n < 20; n++) await nodes[1].say(group, `Report ${n}.`);
+  const medic = await openAt(nodes[1], "North sector", phone);
+  await medic.reads("Report 19.");
+  // A browser tells of a scroll at its next frame, before it tells of new sizes.
+  const below = await medic.messages.evaluate(async (box) => {
+    box.firstElementChild.style.paddingBottom = "100px";
+    box.dispatchEvent(new Event("scroll"));
+    for (let frame = 0; frame < 2; frame++) await new Promise(requestAnimationFrame);
+    return box.scrollHeight - box.clientHeight - box.scrollTop;
+  });
+  assert.ok(below < 2, `${below} px are out of view`);
+  await nodes[0].say(group, "And one more.");
+  await medic.reads("And one more.");
+  await until("that is read", async () => (await unreadAt(nodes[1])) === 0);
 });
 
 test("a double tap does not acknowledge the next order too", async (t) => {

@@ -41,6 +41,8 @@ export class Timeline extends Component {
   arriving = null;
   /** Whether the user is at the end, and so is carried along by new entries. */
   following = false;
+  /** How far down the box was scrolled at the last look. */
+  lookedAt = 0;
   /** Places that have been in view, for as long as the page still calls them unread. */
   seen = new Set();
   /** Places of unread entries that landed above what was in view. The node is to call them late. */
@@ -146,6 +148,12 @@ export class Timeline extends Component {
     this.viewport.toEnd(this.state.page.entries.find(isNew)?.place);
   }
 
+  /** Only a move upwards leaves the end. Rows can grow between a scroll and the event that tells of it. */
+  scrolled = () => {
+    if (this.following && this.viewport.top >= this.lookedAt) this.follow();
+    this.look();
+  };
+
   /** Takes note of what is in view now. */
   look = () => {
     const { viewport } = this;
@@ -156,6 +164,7 @@ export class Timeline extends Component {
     const following = viewport.atEnd && !page.more_after;
     if (following !== this.following) this.forceUpdate();
     this.following = following;
+    this.lookedAt = viewport.top;
     // On a phone, a dialog can cover all of it.
     if (document.hidden || this.props.isCovered) return;
     const inView = viewport.legiblePlaces();
@@ -207,7 +216,7 @@ export class Timeline extends Component {
           tabindex="0"
           role="region"
           aria-label=${t.messagesRegion}
-          onScroll=${this.look}
+          onScroll=${this.scrolled}
           onKeyDown=${(event) => this.viewport.moveFocus(event)}
         >
           <ol>

@@ -16,6 +16,10 @@ export class Viewport {
     return this.box.clientHeight > 0;
   }
 
+  get top() {
+    return this.box.scrollTop;
+  }
+
   get below() {
     return this.box.scrollHeight - this.box.clientHeight - this.box.scrollTop;
   }
