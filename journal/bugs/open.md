@@ -145,6 +145,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   No test. `out::a_removed_starters_update_that_is_called_refused_is_not_applied_later` has the form that is fixed.
 - **I200. A guest's tap can seat its own author.** That takes a guest whose inviter is removed across a split, and who taps for another just before it hears that its own join has fallen. It says `refused`, and not `out`, until a member taps.
   Test: `waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`.
+- **I940. A right clock is called wrong when most of those asked are wrong, though no two of them agree.** With one member three hours fast and one three hours slow, each of two right ones is told that it is three hours off. [Found by the checked record](../checked-record.md).
+  Case: `ages/two_wrong_clocks_outvote_a_right_one`.
+- **I941. A node refuses its own draft for an order that was called off.** The `correction` has the call-off's text and extension, and gets `bad_extension`. [Found by the checked record](../checked-record.md).
+  Case: `orders/draft_of_a_called_off_order_is_refused`.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
   Test: `limits::known_issue_a_removed_member_cannot_raise_a_false_schism`.
 
