@@ -40,12 +40,19 @@ def deliveries(judge: "Judge") -> Findings:
                 yield "saved_taken_back", group, f"{life} calls {x['id']} {x['st']} at {judge.at(moment)}"
 
 
+def is_pin_with_one_more(message: dict[str, Any], call: dict[str, Any]) -> bool:
+    """Where there are admins, a node adds an ID to those that a pin replaces."""
+    got, sent = message.get("extras") or {}, call.get("extras") or {}
+    return (got.keys() == sent.keys() == {"pin"} and len(got["pin"]) == len(sent["pin"]) + 1
+            and set(sent["pin"]) < set(got["pin"]))
+
+
 def contents(judge: "Judge") -> Findings:
     for life in judge.all_lives:
         for _, _, group, kind, x, _ in life.events:
             if kind not in MESSAGES or not (call := judge.sends.get(x["tx"])):
                 continue
-            if x.get("extras") != call.get("extras"):
+            if x.get("extras") != call.get("extras") and not (group in judge.admins and is_pin_with_one_more(x, call)):
                 yield "other_content", group, f"{life} has {x['id']} with {x.get('extras')}, not {call.get('extras')}"
             sender = judge.lives[call["n"]][-1]  # Another life may seal it again.
             sealed = {change["ep"] for _, change, _ in sender.deliveries.get(x["id"], ())} - {None}
@@ -197,7 +204,8 @@ def inquiries(judge: "Judge") -> Findings:
         for _, _, group, kind, x, _ in life.events:
             if group in moving or kind in (*MESSAGES, "delivery", "dated") and group in judge.keeps:
                 continue
-            if kind in (*MESSAGES, "dated"):
+            is_listed = kind == "silent" and "clock" in x and x["id"] in entry["conversations"].get(group, ())
+            if kind in MESSAGES or is_listed or kind == "dated" and x["id"] in logged[group]:
                 logged[group].setdefault(x["id"], {}).update(x)
             elif kind in ("delivery", "update"):
                 words[x["id"]] = group, x["st"]
@@ -244,7 +252,13 @@ def processes(judge: "Judge") -> Findings:
         status, error = call["status"] or 0, call["error"]
         is_stale = (status, error) == (404, "nothing_to_confirm") and (call.get("tap") or call["op"] == "take")
         is_stale = is_stale or status == 409 and error in call.get("may", ())
-        if 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
+        is_stale = is_stale or status == 403 and (error == "not_an_admin" and call["g"] in judge.admins
+                                                  or error == "not_yours_to_call_off" and "order" in call)
+        [original, *_] = (call.get("extras") or {}).get("revise") or [None]
+        if error == "bad_extension" and any(it.get("route") == "call-off" and it["order"] == original
+                                            for it in judge.calls):
+            yield "draft_refused", call["g"], f"node {call['n']} refuses its own draft for {original}"
+        elif 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
             yield "wrong_error", call["g"], f"node {call['n']}'s {call['op']} at {judge.at(call['t'])} got {error}"
     if (largest := max((entry.get("largest", 0) for entry in judge.kinds["relay"]), default=0)) > MOST_BYTES:
         yield "datagram_too_large", None, f"one had {largest} bytes"

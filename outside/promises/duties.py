@@ -103,11 +103,12 @@ class Duties:
         if own and (drafts := await self._ask(node, group, f"messages/{self.rng.choice(own)}/correction")):
             draft = drafts[self.rng.choice(["correction", "withdrawal"])]
             draft = {key: draft[key] for key in ("position", "extensions") if draft.get(key)}
-            await self.world.send(node, group, draft=draft, may=["original_unsent", "unsent"])
+            await self.world.send(node, group, draft=draft, may=["original_unsent", "unsent", "taken_off"])
 
     async def forward(self, node: Node, group: str) -> None:
         others = [other for other in self._groups_of(node) if other != group]
-        plain = [message for message in node.messages[group] if not message.get("extensions")]
+        plain = [message for message in node.messages[group]
+                 if not message.get("extensions") and not message["content"].get("acknowledge")]
         if others and plain:
             message, target = self.rng.choice(plain), self.rng.choice(others)
             content = {key: message["content"].get(key) for key in ("text", "position")}

@@ -19,12 +19,18 @@ def extension(call: Json, kind: str) -> Json:
     return (call.get("extras") or {}).get(kind)
 
 
+def is_call_off(call: Json) -> bool:
+    return call.get("route") == "call-off"
+
+
 def naming(judge: "Judge", kind: str) -> dict[str, list[str]]:
     """For each message, those whose extension of this kind names it."""
     found = defaultdict(list)
     for name, message in judge.messages.items():
         for named in extension(message["call"], kind) or ():
-            found[named].append(name)
+            author = judge.messages.get(named, message)["call"]["n"]
+            if kind != "revise" or author == message["call"]["n"]:  # A correction may name another's call-off.
+                found[named].append(name)
     return found
 
 
@@ -54,11 +60,12 @@ def held_since(judge: "Judge", life: "Life", name: str) -> float:
 
 def silent_messages(judge: "Judge") -> Findings:
     revised = {call["g"] for call in judge.calls if any(extension(call, it) for it in ("revise", "pin", "unmark"))}
+    revised |= {call["g"] for call in judge.calls if is_call_off(call)}
     shared = {call["g"] for call in judge.calls if call.get("to")}
     replacing = naming(judge, "pin")
     rosters: dict[str, set[frozenset[int]]] = defaultdict(set)  # Of the messages that end others.
     for message in judge.messages.values():
-        if extension(call := message["call"], "revise") or extension(call, "unmark"):
+        if extension(call := message["call"], "revise") or extension(call, "unmark") or is_call_off(call):
             rosters[call["g"]] |= {frozenset(judge.rosters_of.get((call["g"], it), ())) for it in message["sealed"]}
     for life in judge.all_lives:
         for _, _, group, kind, x, _ in life.events:
@@ -114,6 +121,9 @@ def briefs(judge: "Judge") -> Findings:
 def quotes(judge: "Judge") -> Findings:
     revising, pinning, apart = naming(judge, "revise"), naming(judge, "pin"), marked(judge)
     unmarking = naming(judge, "unmark")
+    called_off = {call["order"] for call in judge.calls if is_call_off(call)}
+    of_an_sos = {(x["id"], x["by"]) for life in judge.all_lives for _, _, _, kind, x, _ in life.events
+                 if kind == "silent" and "sos" in x}
 
     def was_replaced(name: str, call: Json) -> bool:
         sender, later = judge.lives[call["n"]][call["l"]], {*revising[name], *pinning[name]} - apart
@@ -138,12 +148,13 @@ def quotes(judge: "Judge") -> Findings:
             sent = judge.messages.get(name, {}).get("call", {})
             if name not in call["quoted"]:
                 yield "unshared_message_read", group, f"{what} {name}, which its sharer had not chosen"
-            if (sent.get("g"), sent.get("n"), sent.get("tx")) != (group, author, text):
+            is_sent = (sent.get("g"), sent.get("n"), sent.get("tx")) == (group, author, text)
+            if not is_sent and (name, author) not in of_an_sos:
                 yield "wrong_quote", group, f"{what} {name} as {text} from node {author}, which nobody sent so"
             if was_replaced(name, call):
                 yield "withdrawn_words_shared", group, f"{what} {name}, which node {call['n']} knew to be replaced"
             [original, *_] = extension(sent, "revise") or [name]
-            if is_outdated and not revising[name] and not pinning[name] and not unmarking[original]:
+            if is_outdated and not (revising[name] or pinning[name] or unmarking[original] or name in called_off):
                 yield "false_outdated", group, f"{what} that {name} is outdated, and nothing replaces it"
     for life, entry in last_looks(judge, "quotes"):
         handover = judge.messages.get(entry["id"])
@@ -208,6 +219,10 @@ def was_removed(judge: "Judge", group: str, reader: int, fix: Json, seen: float)
 
 def markers(judge: "Judge") -> Findings:
     revising, unmarking, apart = naming(judge, "revise"), naming(judge, "unmark"), marked(judge)
+    for call in (it for it in judge.calls if it["error"] == "taken_off"):
+        [original, *_] = extension(call, "revise") or [None]
+        if not unmarking[original] and not any(original in names for names in unmarking.values()):
+            yield "wrong_markers", call["g"], f"node {call['n']} calls {original} taken off, which nobody did"
     for life, entry in last_looks(judge, "map"):
         own = {name: message["call"] for name, message in judge.messages.items()
                if message["call"]["g"] == entry["g"] and held_since(judge, life, name) < math.inf}

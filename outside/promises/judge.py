@@ -13,6 +13,8 @@ import sys
 from collections import Counter, defaultdict
 
 import accounts
+import clocks
+import command_clauses
 import commitments
 import duty_clauses
 import health
@@ -45,6 +47,9 @@ CLAUSES = {
     "false_brief": 83, "brief_missing": 83, "unshared_message_read": 84, "wrong_quote": 85, "handover_missing": 85, "withdrawn_words_shared": 86,
     "outdated_unmarked": 87, "false_outdated": 87, "location_not_shared": 90, "location_for_removed": 91, "wrong_location": 92, "wrong_markers": 93,
     "saved_by_mail": 97, "never_mailed": 98, "mail_never_agreed": 98, "bad_stick_unnoticed": 100,
+    # Those of command_clauses.py.
+    "admins_bypassed": 114, "wrong_admins": 115, "colleague_unverified": 73, "false_roll_call": 116, "answer_missing": 116, "wrong_open_orders": 117,
+    "false_sos": 118, "sos_missing": 119, "sos_silent": 119, "sos_stays": 120,
     # Those of commitments.py and health.py.
     "settled_alone": 72, "fall_untold": 15, "revoked_key_stays": 29, "wrong_health": 101, "health_outdated": 102,
 }
@@ -54,12 +59,12 @@ STORIES = {
     "death_in_a_trio": 4, "lost_device": 72, "bad_requests": 69, "strangers_requests": 48, "roll_call": 36, "gap": 36, "log_of_a_shift": 56,
     "signed_names": 73, "theft": 51, "first_strike": 51, "admins": 35, "time_to_keep": 28, "files": 81, "corrections": 82, "slow_story": 7,
     "handover": 84, "forwards": 88, "whereabouts": 91, "dated_loss": 95, "backlog": 96, "by_stick": 98, "by_box": 99, "copies": 2,
-    "copies_of_a_founder": 2,
+    "copies_of_a_founder": 2, "offices": 115, "relief": 116,
 }
 # Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
 KNOWN: dict[str, tuple[int, str]] = {
     "kept_apart": (7, "K72"), "apart_until_answered": (7, "K73"), "witness_passed_over": (9, "K29"), "holder_passed_over": (12, "K56"),
-    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"), "late_on_a_busy_host": (7, "K106"),
+    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"), "late_on_a_busy_host": (7, "K106"), "outvoted_clock": (57, "I940"), "draft_refused": (82, "I941"),
 }
 CLAUSES |= STORIES | {clause: promise for clause, (promise, _) in KNOWN.items()}
 # These say only that something took too long, so a late relay makes them worthless.
@@ -67,9 +72,10 @@ TIMED = {"slow_story", "agreed_late", "late_on_a_busy_host", "apart_until_answer
 # These may yet come right while the run goes on.
 DEBTS = {"never_settled", "never_shown", "only_ahead", "own_message_not_back", "never_saved", "wrong_roster", "view_differs_from_log", "never_agreed",
          "out_and_not_told", "never_sent", "update_unaccounted", "untrue_word", "settled_removal_lost", "heir_lacks_history", "puppet_stays", "removed_and_back",
-         "two_names", "left_waiting", "mark_not_cleared", "brief_missing", "handover_missing", "outdated_unmarked", "fall_untold", "health_outdated"}
+         "two_names", "left_waiting", "mark_not_cleared", "brief_missing", "handover_missing", "outdated_unmarked", "fall_untold", "health_outdated",
+         "answer_missing", "wrong_open_orders", "sos_missing", "sos_stays"}
 # Those of them that are wrong answers, and not missing ones. No wait for cores excuses these.
-WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back"}
+WRONG = {"wrong_roster", "view_differs_from_log", "untrue_word", "settled_removal_lost", "removed_and_back", "wrong_open_orders", "sos_stays"}
 
 
 def load(path):
@@ -108,6 +114,7 @@ class Judge:
         for entry in record:
             self.kinds[entry["k"]].append(entry)
         self.zero, self.is_untimed = record[0]["t"], self.kinds["run"][0].get("untimed")
+        self.is_quick = self.kinds["run"][0]["profile"] == "quick"
         self.end = self.kinds["end"][-1]["t"] if self.kinds["end"] else record[-1]["t"]
         self.quiet = self.kinds["quiet"][0]["t"] if self.kinds["quiet"] else math.inf
         self._index_lives()
@@ -120,7 +127,7 @@ class Judge:
             check()
 
     def own_accounts(self):
-        for check in accounts.CHECKS + commitments.CHECKS + duty_clauses.CHECKS + health.CHECKS:
+        for check in accounts.CHECKS + commitments.CHECKS + duty_clauses.CHECKS + health.CHECKS + command_clauses.CHECKS + clocks.CHECKS:
             for finding in check(self):
                 self.breaks(*finding)
 
@@ -261,6 +268,8 @@ class Judge:
         self.keeps = {call["g"]: call for call in self.calls if call["op"] == "keep" and call["status"] == 200}
         self.revoked = {call["people"][0]: call for call in self.calls if call["op"] == "revoke" and call["status"] == 200}
         self.heirs = {(call["g"], call["people"][0]): call for call in self.calls if call["op"] == "confirm" and call["status"] == 200}
+        self.appointed = {call["g"]: call["answered"] for call in self.calls if call["op"] == "appoint" and call["status"] == 200}
+        self.admins = {call["g"]: set(call["people"]) for call in self.calls if call["op"] == "appoint" and call["status"] == 200}
         self.groups = {entry["g"]: entry for entry in self.kinds["group"]}
         for entry in self.kinds["formed"]:
             self.groups[entry["g"]]["formed"] = entry["t"]
@@ -348,7 +357,7 @@ class Judge:
                     continue
                 self.checked["readings"] += kind in OFFERS
                 call = self.sends.get(x["tx"])
-                if not call and x["tx"].startswith("handover/") and self._has_let_anyone_back(group, x["by"], moment):
+                if not call and x["tx"].startswith("handover/") and self._makes_good(group, x, moment):
                     self._must_be_listed(life, group, kind, x)
                     continue
                 if not call or (call["n"], call["g"]) != (x["by"], group) or self.messages[x["id"]]["call"] is not call:
@@ -366,6 +375,18 @@ class Judge:
         roster = self.rosters_of.get((group, x["ep"]))
         if kind in OFFERS and roster and life.n not in roster and self.heirs.get((group, life.n), {}).get("old") not in roster:
             self.breaks("shown_to_outsider", group, f"{life} was shown {x['id']}, and {x['ep']} does not list it")
+
+    def _makes_good(self, group, x, moment):
+        """Whether each reader of an unasked handover had stood again at its sender, in a seat that had been overturned. `quick` asks less."""
+        if self.is_quick:
+            return self._has_let_anyone_back(group, x["by"], moment)
+        people = {entry["person"][:8]: entry["n"] for entry in self.kinds["started"]}
+
+        def is_back(person):
+            held = [(t, it["gen"]) for life in self.all_lives for t, it in life.seats.get((group, person), ()) if it["st"] == "overturned"]
+            return any(it["st"] == "standing" and it["gen"] == seat and since <= t <= moment + SLACK_S
+                       for since, seat in held for life in self.lives[x["by"]] for t, it in life.seats.get((group, person), ()))
+        return all(is_back(people.get(person)) for person in x["tx"].rsplit("/", 1)[1].split("+"))
 
     def _has_let_anyone_back(self, group, node, moment):
         """Whether a node has had someone stand after a seat of theirs was overturned. It then hands over what they missed, unasked."""
@@ -476,16 +497,24 @@ class Judge:
             what = f"{name} of {life}, sent at {self.at(call['t'])},"
             if state == "unsent":
                 self.checked["unsent"] += 1
-                if not self.lost_seat(group, life.n, call["t"]) or (call["l"] == life.l and message["sealed"]):
+                if any(inherited for *_, inherited in changes) and not message["sealed"] and not self.is_quick:
+                    self.excused["it waited in a backup, and its author was told"] += 1
+                elif not self.lost_seat(group, life.n, call["t"]) or (call["l"] == life.l and message["sealed"]):
                     self.breaks("untrue_unsent", group, f"{what} is called unsent, but " + ("it was sealed" if message["sealed"] else "its sender kept its seat"))
             elif state not in ("sent", "saved"):
                 self.breaks("never_sent", group, f"{what} is still {state}; the sender is `{self.final[group].get(life.n, {}).get('standing')}`")
             elif state == "sent" and call["l"] == life.l and (group, epoch) not in life.expired:
                 holders = {holder.n for holder, _ in message["has"] if holder.end == math.inf and holder.n not in self.revoked} - {life.n}
-                if call.get("to"):  # A handover has a file, and only a member's copy of that counts.
-                    holders &= set(self.winners.get(group, {}).get("roster", ()))
+                if call.get("to"):  # A handover has a file, and only a member's copy of that counts. Nobody fetches that of a marked one.
+                    holders &= set(self.winners.get(group, {}).get("roster", ())) - self._markers_of(name)
                 if len(holders) >= 2:
                     self.breaks("never_saved", group, f"{what} is not called saved, though two others have it")
+
+    def _markers_of(self, name):
+        """The nodes that end with this message set apart as `after_removal`."""
+        last = {life.n: kind != "cleared" and (kind == "marked" or x.get("marked")) for life in self.all_lives
+                for _, _, _, kind, x, _ in life.events if kind in (*OFFERS, "marked", "cleared") and x["id"] == name}
+        return {n for n, is_marked in last.items() if is_marked}
 
     def order(self):
         for life in self.all_lives:
@@ -1040,6 +1069,7 @@ class Judge:
         for entry in self.kinds["logbook"]:
             life, counts = self.lives[entry["n"]][entry["l"]], Counter(name for name, *_ in entry["lines"])
             given = {name: min(offers.values()) for name, offers in life.offers.items()} | {name: moment for name, (moment, _) in life.own.items()}
+            errors = clocks.errors(self, life.n)
             self.checked["lines of the log"] += len(entry["lines"])
             for name, moment in given.items():
                 if counts[name] != 1 and moment < entry["asked"] - 2 and name in self.messages and self.messages[name]["call"]["g"] not in self.keeps:
@@ -1050,7 +1080,7 @@ class Judge:
                     self.breaks("wrong_logbook", None, f"the log of {life} has {name}, which it has called expired")
                 if not call or call["n"] != sender or self.messages.get(name, {"call": call})["call"] is not call:
                     self.breaks("wrong_logbook", None, f"the log of {life} has {name} as {text} from node {sender}, which nobody sent so")
-                elif not call["t"] - 1 <= (arrived or 0) <= given.get(name, math.inf) + 1:
+                elif not any(call["t"] - 1 <= (arrived or 0) - error <= given.get(name, math.inf) + 1 for error in errors):
                     self.breaks("wrong_logbook", None, f"the log of {life} says that {name}, sent at {self.at(call['t'])}, arrived at {self.at(arrived or 0)}")
 
     def answers(self):
@@ -1134,7 +1164,7 @@ class Judge:
             self.breaks("crash", None, f"node {entry['n']} {'ended by itself' if entry['k'] == 'crash' else 'did not start'} at {self.at(entry['t'])} "
                                        f"with {entry['status']}: {entry['log'][-250:]!r}")
         for entry in self.kinds["warnings"]:
-            if untrue := {name: value for name, value in (entry["warnings"] or {}).items() if value}:
+            if untrue := {name: value for name, value in (entry["warnings"] or {}).items() if value and not (self.kinds["clock"] and "clock" in name)}:
                 self.breaks("false_warning", None, f"node {entry['n']} warns of {untrue}")
         for entry in self.kinds["hang"]:
             self.breaks("hang", None, f"node {entry['n']} had not answered {entry['request']} for 30 s at {self.at(entry['t'])}")

@@ -7,6 +7,7 @@ import subprocess
 import time
 from asyncio import sleep
 
+import clocks
 import health
 import stage
 import stories_of_authority
@@ -14,6 +15,7 @@ import stories_of_clients
 import stories_of_copies
 import stories_of_duties
 import stories_of_faults
+from command import Command
 from duties import Duties
 from relay import MARK
 from world import Node, Unusable
@@ -104,9 +106,9 @@ async def quick(w):
     await stories
 
 
-@profile(8, actors=37)
+@profile(8, actors=48)
 async def authority(w):
-    """The stories of an organisation, a theft, a dated loss, a thief who strikes first, admins and expiry."""
+    """The stories of an organisation, a theft, a dated loss, a thief who strikes first, admins, offices, a relief and expiry."""
     await stage.play(w, stories_of_authority.STORIES, w.plan.choice([0.02, 0.05, 0.1]))
 
 
@@ -666,6 +668,13 @@ async def expiry(w):
     await sleep(30)
 
 
+@profile(14)
+async def expiry_clocks(w):
+    """The same, while four members' clocks are wrong by minutes to years, and leap."""
+    await clocks.spoil(w, w.plan.sample(w.nodes[:10], 4), 8)
+    await expiry(w)
+
+
 @profile(24)
 async def revocation(w):
     """A thief invites a puppet and removes a member. An officer revokes it, it is wiped to ask for history, and is replaced."""
@@ -746,12 +755,12 @@ async def founder(w):
     await stage.play(w, stories_of_copies.OF_A_FOUNDER, w.plan.choice([0, 0.02, 0.05]))
 
 
-@profile(20, actors=9)
-async def mail(w):
-    """The same duties in camps of 2, 6 and 10 that have no link. Two couriers and many sticks, some of them bad, pass between them while nodes fail."""
+async def camps_by_mail(w, command=None):
     rng, duties, camps, couriers = w.rng, Duties(w), [range(2), range(2, 8), range(8, 18)], w.nodes[18:]
     groups = [await w.found(members, range(18)) for members in (range(15), (0, 2, 3, 4, 8, 9), (0, 1, 2, 8, 15, 16))]
     clerks = [w.nodes[camp[0]] for camp in camps]  # They keep their disks and their seats, so that each camp can always write.
+    for group in groups if command else ():
+        await command.appoint(group, clerks[0], [clerk.n for clerk in clerks])
 
     async def equip(courier):
         await courier.ask("PUT", "/v1/mail/bag", {"enabled": True})
@@ -778,12 +787,13 @@ async def mail(w):
     for courier in couriers:
         courier.note("carrier")
     w.link(loss=w.plan.choice([0.02, 0.05]))
-    stories = w.spawn(stage.play(w, stories_of_duties.OF_MAIL, 0.05))
+    stories = w.spawn(stage.play(w, [] if command else stories_of_duties.OF_MAIL, 0.05))
     await sleep(3)
     w.partition(camps, "fault/camps")
     traffic = [w.spawn(sticks()), *(w.spawn(travel(courier)) for courier in couriers)]
     await sleep(1)
     traffic += [w.talk(4), duties.begin(12), w.churn(0.4, spare=[clerk.n for clerk in clerks], mix=(2, 1, 3))]
+    traffic += [command.begin(10)] if command else []
     await w.each(range(18), Node.back_up)
     for how in w.plan.sample(["kill"] * 8 + ["pause"] * 5 + ["restore", "wipe"], 15):
         node = rng.choice([node for node in w.nodes[:18] if how in ("kill", "pause") or node not in clerks])
@@ -801,6 +811,55 @@ async def mail(w):
     await sleep(6)
     w.note("mailed", began=began, epochs={group: [[node.n, node.epoch.get(group)] for node in w.members(group)] for group in groups})
     await stories
+
+
+@profile(20, actors=9)
+async def mail(w):
+    """The same duties in camps of 2, 6 and 10 that have no link. Two couriers and many sticks, some of them bad, pass between them while nodes fail."""
+    await camps_by_mail(w)
+
+
+@profile(20)
+async def command_mail(w):
+    """The same in an organisation, with an admin in each camp, four wrong clocks, orders and calls for help."""
+    command = Command(w)
+    await command.organise(w.nodes[1:18])
+    await clocks.spoil(w, w.plan.sample(w.nodes[1:18], 4), 20)
+    await camps_by_mail(w, command)
+
+
+async def chain_of_command(w, kbit_s=None):
+    command, duties, staff = Command(w), Duties(w), range(20)
+    await command.organise(w.nodes[1:20])
+    await clocks.spoil(w, w.plan.sample(w.nodes[2:20], 4), 20)
+    for size, has_admins in ((14, True), (8, True), (7, False)):
+        members = [1, *w.plan.sample([0, *range(2, 20)], size - 1)]
+        group = await w.found(members, staff)
+        if has_admins:
+            await command.appoint(group, w.nodes[1], members[:3])
+    w.link(loss=w.plan.choice([0.02, 0.05, 0.1]))
+    if kbit_s:
+        w.rule("lasting/channel", w.everyone[::2], w.everyone[1::2], kbit_s=kbit_s, queue_s=0.5)
+    pace = 0.5 if kbit_s else 1
+    w.talk(3 * pace, size=80 if kbit_s else None)
+    loads = [duties.begin(12 * pace), command.begin(14 * pace)]
+    await chaos(w, 120, faults=5, storm=8)
+    for load in loads:
+        load.cancel()
+    if not kbit_s:
+        await command.replace(w.nodes[1], w.nodes[20])
+
+
+@profile(21)
+async def command(w):
+    """Every kind of fault in an organisation with admins and four wrong clocks, under duties, orders and calls for help. An admin is then replaced."""
+    await chain_of_command(w)
+
+
+@profile(20)
+async def command_thin(w):
+    """The same at half the pace, in two camps that share 256 or 512 kbit/s. Nobody is replaced."""
+    await chain_of_command(w, w.plan.choice([256, 512]))
 
 
 @profile(30)

@@ -425,6 +425,11 @@ def marks(r, *shown):
     looks(r, 2, "map", places=[], markers=list(shown))
 
 
+def corrects_a_marker(r, original):
+    marks(r, "e")
+    r.call(60, 0, "send", status=409, error="taken_off", key="h", tx="h", extras={"revise": [original]}, may=["taken_off"])
+
+
 def mails(r, states=("sent",), readers=REST, epoch=E2, fate="sound", **counts):
     """Node 0 has no link, and its message crosses by a stick."""
     r.net(45, cut={"a": [0], "b": [1, 2, 3, 4, 5], "cut": True})
@@ -478,12 +483,91 @@ def watches(r, off=False, sleeps=False, why=None, listed=REST, to_ask=0, site="c
     r.add(200, "health", n=2, asked=200, why=why, to_ask=to_ask, members=members)
 
 
+def makes_good(r, stands_at=60, at=70, seat=0, to=(5,), reader=2):
+    """Node 5's seat is overturned, and stands again. Node 1 hands over what it missed, which no client has asked for."""
+    r.event(50, 2, "seat", p=5, gen=0, st="overturned", by=4, undone=False)
+    if stands_at:
+        r.event(stands_at, 1, "seat", p=5, gen=seat, st="standing", by=4, undone=False)
+    r.event(at, reader, "shown", id="h", by=1, ep=E2, tx=f"handover/{G}/p1/0/" + "+".join(f"p{n}" for n in to))
+
+
+def waits_in_a_backup(r, went_out=False):
+    r.message(45, 2, "d", None, [], ["waiting:listening"])
+    backup = sorted((e for e in r.entries if e["k"] == "ev" and e["n"] == 2), key=lambda e: e["t"])
+    if went_out:
+        r.event(47, 2, "delivery", id="d", st="sent", ep=E2, holders=[])
+    r.life[2] += 1
+    r.add(50, "life", n=2, how="restore", parent=0)
+    r.entries += [{**e, "t": 51, "l": 1} for e in backup]
+    r.event(60, 2, "delivery", id="d", st="unsent", ep=None, holders=[])
+
+
+def has_admins(r, last=(0, 1), unverified=(), orders=None):
+    r.call(3, 0, "appoint", people=[0, 1])
+    r.add(0.3, "enrolled", n=3)
+    looks(r, 2, "office", admins=list(last), unverified=list(unverified), orders=orders or {})
+
+
+def orders(r, acknowledged=(1,), unable=(3,), reached=(1, 2, 3), listed=True, called_off_by=None, relief=False):
+    """Node 0 gives an order. Node 1 acknowledges it, node 3 is unable, and node 2 has yet to answer."""
+    def says(t, n, name, **facts):
+        r.message(t, n, name, E2, REST)
+        next(e for e in r.entries if e.get("tx") == name).update(facts)
+    has_admins(r, orders={"d": True} if listed else {})
+    says(50, 0, "d", is_order=True)
+    r.add(51, "acknowledging", n=1, g=G, id="d", asked=51, status=200)
+    says(52, 3, "e", order="d", route="unable")
+    if relief:
+        says(53, 0, "f", to=[3], quoted=["d"])
+    if called_off_by is not None:
+        says(54, called_off_by, "g", order="d", route="call-off")
+    looks(r, 0, "roll", id="d", acknowledged=list(acknowledged), unable=list(unable), reached=list(reached))
+
+
+def calls_for_help(r, is_closed=False, is_listed=True, reader=2, **changes):
+    """Node 0 calls, node 1 responds, and node 3 may close the call. Node 2 then lists it."""
+    for t, n, step in ((50, 0, "raise"), (51, 1, "respond"), (52, 3, "close"))[:2 + is_closed]:
+        r.add(t, "sos", n=n, op=step, id="s", asked=t, status=200)
+        for other in {*REST, reader} - {n}:
+            r.event(t + 0.1, other, "silent", id=step, by=n, ep=E2, copy=None, marks=0, sos="s", step=step)
+    call = {"id": "s", "caller": 0, "groups": [G], "responders": [1], "reached": [], "rings": True, **changes}
+    looks(r, 2, "calls", calls=[call] * is_listed)
+
+
+def has_a_wrong_clock(r, ahead_s=3600, of=0, arrived_s=3605):
+    """Node 0's clock is an hour ahead."""
+    r.add(0.3, "clock", n=0, ahead_s=3600)
+    r.add(301, "warnings", n=2, warnings={"wrong_clocks": [{"who": {"id": f"p{of}"}, "ahead_s": ahead_s}]})
+    r.add(301, "logbook", n=0, asked=301, status=200, lines=[["a", 0, "a", arrived_s], ["b", 0, "b", 3606], ["c", 0, "c", 3625]])
+
+
+def pins_with_more(r, more, admins=True):
+    if admins:
+        has_admins(r)
+    extended(r, 50, 0, "d", pin=[])
+    r.find(2, "shown", id="d")["x"]["extras"] = {"pin": more}
+
+
 # Each of these must break nothing at all.
 HONEST_DUTIES = [lambda r: watches(r, why="end"), lambda r: watches(r, off=True, age_s=101, is_in_reach=False, concerns=["silent"]),
                  doubts_a_sender, pins, lambda r: passes_on(r, E2), hands_over, walks, lambda r: walks(r, reader=4, at=10), lambda r: marks(r, "e"), mails,
-                 lambda r: mails(r, fate="damaged", damaged=1)]
+                 lambda r: mails(r, fate="damaged", damaged=1), has_admins, orders, lambda r: orders(r, listed=False, called_off_by=1),
+                 lambda r: orders(r, listed=False, called_off_by=3, relief=True), calls_for_help, lambda r: calls_for_help(r, True, False),
+                 has_a_wrong_clock, lambda r: pins_with_more(r, ["x"])]
 
 FORGERIES = {
+    "outvoted_clock": lambda r: (r.add(0.3, "clock", n=0, ahead_s=3600), r.add(301, "warnings", n=2, warnings={"clock_ahead_s": -3600})),
+    "draft_refused": lambda r: (orders(r, called_off_by=0), r.call(60, 0, "send", status=400, error="bad_extension", tx="h", extras={"revise": ["d"]})),
+    "admins_bypassed": lambda r: (has_admins(r), r.call(50, 2, "join", ["k"], people=[5], key="k")),
+    "wrong_admins": lambda r: has_admins(r, last=[0]),
+    "colleague_unverified": lambda r: has_admins(r, unverified=[3]),
+    "false_roll_call": lambda r: orders(r, acknowledged=[1, 2]),
+    "answer_missing": lambda r: orders(r, acknowledged=[]),
+    "wrong_open_orders": lambda r: orders(r, listed=False),
+    "false_sos": lambda r: calls_for_help(r, caller=3),
+    "sos_missing": lambda r: calls_for_help(r, is_listed=False),
+    "sos_silent": lambda r: calls_for_help(r, rings=False),
+    "sos_stays": lambda r: calls_for_help(r, is_closed=True),
     "settled_alone": lambda r: cut_off(r, 0, 15, 22),
     "fall_untold": lambda r: removes_in_vain(r, told=[0, 2, 3]),
     "revoked_key_stays": revokes,
@@ -600,6 +684,37 @@ FORGERIES = {
 
 # Records close to a clause's edge: the clause, whether it must break, and how the record is made.
 EDGES = {
+    "a message that waited in a backup": ("untrue_unsent", False, waits_in_a_backup),
+    "one that waited there, and had gone out": ("untrue_unsent", True, lambda r: waits_in_a_backup(r, went_out=True)),
+    "one that came after the restore": ("untrue_unsent", True, lambda r: (waits_in_a_backup(r), r.message(70, 2, "e", None, [], ["unsent"]))),
+    "a handover that makes good": ("other_text", False, makes_good),
+    "a handover when nobody is back in `quick`": ("other_text", True, lambda r: (r.entries[0].update(profile="quick"), makes_good(r, stands_at=45))),
+    "a handover when nobody is back": ("other_text", True, lambda r: makes_good(r, stands_at=None)),
+    "one for a seat that stood only before": ("other_text", True, lambda r: makes_good(r, stands_at=45)),
+    "one that comes before its reader is back": ("other_text", True, lambda r: makes_good(r, stands_at=80)),
+    "one for someone who is back in another seat": ("other_text", True, lambda r: makes_good(r, seat=1)),
+    "one for someone else too": ("other_text", True, lambda r: makes_good(r, to=(3, 5))),
+    "one that is shown to someone removed": ("shown_to_outsider", True, lambda r: makes_good(r, reader=4)),
+    "a member's pin where there are admins": ("admins_bypassed", True, lambda r: (has_admins(r), extended(r, 50, 2, "d", pin=[]))),
+    "a member's call-off": ("admins_bypassed", True, lambda r: orders(r, called_off_by=3)),
+    "an admin who is refused": ("wrong_admins", True, lambda r: (has_admins(r), r.call(50, 1, "join", status=403, error="not_an_admin", people=[5]))),
+    "an admin who may not call off": ("wrong_admins", True, lambda r: (orders(r), r.call(60, 1, "send", status=403, error="not_yours_to_call_off", tx="h", order="d"))),
+    "such a refusal with no admins": ("wrong_error", True, lambda r: r.call(50, 1, "join", status=403, error="not_an_admin", people=[5])),
+    "a pin that replaces two more": ("other_content", True, lambda r: pins_with_more(r, ["x", "y"])),
+    "one more with no admins": ("other_content", True, lambda r: pins_with_more(r, ["x"], admins=False)),
+    "an unable that nobody gave": ("false_roll_call", True, lambda r: orders(r, unable=[2, 3])),
+    "an answer that its node repeats": ("false_roll_call", False, lambda r: (orders(r), r.event(60, 2, "silent", id="s", by=3, ep=E2, copy=None, marks=0, answer="d", can=False))),
+    "one that its node turns round": ("false_roll_call", True, lambda r: (orders(r), r.event(60, 2, "silent", id="s", by=3, ep=E2, copy=None, marks=0, answer="d", can=True))),
+    "a reader who never had the order": ("false_roll_call", True, lambda r: orders(r, reached=[4])),
+    "an unable that is left out": ("answer_missing", True, lambda r: orders(r, unable=[])),
+    "an order that stays once it is called off": ("wrong_open_orders", True, lambda r: orders(r, called_off_by=1)),
+    "a responder who is none": ("false_sos", True, lambda r: calls_for_help(r, responders=[1, 3])),
+    "a call that has reached someone who lacks it": ("false_sos", True, lambda r: calls_for_help(r, reached=[5])),
+    "a call without its responder": ("sos_missing", True, lambda r: calls_for_help(r, responders=[])),
+    "a call that someone removed hears": ("shown_to_outsider", True, lambda r: calls_for_help(r, reader=4)),
+    "a warning of a right clock": ("false_warning", True, lambda r: has_a_wrong_clock(r, of=1)),
+    "a warning with another difference": ("false_warning", True, lambda r: has_a_wrong_clock(r, ahead_s=7200)),
+    "a log's time by no clock": ("wrong_logbook", True, lambda r: has_a_wrong_clock(r, arrived_s=1800)),
     "a returner who doubts someone removed for cause": ("wrong_waiting_list", True, lambda r: (waits(r, own_removal=True), doubts(r, 5, True))),
     "a fall of which all are told": ("fall_untold", False, removes_in_vain),
     "a message past one's own removal that is later refused": ("sealed_for_removed", True, lambda r: removes_in_vain(r, writes=True)),
@@ -632,6 +747,8 @@ EDGES = {
     "a tap that word of a later seat follows at once": ("untrue_word", False, lambda r: (taps_a_listed_guest(r, 1), hears_at_once(r))),
     "the same, and the guest lost only an earlier seat": ("untrue_word", True, lambda r: (taps_a_listed_guest(r, 0), hears_at_once(r))),
     "a handover that two members hold, and is not saved": ("never_saved", True, lambda r: leaves_a_handover_unsaved(r, [2, 3])),
+    "one that one of them has marked": ("never_saved", False, lambda r: (leaves_a_handover_unsaved(r, [2, 3]), r.event(30, 2, "marked", id="d"))),
+    "one that it has cleared since": ("never_saved", True, lambda r: (leaves_a_handover_unsaved(r, [2, 3]), r.event(30, 2, "marked", id="d"), r.event(31, 2, "cleared", id="d"))),
     "one that a member and someone removed hold": ("never_saved", False, lambda r: leaves_a_handover_unsaved(r, [2, 4])),
     "a mark while someone else is doubted": ("false_accusation", True, lambda r: doubts_a_sender(r, whom=1)),
     "a later mark on a sender who never lost a seat": ("false_accusation", True, lambda r: r.event(50, 2, "marked", id="a")),
@@ -648,6 +765,8 @@ EDGES = {
     "a location that was given after hiding": ("location_not_shared", True, lambda r: walks(r, hides_at=52)),
     "a location for someone removed, after a wipe": ("location_for_removed", True, lambda r: (r.wipe(45, 0), walks(r, reader=4))),
     "an older location after a newer": ("wrong_location", True, lambda r: walks(r, shown=(2, 1))),
+    "a correction of a marker that was taken off": ("wrong_markers", False, lambda r: corrects_a_marker(r, "f")),
+    "one that is refused so, of a marker that stands": ("wrong_markers", True, lambda r: corrects_a_marker(r, "d")),
     "a marker that was moved and stays": ("wrong_markers", True, lambda r: marks(r, "d", "e")),
     "a marker that was taken off and stays": ("wrong_markers", True, lambda r: marks(r, "e", "f")),
     "a question about someone who was removed": ("false_question", False, lambda r: r.views[2].update(questions=[4])),

@@ -25,7 +25,8 @@ async def enrol(s: Stage, member: Actor, enrolment: str) -> None:
     member.card = (await member.do("GET", "/v1/me"))["card"]
 
 
-async def organise(s: Stage, officer: Actor, *members: Actor) -> None:
+async def charter_of(s: Stage, card: str) -> str:
+    """Makes an organisation, and returns the enrolment of an officer with this card."""
     folder = s.world.folder / f"charter-{s.clause}"
     passphrase = folder.with_suffix(".passphrase")
     passphrase.write_text("one passphrase for one run of the check\n")
@@ -35,7 +36,11 @@ async def organise(s: Stage, officer: Actor, *members: Actor) -> None:
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 
     await asyncio.to_thread(charter, "create", "Relief")
-    await enrol(s, officer, await asyncio.to_thread(charter, "certify", officer.card, "--name", "Officer", "--officer"))
+    return await asyncio.to_thread(charter, "certify", card, "--name", "Officer", "--officer")
+
+
+async def organise(s: Stage, officer: Actor, *members: Actor) -> None:
+    await enrol(s, officer, await charter_of(s, officer.card))
     for member in members:
         await enrol(s, member, await certify(officer, member))
 
@@ -211,6 +216,81 @@ async def admins(s: Stage, admin: Actor, member: Actor, stray: Actor, guest: Act
     await s.agree(group, member, stray, guest)
 
 
+async def offices(s: Stage, officer: Actor, chief: Actor, deputy: Actor, ann: Actor, bo: Actor, heir: Actor) -> None:
+    """The chief's thief removes the other admin. That one is brought back while off, and the chief is replaced."""
+    await organise(s, officer, chief, deputy, ann, bo)
+    await s.found(officer, ann, bo, deputy)  # The officer's way to them.
+    group = await s.found(chief, deputy, ann, bo)
+
+    async def known(member: Actor) -> list[str]:
+        return sorted(await member.sees(group, "authority", "admins") or ())
+
+    await chief.do("PUT", f"{group}/admins", {"admins": (first := sorted([chief.person, deputy.person]))})
+    for member in (deputy, ann, bo):
+        await s.eventually("the admins", partial(known, member), first)
+    answers = [await ann.error("PUT", f"{group}/name", {"name": f"{MARK} hers"}),
+               await ann.error("POST", f"{group}/messages", {"text": MARK, "extensions": [{"pin": {"replaces": []}}]})]
+    s.expect("a member's name and brief", answers, ["not_an_admin"] * 2)
+    await sleep(ARRIVAL_S)
+    stolen = time.time()
+    await chief.remove(group, deputy)
+    await s.agree(group, chief, ann, bo)
+    await revoke(officer, chief, stolen)
+    await s.agree(group, ann, bo)
+    await s.eventually("who is wronged", partial(ann.sees, group, "wronged"), [deputy.person])
+    await bo.kill(examine=False)
+    await ann.do("POST", f"{group}/returns", {"people": [deputy.person]})
+    await s.eventually("the admins, while a member is off", partial(known, deputy), [deputy.person])
+    await deputy.kill(examine=False)
+    await enrol(s, heir, await certify(officer, heir, replaces=chief.person))
+
+    async def offered() -> list[str]:
+        return [it["new"] for it in await ann.sees(group, "replacements")]
+
+    await s.eventually("the replacements that are offered", offered, [heir.person])
+    await ann.do("PUT", f"{group}/replacements/{heir.person}")
+    last = sorted([heir.person, deputy.person])
+    await s.eventually("the admins, while the other is off", partial(known, heir), last)
+    await deputy.start()
+    await bo.restart("wipe")
+    for member in (deputy, ann, bo):
+        await s.eventually("the admins in the end", partial(known, member), last)
+
+
+async def relief(s: Stage, officer: Actor, lead: Actor, ann: Actor, box: Actor, relieving: Actor) -> None:
+    """A lead hands an order over, and leaves. The relief sees the answers, loses its disk, and calls the order off."""
+    await organise(s, officer, lead, ann, relieving)
+    await enrol(s, box, await certify(officer, box, role="box"))
+    group = await s.found(lead, officer, ann, box)
+    await s.read(order := await lead.write(group, acknowledge="everyone"), officer, ann, box)
+    path = f"{group}/messages/{order}"
+    await ann.do("POST", f"{path}/acknowledge")
+    s.expect("a member's call-off", await ann.error("POST", f"{path}/call-off", {}), "not_yours_to_call_off")
+    await lead.add(group, relieving)
+    await s.agree(group, *s.cast)
+    plan = (await lead.do("POST", f"{group}/handovers/plan", {"to": [relieving.person], "hours": 1}))["handover"]
+    shared = (await lead.do("POST", f"{group}/handovers", plan))["id"]
+    await s.eventually("the handover's state", partial(lead.state, group, shared), "saved")
+    await lead.do("POST", f"{group}/leave")
+    await s.agree(group, officer, ann, box, relieving)
+
+    async def answers() -> list[Json]:
+        await relieving.do("POST", f"{group}/messages/{shared}/file")
+        await relieving.do("GET", f"{group}/messages/{shared}/quotes")
+        roll = await relieving.do("POST", f"{path}/roll-call")
+        return [roll.get("acknowledged"), roll.get("awaited")]
+
+    async def listed(member: Actor) -> list[str]:
+        return [it["id"] for it in await member.do("GET", "/v1/orders") if it["id"] == order]
+
+    for then in (None, "wipe"):
+        await relieving.restart(then)
+        await s.eventually("the relief's roll call", answers, [[ann.person], [officer.person]])
+    s.expect("the open orders of a member and of the box", [await listed(officer), await listed(box)], [[order], []])
+    s.expect("the relief's call-off", await relieving.error("POST", f"{path}/call-off", {}), None)
+    await s.eventually("the member's open orders", partial(listed, officer), [])
+
+
 async def time_to_keep(s: Stage, sender: Actor, steady: Actor, restarted: Actor, absent: Actor) -> None:
     """One message is from before the choice and one from after. One reader restarts, and one is off throughout."""
     group, holders = await s.found(*s.cast), (sender, steady, restarted)
@@ -239,4 +319,4 @@ async def time_to_keep(s: Stage, sender: Actor, steady: Actor, restarted: Actor,
     await s.eventually("what the absent one gets", partial(held, absent), [0, 2])
 
 
-STORIES: list[Story] = [signed_names, theft, dated_loss, first_strike, admins, time_to_keep]
+STORIES: list[Story] = [signed_names, theft, dated_loss, first_strike, admins, offices, relief, time_to_keep]

@@ -43,6 +43,14 @@ def extensions_of(message):
     return {kind: body for extension in message.get("extensions", ()) for kind, body in extension.items()}
 
 
+def self_made(message):
+    """What a message says that a node has worded: a step of an SOS, or its user's answer to an order once more."""
+    found = extensions_of(message)
+    if "sos" in found:
+        return {"sos": found["sos"]["id"][:16], "step": found["sos"]["step"]}
+    return "answer" in found and not message["content"]["text"] and {"answer": found["answer"]["of"][:16], "can": found["answer"]["can"]}
+
+
 def name_of(group, message):
     """What tells a message from all others that clients have sent. For most that is the text."""
     text, extensions = digest(message["content"]["text"]), extensions_of(message)
@@ -102,7 +110,7 @@ class Node:
         self.world, self.n = world, index
         self.folder = world.folder / f"n{index}"
         self.folder.mkdir(exist_ok=True)
-        self.data, self.flags = self.folder / "data", []
+        self.data, self.flags, self.environment = self.folder / "data", [], {}
         self.process = self.api = self.person = self.card = self._follower = self.backup_life = self._token = None
         self.paused, self.life, self.cursor, self._paused_at, self.stale_cursors = False, 0, 0, 0, []
         self.standing, self.epoch, self.roster, self.states, self.words = {}, {}, defaultdict(set), {}, {}
@@ -125,7 +133,7 @@ class Node:
                    "--advertise", self.world.relay.front(self.n), "--log", self.world.log, *self.flags]
         with open(self.folder / log, "ab") as errors:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=errors,
-                                       process_group=self.world.process_group)
+                                       process_group=self.world.process_group, env=os.environ | self.environment)
         for _ in range(3000):
             await asyncio.sleep(0.01)
             try:
@@ -246,9 +254,10 @@ class Node:
         """The ICS 309 of all its groups, without the notices."""
         asked, groups = time.time(), (await self.get("/v1/groups"))[1]
         if groups:
-            status, log = await self.get("/v1/log?groups=" + ",".join(group["id"] for group in groups))
+            period = "&from=1990-01-01&to=2090-01-01" if self.environment else ""  # Times of arrival are by its own clock.
+            status, log = await self.get("/v1/log?groups=" + ",".join(group["id"] for group in groups) + period)
             lines = [[line["id"][:16], self.world.who(line["sender"]), self.world.aliases.get(line["id"]) or digest(line["text"]), line["arrived_at_unix_s"]]
-                     for line in (log["lines"] if status == 200 else ()) if line["sender"]]
+                     for line in (log["lines"] if status == 200 else ()) if line["sender"] and line["id"][:16] not in self.world.self_made]
             self.note("logbook", asked=asked, status=status, lines=lines)
 
     async def back_up(self):
@@ -350,7 +359,9 @@ class Node:
                         self._take(json.loads(line[5:]), durable)
                         durable = None
                     elif line.startswith(b": durable_by "):
-                        durable = int(line[13:]) / 1000
+                        durable = durable if self.environment else int(line[13:]) / 1000
+                    elif line.startswith(b": durable_by_monotonic ") and self.environment:  # Its wall clock is wrong.
+                        durable = int(line[23:]) / 1e6 + self.world.booted_at
             except OSError:
                 pass
             finally:
@@ -407,6 +418,8 @@ class World:
         self.share_for_cause, self._deciding, self.invitations = 0.3, set(), {}
         self.last_looks = []  # What else each node is asked whenever the run may end.
         self.aliases = {}  # The names of the messages that have no text of their own.
+        self.admins, self.self_made = {}, set()
+        self.booted_at = min(-time.monotonic() + time.time() for _ in range(100))
         self.lasting_s = 30  # For how long, at least, the `lasting` rules hold in the quiet.
 
     def note(self, kind, **fields):
@@ -433,6 +446,10 @@ class World:
             copy, word = extensions_of(x).get("pin_copy"), extensions_of(x).get("outdated", {})
             kind, x = "silent", {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "copy": copy and [copy["of"][:16], digest(copy["text"])],
                                  "ends": bool(copy and copy["of"] in copy["replaces"] and not copy["text"]), "marks": len(word.get("marks", ())), "back": [who(it["person"]) for it in word.get("caught_up", ())]}
+        elif is_message and (words := self_made(x)):
+            self.self_made.add(x["id"][:16])
+            kind, x = "silent", {"id": x["id"][:16], "by": who(x["sender"]), "ep": epoch_name(x["epoch"]), "copy": None, "marks": 0, **words,
+                                 "clock": x["clock"], "steady": x["steady_unix_s"], "tail": x["id"][-16:], "marked": x["after_removal"]}
         elif is_message:
             if (name := name_of(event["group"][:8], x)).startswith(("handover/", "forward/")):
                 self.aliases[x["id"]] = name
@@ -662,7 +679,7 @@ class World:
         view = node and next(iter(await node.look(group)), None)
         if not view or view["standing"] not in SEATED:
             return None
-        seated = dict(view["members"])
+        seated, spare = dict(view["members"]), [*spare, *self.admins.get(group, ())]
         op = rng.choices(("join", "remove", "refresh"), mix)[0]
         outside = [n for n in (self.pools[group] if guests is None else guests) if n not in seated]
         removable = [n for n in seated if n not in spare and (targets is None or n in targets) and (n != node.n or rng.random() < 0.3)]
