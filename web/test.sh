@@ -2,6 +2,7 @@
 # Runs the app's tests in real browsers against real nodes, after installing what they need.
 # Arguments name test files; the default is all. SCREENSHOTS=DIR keeps a picture of every screen.
 # FILES_AT_ONCE bounds how many run together. With NODES=browser, each node that a test casts runs inside a browser.
+# DELAY_MS=300 holds back a page's answers at random, which brings out races.
 set -euo pipefail
 cd "$(dirname "$0")"
 

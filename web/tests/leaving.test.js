@@ -85,6 +85,10 @@ test("as people leave", async (t) => {
       await base.openGroup("River road");
       await base.reads("Before the stop");
       await base.sees("Any member can add and remove now.");
+      // The page asks for the conversation and for the group apart, and may have only the first.
+      await base.press("Members and settings");
+      await base.button("Rename").waitFor();
+      await base.press("Back to the conversation");
       await mesh.kill(me);
       await base.sees("Tidewater has stopped on this device");
       for (let n = 1; n <= 7; n++) await base.say(`Report ${n}`);

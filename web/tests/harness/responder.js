@@ -26,6 +26,17 @@ export async function tellScreens(t, contexts) {
   }
 }
 
+/** Runs in a page, and holds back one answer in three, as a busy machine does. */
+function delayAnswers(longestMs) {
+  const fetchAtOnce = globalThis.fetch;
+  globalThis.fetch = async (...request) => {
+    const answer = await fetchAtOnce(...request);
+    if (Math.random() < 1 / 3)
+      await new Promise((resolve) => setTimeout(resolve, Math.random() * longestMs));
+    return answer;
+  };
+}
+
 export class Responder {
   static async open(browser, link, faults, options) {
     const context = await browser.newContext({ viewport: DESKTOP, locale: "en-GB", ...options });
@@ -36,6 +47,7 @@ export class Responder {
   static async openIn(context, link, faults, hasGate = INSIDE) {
     context.setDefaultTimeout(PATIENCE_MS);
     const page = await context.newPage();
+    if (process.env.DELAY_MS) await page.addInitScript(delayAnswers, Number(process.env.DELAY_MS));
     // Firefox reports a gate that is out of reach as an error of the page.
     page.on("pageerror", ({ stack, message }) => {
       if (!(hasGate && / connection to .*wss?:/.test(stack))) faults.push(stack || message);
