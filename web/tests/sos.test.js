@@ -235,3 +235,26 @@ test("a page that opens with its node away has the button too, and sends the cal
     (await base.api("GET", "/sos")).map(({ id }) => id),
   );
 });
+
+test("a call that the node takes before the page knows its user does not stop the page", async (t) => {
+  if (INSIDE) return t.skip("a node inside the page is never away");
+  const { nodes, open } = await cast(t, "Base", "Boat 1");
+  await nodes[0].found("North sector", [nodes[1]]);
+  const caller = await open(nodes[1], onPhone);
+  await caller.page.route("**/v1/**", (route) => route.abort());
+  await caller.page.reload();
+  await press(caller, true);
+  await says(caller, "Your SOS is not sent");
+  let answerWhoItIs;
+  const mayAnswer = new Promise((resolve) => (answerWhoItIs = resolve));
+  await caller.page.route("**/v1/**", async (route) => {
+    if (route.request().url().endsWith("/me")) await mayAnswer;
+    await route.continue();
+  });
+  await until("it has come", async () => (await nodes[0].api("GET", "/sos")).length > 0);
+  await until("the page has its answer", () =>
+    caller.page.evaluate(() => !sessionStorage.getItem("sos wanted")),
+  );
+  answerWhoItIs();
+  await says(caller, "It has reached Base");
+});
