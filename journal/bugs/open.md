@@ -149,6 +149,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Case: `ages/two_wrong_clocks_outvote_a_right_one`.
 - **I941. A node refuses its own draft for an order that was called off.** The `correction` has the call-off's text and extension, and gets `bad_extension`. [Found by the checked record](../checked-record.md).
   Case: `orders/draft_of_a_called_off_order_is_refused`.
+- **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
+  Case: `restores/unsent_retry_keeps_its_later_place`.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
   Test: `limits::known_issue_a_removed_member_cannot_raise_a_false_schism`.
 
