@@ -127,6 +127,10 @@ def quotes(judge: "Judge") -> Findings:
 
     def was_replaced(name: str, call: Json) -> bool:
         sender, later = judge.lives[call["n"]][call["l"]], {*revising[name], *pinning[name]} - apart
+        if call["g"] in judge.admins:  # There a pin counts only once the ledger names it.
+            briefed = max((t for t, _, group, kind, _, _ in sender.events
+                           if (group, kind) == (call["g"], "briefed") and t < call["first"] - SLACK_S), default=0)
+            later -= {it for it in pinning[name] if briefed < judge.messages[it]["call"]["t"]}
         return any(held_since(judge, sender, it) < call["first"] - SLACK_S for it in later)
 
     for name, message in judge.messages.items():

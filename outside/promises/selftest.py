@@ -761,6 +761,8 @@ EDGES = {
     "another's handover that opens": ("unshared_message_read", True, lambda r: hands_over(r, reader=3)),
     "an honest quote that is refused": ("wrong_quote", True, lambda r: hands_over(r, refused=1)),
     "an earlier brief that is shared": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, how="pin")),
+    "one whose successor the ledger has yet to name": ("withdrawn_words_shared", False, lambda r: (has_admins(r), hands_over(r, withdrawn_at=50, how="pin"))),
+    "one whose successor it names": ("withdrawn_words_shared", True, lambda r: (has_admins(r), hands_over(r, withdrawn_at=50, how="pin"), r.event(51, 1, "briefed"))),
     "a forward of withdrawn words": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, quotes=[], is_forward=True)),
     "a location that was given after hiding": ("location_not_shared", True, lambda r: walks(r, hides_at=52)),
     "a location for someone removed, after a wipe": ("location_for_removed", True, lambda r: (r.wipe(45, 0), walks(r, reader=4))),
