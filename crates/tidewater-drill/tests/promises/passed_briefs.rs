@@ -17,7 +17,7 @@ use crate::{
     handovers::{accepted, brief, join, pin},
     ms,
     present::somewhere,
-    secs,
+    quick_link, secs, settled_on,
 };
 
 /// With a question mark for each pin that is unconfirmed.
@@ -212,4 +212,29 @@ fn the_brief_is_the_last_of_more_pins_than_are_followed_and_the_first_stays_repl
     join(&mut mesh, 1, group, 2);
     (0..3).for_each(|at| assert_eq!(shown(&mesh, at, group), ["site 519"]));
     assert_eq!(crate::handovers::quotable(&mesh, 1, group).quotes.len(), 1);
+}
+
+/// The relief acts as soon as it is shown the group, and the old shift is off so many milliseconds later.
+#[test_case::test_matrix([1, 2, 3, 4], [100, 600], [false, true])]
+fn a_new_shift_has_the_brief_although_the_old_one_switches_off_at_once(
+    seed: u64,
+    off_ms: u64,
+    has_admins: bool,
+) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 4, quick_link()), 2);
+    (0..2).for_each(|it| mesh.command(it, |node, now| node.accept(now, group)));
+    has_admins.then(|| choose(&mut mesh, 0, group, &[0]));
+    pin(&mut mesh, 0, group, "bridge closed");
+    mesh.add(0, group, 2);
+    has_admins.then(|| choose(&mut mesh, 0, group, &[0, 2]));
+    mesh.add(0, group, 3);
+    while !mesh.roster(2, group).contains(3) {
+        mesh.run_for(ms(1));
+    }
+    mesh.command(2, |node, now| node.accept(now, group));
+    [1, 0].into_iter().for_each(|it| _ = mesh.remove(2, group, it));
+    mesh.run_for(ms(off_ms));
+    (0..2).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.run_for(secs(60));
+    assert_eq!(brief(&mesh, 2, group), ["bridge closed"], "the new shift has no brief");
 }

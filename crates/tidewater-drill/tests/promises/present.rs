@@ -799,6 +799,24 @@ fn a_removers_slow_clock_undoes_no_saved_work_and_spares_no_thiefs(
     check_only_the_owners_counts(mesh, group);
 }
 
+/// Node 0's clock is slow, and so many are on its side of a split.
+#[test_case(1; "alone")]
+#[test_case(57; "with most")]
+fn a_removers_slow_clock_undoes_no_saved_work_in_a_large_group(near: NodeIndex) {
+    let (mut mesh, group) = accepted(60, 60);
+    mesh.inflict(0, NodeFault::Clock(-120.0));
+    mesh.run_for(secs(300));
+    mesh.partition([0..near, near..60]);
+    send(&mut mesh, 59, group, somewhere("wire"), &[HAZARD]);
+    mesh.run_for(secs(10));
+    mesh.remove_for_cause(0, group, 59);
+    send(&mut mesh, 59, group, somewhere("a trap"), &[HAZARD]);
+    mesh.run_for(secs(30));
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (0..59).for_each(|at| assert_eq!(markers(&mesh, at, group), ["wire"], "a wrong map, at {at}"));
+}
+
 #[test]
 fn a_members_clock_that_leaps_after_a_removal_spares_no_thiefs_work() {
     let (mut mesh, group) = mark_around_a_removal(0.0);

@@ -384,6 +384,30 @@ fn it_has_not_reached_someone_to_whom_the_group_is_a_request_until_they_accept()
     assert_eq!(reached(&mut mesh), [mesh.person(1)]);
 }
 
+#[test_case(false)]
+#[test_case(true; "its caller was off meanwhile")]
+fn it_has_reached_a_later_joiner_and_stays_so(was_off: bool) {
+    let (mut mesh, group) = accepted(4, 3);
+    raise(&mut mesh, 0, &[group]);
+    let message = open(&mesh, 0, group)[0].message.unwrap();
+    let has_reached = |mesh: &mut Script| {
+        let joiner = mesh.person(3);
+        let mut look = || {
+            mesh.run_for(secs(10));
+            mesh.command(0, |node, now| node.note_reached(now, group, message))
+        };
+        [look(), look(), look()][2].contains(&joiner)
+    };
+    assert!(!has_reached(&mut mesh));
+    was_off.then(|| mesh.inflict(0, NodeFault::Kill));
+    join(&mut mesh, 1, group, 3);
+    was_off.then(|| mesh.inflict(0, NodeFault::Start));
+    assert!(has_reached(&mut mesh), "the joiner is left out");
+    mesh.inflict(3, NodeFault::Kill);
+    locate(&mut mesh, 0, place(1, 10));
+    assert!(has_reached(&mut mesh));
+}
+
 #[test]
 fn it_passes_its_callers_own_backlog_on_a_thin_link() {
     let (mut mesh, group) = accepted(3, 3);
