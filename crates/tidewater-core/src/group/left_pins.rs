@@ -76,8 +76,11 @@ impl LeftPins {
         let seat = book.seats().get(peer).filter(|_| orders::is_believed(cx, common, peer))?;
         let Extension::PinCopy(mut copy) = Extension::read_all(&[part]).pop()? else { return None };
         if book.settings().brief().is_none() {
-            copy.source =
-                Some(Source { seat: (peer, seat.generation), number: None, had_at_unix_s: 0 });
+            copy.source = Some(Source {
+                seat: (peer, seat.generation),
+                number: None,
+                had_at_unix_s: cx.unix_s,
+            });
         }
         (self.taken.len() < MAX_REPLACED && pins::lacks(common.present(cx), &copy)).then_some(())?;
         self.taken.entry(copy.of).or_insert((copy, peer, cx.now));

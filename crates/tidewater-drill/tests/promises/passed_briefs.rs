@@ -75,8 +75,7 @@ fn a_former_members_brief_falls_once_they_are_distrusted() {
 }
 
 #[test]
-#[should_panic(expected = "the brief has fallen")]
-fn known_issue_a_former_members_brief_outlasts_a_theft_in_their_next_seat() {
+fn a_former_members_brief_outlasts_a_theft_in_their_next_seat() {
     let (mut mesh, group) = accepted(5, 3);
     change_shift_in_haste(&mut mesh, group);
     mesh.inflict(2, NodeFault::Kill);
@@ -85,6 +84,26 @@ fn known_issue_a_former_members_brief_outlasts_a_theft_in_their_next_seat() {
     mesh.remove_for_cause(3, group, 1);
     mesh.run_for(secs(60));
     assert_eq!(brief(&mesh, 3, group), ["school"], "the brief has fallen");
+}
+
+/// The thief of someone who is back gives a brief to a member for whom they are still out.
+#[test]
+fn a_thiefs_brief_falls_although_it_was_taken_for_word_from_an_earlier_seat() {
+    let (mut mesh, group) = accepted(5, 3);
+    mesh.partition([0..2, 2..5]);
+    pin(&mut mesh, 0, group, "a trap");
+    (3..5).for_each(|it| join(&mut mesh, 2, group, it));
+    (0..3).for_each(|it| _ = mesh.remove(3, group, it));
+    mesh.run_for(secs(10));
+    [0, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    split(&mut mesh, [&[3], &[0, 1, 2, 4]]);
+    mesh.add(3, group, 1);
+    mesh.remove_for_cause(3, group, 1);
+    mesh.restart(1, NodeFault::Kill);
+    mesh.wait_for(secs(300), |mesh| brief(mesh, 4, group) == ["a trap"]);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (3..5).for_each(|at| assert_eq!(brief(&mesh, at, group), [""; 0]));
 }
 
 #[test]

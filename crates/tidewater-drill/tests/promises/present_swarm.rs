@@ -508,8 +508,7 @@ fn judge_shifts(seed: u64) -> (Option<String>, usize) {
     for step in 0..10 {
         run.rng.shuffle(&mut run.members);
         run.rng.shuffle(&mut run.others);
-        let (by, last) = (run.members[0], *run.members.last().unwrap());
-        let is_hearsay = run.is_hearsay();
+        let by = run.members[0];
         match run.rng.u8(..8) * u8::from(step > 0) {
             0 => {
                 due = format!("brief {step}");
@@ -523,13 +522,6 @@ fn judge_shifts(seed: u64) -> (Option<String>, usize) {
         run.mesh.heal();
         run.mesh.run_for(secs(90));
         hearsay += usize::from(run.is_hearsay());
-        // A former member's word falls once they are distrusted, also if they were back by then: I762.
-        let is_thief = !run.members.contains(&last) && !run.others.contains(&last);
-        let briefs = Vec::from_iter(run.members.iter().map(|&it| brief(&run.mesh, it, group)));
-        let has_gone = briefs.iter().any(|it| *it != [&*due]);
-        if is_hearsay && is_thief && has_gone && briefs.concat().iter().all(|it| it != "a trap") {
-            break;
-        }
         story.push(format!("{step}: {:?} have {due}, by way of {by}", run.members));
         if let Some(&at) = run.members.iter().find(|&&it| brief(&run.mesh, it, group) != [&*due]) {
             let has = brief(&run.mesh, at, group);

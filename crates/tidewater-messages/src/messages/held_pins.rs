@@ -173,6 +173,17 @@ impl Held {
         self.marked.into_iter().chain(fallen).map(|it| it.0).find(|&it| book.is_distrusted(it))
     }
 
+    /// Its source, if it is hearsay. A marked message may name any, so it is itself that, from when it came.
+    pub(super) fn as_hearsay(&self, records: &Records) -> Source {
+        let Some(seat) = self.marked else { return self.source };
+        let now = records.unix_s.unwrap_or(u64::MAX);
+        Source {
+            seat,
+            number: None,
+            had_at_unix_s: now.saturating_sub(self.age.secs(records.ran())),
+        }
+    }
+
     fn is_passed_on(&self) -> bool {
         self.source.number != Some(self.place.2)
     }

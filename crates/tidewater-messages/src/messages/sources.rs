@@ -28,7 +28,9 @@ pub(super) fn of(
 /// The cut alone can't decide, since a new shift that removes the old one has seen none of its messages.
 pub fn has_fallen(records: &Records, book: &LedgerStore, source: &Source) -> bool {
     let Source { seat: (author, generation), number, had_at_unix_s } = *source;
-    let Some(number) = number else { return book.is_distrusted(author) };
+    let Some(number) = number else {
+        return book.is_distrusted(author) && !is_before_theft(records, book, source);
+    };
     // A remover who is distrusted later clears no thief. Only a thief's victim who is back is spared.
     let outweighs = |it: SignedUpdate| {
         it.is_for_cause()
@@ -38,6 +40,17 @@ pub fn has_fallen(records: &Records, book: &LedgerStore, source: &Source) -> boo
     let cut = book.cut_of(records, author, generation);
     cut.is_void
         || !cut.covers(number) && book.all_removals(records, author, generation).any(outweighs)
+}
+
+/// Whether some hearsay is from a seat that nobody has reported, and a member had it before any later one was lost.
+fn is_before_theft(records: &Records, book: &LedgerStore, source: &Source) -> bool {
+    let (author, ended) = source.seat;
+    let latest = book.seats().get(author).map_or(0, |it| it.generation);
+    let verdicts = (ended..=latest).flat_map(|generation| {
+        let thefts = book.all_removals(records, author, generation).filter(|it| it.is_for_cause());
+        thefts.map(move |it| generation > ended && it.trusts_until() > Some(source.had_at_unix_s))
+    });
+    verdicts.min() == Some(true)
 }
 
 /// Whether the ledger says that it counts.
