@@ -25,7 +25,7 @@ pub struct Datings {
 
 struct Inquiry {
     removal: SignedUpdate,
-    /// The wall clock at its beginning.
+    /// The wall clock at its first question.
     began_unix_s: u64,
     ask_at: Instant,
     ends_at: Instant,
@@ -49,13 +49,19 @@ impl Datings {
         self.own.get(&removal).map(|it| it.get(records.ran()).as_secs() + 1)
     }
 
-    /// Has its author asked.
-    pub(super) fn open(&mut self, records: &Records, now: Instant, removal: &SignedUpdate) {
+    /// Has its author asked. Hundreds may have the same question, so they go by `rank`, a small group's worth at a time.
+    pub(super) fn open(
+        &mut self,
+        records: &Records,
+        (now, rank): (Instant, usize),
+        removal: &SignedUpdate,
+    ) {
+        let wait = tuning::DATING_WAITS.0 * (rank / (tuning::MOST_HEARD_IN_PERSON + 1)) as u32;
         let inquiry = Inquiry {
             removal: removal.clone(),
-            began_unix_s: records.unix_s.unwrap_or_default(),
-            ask_at: now,
-            ends_at: now + tuning::DATING_WAITS.1,
+            began_unix_s: records.unix_s.unwrap_or_default() + wait.as_secs(),
+            ask_at: now + wait,
+            ends_at: now + wait + tuning::DATING_WAITS.1,
             signed_unix_s: 0,
         };
         self.open.insert(removal.id(), inquiry);
