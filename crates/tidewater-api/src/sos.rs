@@ -44,7 +44,7 @@ pub struct Emergency {
 /// How far the user's own SOS has come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SosProgress {
-    /// Those whose devices have signed for it. Others may have it too.
+    /// Those whose devices have signed for it, and those who are responding. Others may have it too.
     pub reached: Vec<PersonId>,
     /// Whether a box or a courier holds it.
     pub is_with_carrier: bool,
@@ -89,7 +89,9 @@ impl Emergency {
             it.passed_on_by = open.passed_on_by.and(it.passed_on_by);
             it.is_unconfirmed &= open.is_unconfirmed;
             if let Some(id) = own {
-                it.progress.get_or_insert_default().add(node, now, group, id);
+                let progress = it.progress.get_or_insert_default();
+                progress.add(node, now, group, id);
+                add(&mut progress.reached, it.responders.clone());
             }
         }
         all.extend(node.lapsed_sos(now).map(|(_, sos)| Emergency {

@@ -146,6 +146,16 @@ fn view(present: Present, words: &[Word], unix_s: u64) -> Option<OpenSos> {
     })
 }
 
+/// This node's other messages of the call that one of its own is of, the earliest first.
+pub fn own_repeats(present: Present, message: MessageId) -> Vec<MessageId> {
+    let own = Call::all(present.records, present.group())
+        .filter(|it| !it.is_closed() && it.0[0].sos.caller == present.me)
+        .map(|it| it.words(present))
+        .find(|words| words.iter().any(|it| it.id == message));
+    let words = own.into_iter().flatten().filter(|it| it.sender == present.me && it.id != message);
+    words.map(|it| it.id).collect()
+}
+
 /// The copies that some of these members are owed.
 pub fn owed(present: Present, members: &[PersonId]) -> Vec<Sos> {
     let owed = |call: Call| match call.is_closed() {
@@ -180,7 +190,8 @@ impl Call {
         members.iter().any(is_owed).then(|| self.0[0].sos.next(SosStep::CopyClosed))
     }
 
-    /// Each seat has to be sent that it is open, the last position, and every responder.
+    /// Each seat has to be sent that it is open, the last position, and every responder. The caller sends each something
+    /// of its own too, since only that brings it a receipt.
     ///
     /// This node passes on nothing that may have been closed while it was out. Nor what a sender with more in their
     /// ledger has said: those whom that left out may be people whom they had removed, and no joiners.
@@ -193,13 +204,19 @@ impl Call {
         });
         words.iter().any(|it| it.is_of_own_seat(present)).then_some(())?;
         let all = merged(&words)?;
-        let is_lacked = |says: &dyn Fn(&Sos) -> bool| {
-            let sent = words.iter().rev().filter(|it| says(&it.sos));
+        let is_lacked = |says: &dyn Fn(&Word) -> bool| {
+            let sent = words.iter().rev().filter(|it| says(it));
             let epochs = Vec::from_iter(sent.filter_map(|it| Some(&it.sealed.as_ref()?.0)));
             members.iter().any(|&person| !epochs.iter().any(|it| present.is_of_seat(person, it)))
         };
-        (is_lacked(&|it| it.sighting == all.sighting)
-            || all.responders.iter().any(|person| is_lacked(&|it| it.responders.contains(person))))
+        let is_own_call = |it: &Word| {
+            (it.sender, all.caller) == (present.me, present.me)
+                && matches!(it.sos.step, SosStep::Raise | SosStep::Locate)
+                && it.is_of_own_seat(present)
+        };
+        (is_lacked(&|it| it.sos.sighting == all.sighting)
+            || all.responders.iter().any(|by| is_lacked(&|it| it.sos.responders.contains(by)))
+            || words.iter().any(is_own_call) && is_lacked(&|it| it.sender == present.me))
         .then_some(all)
     }
 

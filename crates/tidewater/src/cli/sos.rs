@@ -119,7 +119,6 @@ fn describe(sos: &Emergency, groups: &[Group]) -> String {
     );
     if let Some(SosProgress { reached, is_with_carrier, held }) = &sos.progress {
         lines.push(match &reached[..] {
-            [] if !sos.responders.is_empty() => format!("reached: {}", names(&sos.responders)),
             [] => "IT HAS REACHED NOBODY YET".to_owned(),
             reached => format!("reached: {}", names(reached)),
         });
