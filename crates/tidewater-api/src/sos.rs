@@ -35,7 +35,7 @@ pub struct Emergency {
     pub responders: Vec<PersonId>,
     /// Whose word this node has for it, if it has none of the caller's, as after a later join.
     pub passed_on_by: Option<PersonId>,
-    /// Whether it may have been closed while this node was out of those groups.
+    /// Whether no member has confirmed it: it is from before this node was out of those groups, or from someone who has gone.
     pub is_unconfirmed: bool,
     /// How far it has come, if the user has raised it.
     pub progress: Option<SosProgress>,

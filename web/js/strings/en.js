@@ -643,7 +643,7 @@ export default {
     reached: (names) => `It has reached ${names}. No answer yet.`,
     nobodyResponds: "Nobody is responding yet.",
     responding: (names) => `Responding: ${names}`,
-    unconfirmed: "It may have been closed while you were out of the group.",
+    unconfirmed: "No member has confirmed it. It may have been closed.",
     sentTo: (time, groups) => `Raised at ${time} by the caller's clock, in ${groups}.`,
     passedOn: (name) => `You have it from ${name}, and not from the caller.`,
     respond: "I am responding",

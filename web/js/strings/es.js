@@ -653,7 +653,7 @@ export default {
     reached: (names) => `Ha llegado a ${names}. Aún sin respuesta.`,
     nobodyResponds: "Aún no acude nadie.",
     responding: (names) => `En camino: ${names}`,
-    unconfirmed: "Puede que se cerrara mientras estabas fuera del grupo.",
+    unconfirmed: "Ningún miembro lo ha confirmado. Puede que se haya cerrado.",
     sentTo: (time, groups) => `Enviado (${time}, según el reloj de quien llama) a ${groups}.`,
     passedOn: (name) => `Lo tienes por ${name}, y no por quien llama.`,
     respond: "Voy en camino",

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     api::{
         Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, Part,
-        PinCopy, Quoted, Sos, SpareKey, Version,
+        PinCopy, Quoted, SpareKey, Version,
     },
     context::Context,
     epochs::{
@@ -58,10 +58,9 @@ pub struct Turn {
 enum Owed {
     /// Marks, and those who will then have had them all.
     Word(Vec<MessageId>, Vec<PersonId>),
-    Pin(PinCopy),
+    /// A pin, an SOS or a replacement's key.
+    Copy(Extension),
     Brief(Vec<PinHash>),
-    Sos(Sos),
-    Key(SpareKey),
     SharersKey(SpareKey),
 }
 
@@ -168,15 +167,16 @@ impl Turn {
         let is_meant = |&to: &PersonId| ahead.iter().all(|&pin| self.guests.contains(&(pin, to)));
         copies.retain(|(_, to)| to.iter().all(is_meant));
         let copies = copies.into_iter().map(|it| it.0);
-        let pins = pins::owed_end(present, &members).into_iter().chain(copies).chain(left);
+        let pins = pins::owed_end(present, &members).into_iter().chain(copies);
         let is_fit = |it| members.binary_search(&it).is_ok() && !is_barred(cx, common, it);
         let calls = sos::owed(present, &members).into_iter().take(tuning::SOS_AT_ONCE);
+        let key = handovers::spare_key_owed(cx, common, is_fit).map(Extension::SpareKey);
         calls
-            .map(Owed::Sos)
+            .map(|it| Owed::Copy(Extension::Sos(it)))
             .chain(has_word.then_some(Owed::Word(marks, returners)))
-            .chain(pins.map(Owed::Pin))
+            .chain(pins.map(Extension::PinCopy).chain(left).map(Owed::Copy))
             .chain(brief::to_put_back(cx, common).map(Owed::Brief))
-            .chain(handovers::spare_key_owed(cx, common, is_fit).map(Owed::Key))
+            .chain(key.map(Owed::Copy))
             .chain(handovers::sharers_key_owed(cx, common.id, is_fit).map(Owed::SharersKey))
             .collect()
     }
@@ -198,16 +198,19 @@ fn pass_on(cx: &mut Context, common: &mut Common, mut owed: Vec<Owed>) {
     let Some(head) = common.keys.head.epoch().cloned() else { return };
     owed.retain(|it| {
         !common.mail.afterwords.datings.is_any_open()
-            || matches!(it, Owed::Pin(PinCopy { source: Some(it), .. })
+            || matches!(it, Owed::Copy(Extension::PinCopy(PinCopy { source: Some(it), .. }))
                 if sources::is_covered(&cx.records, &common.keys.book, it))
     });
     for owed in owed {
-        let content = if let Owed::Sos(it) = &owed { it.content() } else { Content::default() };
+        let content = if let Owed::Copy(Extension::Sos(it)) = &owed {
+            it.content()
+        } else {
+            Content::default()
+        };
         let extension = match owed {
-            Owed::Sos(copy) => Extension::Sos(copy),
+            Owed::Copy(copy) => copy,
             Owed::Word(marks, returners) => Extension::Outdated(word(cx, common, marks, returners)),
-            Owed::Key(spare) | Owed::SharersKey(spare) => Extension::SpareKey(spare),
-            Owed::Pin(copy) => Extension::PinCopy(copy),
+            Owed::SharersKey(spare) => Extension::SpareKey(spare),
             Owed::Brief(pins) => {
                 _ = commands::set(cx, common, Setting::Brief(pins));
                 continue;

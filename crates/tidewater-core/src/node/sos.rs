@@ -93,6 +93,7 @@ impl Node {
             raised_at_unix_s: now.unix_s,
             sighting: here.or(last_seen.map(|it| Sighting { serial: 0, ..it })),
             responders: Vec::new(),
+            source: None,
         };
         let mut outcome = Err(Error::NotAMember);
         let all = BTreeSet::from_iter(earlier.iter().map(|it| &it.0).chain(groups));

@@ -2,7 +2,7 @@
 
 use test_case::test_case;
 use tidewater_core::{
-    GroupId,
+    GroupId, MessageId,
     api::{Content, Extension, Marker, Symbol},
 };
 use tidewater_drill::{
@@ -17,7 +17,7 @@ use crate::{
     handovers::{accepted, brief, join, pin},
     ms,
     present::somewhere,
-    quick_link, secs, settled_on,
+    quick_link, secs, settled_on, sos,
 };
 
 /// With a question mark for each pin that is unconfirmed.
@@ -55,13 +55,69 @@ fn a_new_shift_gets_the_brief_from_someone_whom_it_has_removed_and_passes_it_on(
 }
 
 #[test]
-#[should_panic(expected = "the new shift has no SOS")]
-fn known_issue_a_hasty_shift_is_shown_an_open_sos() {
+fn a_hasty_shift_is_shown_an_open_sos() {
     let (mut mesh, group) = accepted(5, 3);
     mesh.partition([0..2, 2..5]);
     crate::sos::raise(&mut mesh, 0, &[group]);
     change_shift_in_haste(&mut mesh, group);
     assert_eq!(crate::sos::open(&mesh, 3, group).len(), 1, "the new shift has no SOS");
+}
+
+/// Node 0 calls, and node 2 removes both who have that as soon as it is shown the group. An inviter's copy is then marked.
+fn leave_a_call_in_haste(is_inviters: bool) -> (Script, GroupId, MessageId) {
+    let (mut mesh, group) = accepted(5, 2);
+    (!is_inviters).then(|| mesh.partition([0..1, 1..5]));
+    let here = Some(sos::place(1, 10));
+    let id = mesh.command(0, |node, now| node.raise_sos(now, &[group], here));
+    mesh.run_for(secs(5));
+    // Until it has heard the caller again, it passes nothing on.
+    is_inviters.then(|| mesh.inflict(0, NodeFault::Kill));
+    is_inviters.then(|| mesh.restart(1, NodeFault::Kill));
+    mesh.add(1, group, 2);
+    mesh.wait_for(secs(60), |mesh| mesh.roster(2, group).contains(2));
+    mesh.partition([0..2, 2..5]);
+    mesh.command(2, |node, now| node.accept(now, group));
+    (0..2).for_each(|it| _ = mesh.remove(2, group, it));
+    is_inviters.then(|| mesh.inflict(0, NodeFault::Start));
+    (!is_inviters).then(|| mesh.inflict(1, NodeFault::Kill));
+    mesh.run_for(secs(60));
+    assert_eq!(sos::open(&mesh, 2, group), []);
+    mesh.heal();
+    mesh.run_for(secs(120));
+    (mesh, group, id)
+}
+
+#[test_case(false; "said by someone who is out")]
+#[test_case(true; "in a marked copy")]
+fn a_former_members_sos_is_unconfirmed_until_a_member_responds_and_can_be_closed(is_marked: bool) {
+    let (mut mesh, group, id) = leave_a_call_in_haste(is_marked);
+    let shown = |mesh: &Script, at| {
+        let all = sos::open(mesh, at, group).into_iter();
+        Vec::from_iter(all.map(|it| (it.located.map(|it| it.location), it.is_unconfirmed)))
+    };
+    let here = Some(sos::place(1, 10));
+    assert_eq!(shown(&mesh, 2), [(here, true)], "the new shift has no SOS");
+    (0..2).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(2, NodeFault::PowerLoss);
+    join(&mut mesh, 2, group, 3);
+    assert_eq!(shown(&mesh, 3), [(here, true)]);
+    mesh.command(3, |node, now| node.respond_to_sos(now, id));
+    join(&mut mesh, 2, group, 4);
+    (2..5).for_each(|at| assert_eq!(shown(&mesh, at), [(here, false)]));
+    mesh.command(4, |node, now| node.close_sos(now, id));
+    mesh.inflict(0, NodeFault::Start);
+    mesh.run_for(secs(120));
+    (2..5).for_each(|at| assert_eq!(shown(&mesh, at), []));
+}
+
+#[test_case(false; "said by someone who is out")]
+#[test_case(true; "in a marked copy")]
+fn a_former_members_sos_falls_once_they_are_distrusted(is_marked: bool) {
+    let (mut mesh, group, _) = leave_a_call_in_haste(is_marked);
+    assert_eq!(sos::open(&mesh, 2, group).len(), 1, "the new shift has no SOS");
+    (0..2).for_each(|it| _ = mesh.remove_for_cause(2, group, it));
+    mesh.run_for(secs(60));
+    assert_eq!(sos::open(&mesh, 2, group), []);
 }
 
 #[test]

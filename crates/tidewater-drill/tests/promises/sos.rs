@@ -178,6 +178,7 @@ fn anothers_word_that_someone_has_called_does_not_have_them_followed() {
         raised_at_unix_s: 0,
         sighting: None,
         responders: vec![],
+        source: None,
     };
     let with = [Extension::Sos(sos)];
     mesh.command(1, |node, now| node.send_with(now, group, Content::default(), &with, None));

@@ -17,11 +17,7 @@ use crate::{
     age::Age,
     api::{Extension, Message, Pick, PinCopy, Source},
     ids::{GroupId, MessageId, PersonId},
-    ledger::{
-        book::LedgerStore,
-        settings::PinHash,
-        update::{Cause, SignedUpdate},
-    },
+    ledger::{book::LedgerStore, settings::PinHash},
     records::{Key, Records, Table},
     tuning,
 };
@@ -192,16 +188,8 @@ impl Held {
         self.is_passed_on() && sources::has_fallen(records, book, &self.source)
     }
 
-    /// Nobody can vouch for what a leaver brings along with the leave. Of someone who was removed only marked copies are
-    /// heard, which pass on what had counted, and nothing of anyone who is distrusted.
     fn trust(&self, records: &Records, book: &LedgerStore) -> Trust {
-        let is_heard = |(sender, generation)| {
-            let allows = |it: SignedUpdate| {
-                self.is_copy && !it.cause().is_some_and(Cause::is_grave) || it.author == sender
-            };
-            let mut removals = book.all_removals(records, sender, generation).peekable();
-            removals.peek().is_some() && removals.all(allows) && !book.is_distrusted(sender)
-        };
+        let is_heard = |seat| sources::is_heard(records, book, seat, self.is_copy);
         match self.marked {
             _ if self.has_fallen(records, book) => Trust::Void,
             None if self.source.number.is_some() => Trust::Counts,

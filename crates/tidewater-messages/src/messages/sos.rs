@@ -3,15 +3,16 @@
 //! An SOS is what its messages [say together](Sos::merge), and is closed once any says so. The rows have no
 //! position: that is read from the archive, and expires there.
 //!
-//! As with [the brief](super::pins), a seat that was not sent something is [owed] a copy, by whoever has it.
+//! As with [the brief](super::pins), a seat that was not sent something is [owed] a copy, by whoever has it. And a copy
+//! from someone who has gone is *hearsay*: it is shown as unconfirmed, until a member says anything of that call.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{archive, present::Present, twins::Place};
+use super::{archive, present::Present, sources, twins::Place};
 use crate::{
-    api::{Located, Message, OpenSos, Sos, SosStep},
+    api::{Located, Message, OpenSos, Sos, SosStep, Source},
     epochs::{header::Epoch, keyring},
     ids::{GroupId, MessageId, PersonId},
     records::{Key, Records, Table},
@@ -26,32 +27,40 @@ pub struct Note {
     came_at_unix_s: u64,
     /// The note of a closing stays for as long as any message of its SOS does.
     has_expired: bool,
+    is_marked: bool,
 }
 
 /// The notes of one SOS.
 struct Call(Vec<Note>);
 
-/// Takes in a message that has been sealed and is not marked. It may be given again.
+/// Takes in a message that has been sealed. Of marked ones it heeds only copies. It may be given again.
 pub fn note(records: &mut Records, group: GroupId, message: &Message, place: Place) {
-    let Some(sos) = message.sos() else { return };
-    let key = key(group, sos, place);
+    let is_marked = message.after_removal;
+    let Some(sos) = message.sos().filter(|it| !is_marked || it.step == SosStep::Copy) else {
+        return;
+    };
+    let (key, marked) = (key(group, sos, place, is_marked), key(group, sos, place, true));
+    if !is_marked && records.get::<Note>(&marked).is_some_and(|it| it.place == place) {
+        records.erase_all(&marked);
+    }
     if records.get::<Note>(&key).is_none_or(|it| it.place.2.count < place.2.count) {
         let (sos, came_at_unix_s) = (sos.next(sos.step), records.unix_s.unwrap_or_default());
-        records.put(&key, &Note { sos, place, came_at_unix_s, has_expired: false });
+        records.put(&key, &Note { sos, place, came_at_unix_s, has_expired: false, is_marked });
     }
 }
 
 /// Takes back a message that has been noted, and says whether it is of an SOS. The others then have to be noted anew.
 pub fn undo(records: &mut Records, group: GroupId, message: &Message, place: Place) -> bool {
     let Some(sos) = message.sos() else { return false };
-    records.erase_all(&key(group, sos, place));
+    records.erase_all(&key(group, sos, place, false));
     true
 }
 
 /// Erases what a message that has expired has left here.
 pub fn forget(records: &mut Records, group: GroupId, message: &Message, place: Place) {
     let Some(sos) = message.sos() else { return };
-    let (key, all) = (key(group, sos, place), of_call(group, sos));
+    records.erase_all(&key(group, sos, place, true));
+    let (key, all) = (key(group, sos, place, false), of_call(group, sos));
     match records.get::<Note>(&key).filter(|_| sos.step.closes()) {
         Some(note) => records.put(&key, &Note { has_expired: true, ..note }),
         None => records.erase_all(&key),
@@ -67,7 +76,7 @@ pub fn hide(records: &mut Records, group: GroupId, message: &Message) {
     for note in records.scan::<Note>(&of_call(group, sos), usize::MAX) {
         let noted = archive::message_at(records, group, note.place);
         if noted.is_none_or(|it| it.1.id == message.id) && !note.has_expired {
-            records.erase_all(&key(group, &note.sos, note.place));
+            records.erase_all(&key(group, &note.sos, note.place, note.is_marked));
         }
     }
 }
@@ -141,7 +150,7 @@ fn view(present: Present, words: &[Word], unix_s: u64) -> Option<OpenSos> {
         located,
         message,
         passed_on_by: message.is_none().then_some(words[0].sender),
-        is_unconfirmed: !words.iter().any(|it| it.is_of_own_seat(present)),
+        is_unconfirmed: !words.iter().any(|it| it.confirms(present)),
         sos,
     })
 }
@@ -163,6 +172,29 @@ pub fn owed(present: Present, members: &[PersonId]) -> Vec<Sos> {
         false => call.copy_owed(present, members),
     };
     Call::all(present.records, present.group()).filter_map(owed).collect()
+}
+
+/// The copies that someone who is out has for these heirs, each with those who lack it. A call that one of the `members`
+/// was sent is left to them, since they know whether it counts.
+pub fn left(
+    present: Present,
+    heirs: &[PersonId],
+    members: &[PersonId],
+) -> Vec<(Sos, Vec<PersonId>)> {
+    let left = |call: Call| {
+        let epochs = call.epochs(present.records, present.group(), |it| !it.is_marked);
+        let was_sent = |person| epochs.iter().any(|it| present.is_of_seat(person, it));
+        (!call.is_closed() && !members.iter().copied().any(was_sent)).then_some(())?;
+        let to = Vec::from_iter(heirs.iter().copied().filter(|&it| !was_sent(it)));
+        Some((call.copy_owed(present, &to)?, to))
+    };
+    Call::all(present.records, present.group()).filter_map(left).collect()
+}
+
+/// Whether this seat has been told nothing of a call.
+pub fn lacks(present: Present, sos: &Sos) -> bool {
+    let call = Call(present.records.scan(&of_call(present.group(), sos), usize::MAX));
+    !call.is_closed() && !call.words(present).iter().any(|it| it.is_of_own_seat(present))
 }
 
 impl Call {
@@ -203,7 +235,9 @@ impl Call {
             })
         });
         words.iter().any(|it| it.is_of_own_seat(present)).then_some(())?;
-        let all = merged(&words)?;
+        let hearsay = words.iter().find_map(|it| it.sos.source);
+        let source = hearsay.filter(|_| !words.iter().any(|it| it.confirms(present)));
+        let all = Sos { source, ..merged(&words)? };
         let is_lacked = |says: &dyn Fn(&Word) -> bool| {
             let sent = words.iter().rev().filter(|it| says(it));
             let epochs = Vec::from_iter(sent.filter_map(|it| Some(&it.sealed.as_ref()?.0)));
@@ -232,18 +266,29 @@ impl Call {
         tags.into_iter().rev().filter_map(|it| Some(keyring::load(records, group, it)?.0)).collect()
     }
 
+    /// Hearsay is heeded only until this seat has been given the call by a member. An answer does not give its position.
     fn words(&self, present: Present) -> Vec<Word> {
-        let read = |note: &Note| {
-            let (epoch, message) =
-                archive::message_at(present.records, present.group(), note.place)?;
-            Some(Word::new(
-                message.sos()?,
-                &message,
-                Some((epoch, note.place)),
-                note.came_at_unix_s,
-            ))
+        let (records, book, group) = (present.records, &present.keys.book, present.group());
+        let read = |&Note { place, came_at_unix_s, is_marked, .. }: &Note| {
+            let (epoch, message) = archive::message_at(records, group, place)?;
+            let mut word =
+                Word::new(message.sos()?, &message, Some((epoch, place)), came_at_unix_s);
+            word.sos
+                .source
+                .is_none_or(|it| !sources::has_fallen(records, book, &it))
+                .then_some(())?;
+            if is_marked {
+                let own = sources::of(records, group, (message.sender, place), came_at_unix_s)?;
+                sources::is_heard(records, book, own.seat, true).then_some(())?;
+                word.sos.source = Some(Source { number: None, ..own });
+            }
+            Some(word)
         };
-        self.0.iter().filter_map(read).collect()
+        let mut words = Vec::from_iter(self.0.iter().filter_map(read));
+        if words.iter().any(|it| it.confirms(present) && it.sos.step != SosStep::Respond) {
+            words.retain(|it| it.sos.source.is_none());
+        }
+        words
     }
 }
 
@@ -265,6 +310,10 @@ impl Word {
         came_at_unix_s: u64,
     ) -> Word {
         Word { sos: sos.clone(), id: message.id, sender: message.sender, sealed, came_at_unix_s }
+    }
+
+    fn confirms(&self, present: Present) -> bool {
+        self.sos.source.is_none() && self.is_of_own_seat(present)
     }
 
     fn is_of_own_seat(&self, present: Present) -> bool {
@@ -290,7 +339,7 @@ fn of_call(group: GroupId, sos: &Sos) -> Key {
     all(group).and(sos.caller.0).and(sos.id.0)
 }
 
-fn key(group: GroupId, sos: &Sos, (epoch, sender, number): Place) -> Key {
+fn key(group: GroupId, sos: &Sos, (epoch, sender, number): Place, is_marked: bool) -> Key {
     let by = of_call(group, sos).and(epoch.key()).and(sender.to_be_bytes());
-    by.and(number.run).and([sos.step as u8])
+    by.and(number.run).and([sos.step as u8, is_marked.into()])
 }

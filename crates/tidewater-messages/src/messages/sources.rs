@@ -7,7 +7,10 @@ use super::{archive, twins::Place};
 use crate::{
     api::Source,
     ids::{GroupId, PersonId},
-    ledger::{book::LedgerStore, update::SignedUpdate},
+    ledger::{
+        book::LedgerStore,
+        update::{Cause, SignedUpdate},
+    },
     records::Records,
 };
 
@@ -51,6 +54,21 @@ fn is_before_theft(records: &Records, book: &LedgerStore, source: &Source) -> bo
         thefts.map(move |it| generation > ended && it.trusts_until() > Some(source.had_at_unix_s))
     });
     verdicts.min() == Some(true)
+}
+
+/// Whether a marked message is worth as much as hearsay. Nobody can vouch for what a leaver brings along with the leave.
+/// Of someone who was removed only copies are heard, which pass on what had counted, and nothing of anyone who is distrusted.
+pub(super) fn is_heard(
+    records: &Records,
+    book: &LedgerStore,
+    (sender, generation): (PersonId, u32),
+    is_copy: bool,
+) -> bool {
+    let allows = |it: SignedUpdate| {
+        is_copy && !it.cause().is_some_and(Cause::is_grave) || it.author == sender
+    };
+    let mut removals = book.all_removals(records, sender, generation).peekable();
+    removals.peek().is_some() && removals.all(allows) && !book.is_distrusted(sender)
 }
 
 /// Whether the ledger says that it counts.

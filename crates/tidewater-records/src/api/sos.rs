@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Content, Extension, Located, Location, Message};
+use super::{Content, Extension, Located, Location, Message, Source};
 use crate::ids::{MessageId, PersonId};
 
 /// The most responders that are kept of one SOS.
@@ -25,6 +25,9 @@ pub struct Sos {
     pub sighting: Option<Sighting>,
     /// Who is responding, in ascending order.
     pub responders: Vec<PersonId>,
+    /// If it is *hearsay*: the former member on whose word it is passed on. It is sealed with the rest, and left out of JSON.
+    #[serde(skip)]
+    pub source: Option<Source>,
 }
 
 /// What the sender of a message does about an SOS.
@@ -73,7 +76,7 @@ pub struct OpenSos {
     pub message: Option<MessageId>,
     /// If there is none: one of those others.
     pub passed_on_by: Option<PersonId>,
-    /// Whether it may have been closed while this node was out of the group.
+    /// Whether no member has confirmed it: it is from before this node was out, or from someone who has gone.
     pub is_unconfirmed: bool,
 }
 
@@ -97,7 +100,7 @@ impl Sos {
 
     /// Another step of the same SOS, which repeats nothing of it.
     pub fn next(&self, step: SosStep) -> Sos {
-        Sos { step, sighting: None, responders: Vec::new(), ..*self }
+        Sos { step, sighting: None, responders: Vec::new(), source: None, ..*self }
     }
 
     /// Adds what another message says. Neither the order nor a repeat makes a difference.

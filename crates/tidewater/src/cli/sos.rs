@@ -115,7 +115,8 @@ fn describe(sos: &Emergency, groups: &[Group]) -> String {
     });
     lines.extend(sos.passed_on_by.map(|it| format!("passed on by {}", name(&it))));
     lines.extend(
-        sos.is_unconfirmed.then(|| "it may have been closed while you were out".to_owned()),
+        sos.is_unconfirmed
+            .then(|| "no member has confirmed it, and it may have been closed".to_owned()),
     );
     if let Some(SosProgress { reached, is_with_carrier, held }) = &sos.progress {
         lines.push(match &reached[..] {
