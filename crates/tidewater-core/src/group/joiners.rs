@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{
     api::{
-        Brief, Content, Error, Extension, Fate, MAX_HANDOVER_READERS, Message, Outdated, Part,
-        PinCopy, Quoted, SpareKey, Version,
+        Brief, Content, Error, Extension, Fate, FateState, MAX_HANDOVER_READERS, Message, Outdated,
+        Part, PinCopy, Quoted, SpareKey, Version,
     },
     context::Context,
     epochs::{
@@ -195,33 +195,43 @@ fn is_caught_up(common: &Common, is_listening: bool) -> bool {
 
 /// While a removal is being dated, what its thief wrote still counts. So only what the ledger vouches for goes then.
 fn pass_on(cx: &mut Context, common: &mut Common, mut owed: Vec<Owed>) {
-    let Some(head) = common.keys.head.epoch().cloned() else { return };
     owed.retain(|it| {
         !common.mail.afterwords.datings.is_any_open()
             || matches!(it, Owed::Copy(Extension::PinCopy(PinCopy { source: Some(it), .. }))
                 if sources::is_covered(&cx.records, &common.keys.book, it))
     });
     for owed in owed {
-        let content = if let Owed::Copy(Extension::Sos(it)) = &owed {
-            it.content()
-        } else {
-            Content::default()
-        };
-        let extension = match owed {
-            Owed::Copy(copy) => copy,
-            Owed::Word(marks, returners) => Extension::Outdated(word(cx, common, marks, returners)),
-            Owed::SharersKey(spare) => Extension::SpareKey(spare),
-            Owed::Brief(pins) => {
-                _ = commands::set(cx, common, Setting::Brief(pins));
-                continue;
-            }
-        };
-        if post::accept(cx, common, (content, vec![extension.part()]), None).is_ok()
-            && let Extension::Outdated(word) = &extension
-        {
-            outdated::on_sending(&mut cx.records, common.id, word, &head.roster);
+        match owed {
+            Owed::Copy(copy) => _ = send(cx, common, &copy),
+            Owed::Word(marks, returners) => _ = send_word(cx, common, &marks, returners),
+            Owed::SharersKey(spare) => _ = send(cx, common, &Extension::SpareKey(spare)),
+            Owed::Brief(pins) => _ = commands::set(cx, common, Setting::Brief(pins)),
         }
     }
+}
+
+fn send(cx: &mut Context, common: &mut Common, extension: &Extension) -> Option<MessageId> {
+    let content =
+        if let Extension::Sos(it) = extension { it.content() } else { Content::default() };
+    post::accept(cx, common, (content, vec![extension.part()]), None).ok()
+}
+
+/// Only the last message says that those are all.
+fn send_word(
+    cx: &mut Context,
+    common: &mut Common,
+    mut marks: &[MessageId],
+    mut returners: Vec<PersonId>,
+) -> Option<()> {
+    let head = common.keys.head.epoch()?.clone();
+    while !(marks.is_empty() && returners.is_empty()) {
+        let some = marks.split_off(..marks.len().min(tuning::MARKS_IN_A_MESSAGE))?;
+        let to = if marks.is_empty() { std::mem::take(&mut returners) } else { Vec::new() };
+        let word = word(cx, common, some.to_vec(), to);
+        send(cx, common, &Extension::Outdated(word.clone()))?;
+        outdated::on_sending(&mut cx.records, common.id, &word, &head.roster);
+    }
+    Some(())
 }
 
 /// It vouches for no more than this node has followed.
@@ -229,7 +239,8 @@ fn word(cx: &Context, common: &Common, marks: Vec<MessageId>, to: Vec<PersonId>)
     let present = common.present(cx);
     let followed = present.followed_depth();
     let caught_up = to.into_iter().filter_map(|it| present.vouch_for(it, followed));
-    Outdated { marks, caught_up: caught_up.collect() }
+    let sources = marks.iter().map(|&it| outdated::source_of(present, it)).collect();
+    Outdated { marks, caught_up: caught_up.collect(), sources }
 }
 
 /// Whether someone's device is lost, or they were ever removed as untrusted.
@@ -257,6 +268,18 @@ impl Group {
 
     pub fn is_void(&self, cx: &Context, message: &Message) -> bool {
         self.common.present(cx).is_void(message)
+    }
+
+    pub fn is_taken_off(&self, cx: &Context, original: MessageId) -> bool {
+        markers::is_taken_off(self.common.present(cx), original)
+    }
+
+    /// Whether a member has said that a message has ended, which is enough for a quote.
+    pub fn is_told_ended(&self, cx: &Context, message: &Message) -> bool {
+        let version = message.version(self.id());
+        outdated::told_fate(self.common.present(cx), version)
+            .is_some_and(|it| it != FateState::Unknown)
+            || message.marker().is_some() && self.is_taken_off(cx, version.original)
     }
 
     /// Whether an epoch lists someone in the seat that they have now.
@@ -317,16 +340,12 @@ impl Group {
         handover: MessageId,
         (message, life_s): (Message, u32),
     ) -> Quoted {
-        let (group, version) = (self.id(), message.version(self.id()));
-        if let Some(entry) = Entry::of_message(&cx.records, group, handover)
+        if let Some(entry) = Entry::of_message(&cx.records, self.id(), handover)
             && let Some(&(_, Origin::Shelf(place))) = entry.messages.last()
         {
             handovers::take(cx, &mut self.common, place, (&message, life_s));
         }
-        let is_outdated = self.is_void(cx, &message)
-            || outdated::told_fate(&cx.records, version).is_some()
-            || message.marker().is_some()
-                && markers::is_taken_off(&cx.records, group, version.original);
+        let is_outdated = self.is_void(cx, &message) || self.is_told_ended(cx, &message);
         Quoted { is_by_member: self.common.clears(message.sender), is_outdated, message }
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     group::files::handovers,
     ids::{GroupId, MessageId, PersonId},
     messages::{
-        archive, log, markers, outdated,
+        archive, log,
         quotes::{self, Quotable, Quote},
         roll_call,
         twins::Place,
@@ -49,7 +49,7 @@ impl Node {
     pub fn is_taken_off(&self, group: GroupId, message: &Message) -> bool {
         let original = message.version(group).original;
         message.marker().is_some()
-            && (markers::is_taken_off(&self.cx.records, group, original)
+            && (self.groups.get(group).is_ok_and(|it| it.is_taken_off(&self.cx, original))
                 || self.waiting(group).iter().any(|it| it.unmarks() == Some(original)))
     }
 
@@ -137,9 +137,7 @@ impl Node {
         let age_s = now.unix_s.saturating_sub(message.sent_at_unix_s);
         header.keep_s.is_none_or(|it| age_s < it.into())
             && !self.is_void(group, message)
-            && outdated::told_fate(&self.cx.records, message.version(group)).is_none()
-            && !(message.marker().is_some()
-                && markers::is_taken_off(&self.cx.records, group, message.version(group).original))
+            && !self.groups.get(group).is_ok_and(|it| it.is_told_ended(&self.cx, message))
     }
 
     /// A message's handover with a key for this node, if it is for that, or a spare key has come.

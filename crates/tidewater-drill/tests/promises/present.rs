@@ -333,7 +333,7 @@ fn a_members_word_cancels_no_order_of_anothers_for_those_who_have_stayed() {
     let (mut mesh, group) = accepted(3, 3);
     let order = send(&mut mesh, 0, group, to_everyone("cross"), &[]);
     let marks = vec![MessageId(codec::hash("outdated", &(mesh.person(0), order)))];
-    say(&mut mesh, 1, group, "", &[Extension::Outdated(Outdated { marks, caught_up: Vec::new() })]);
+    say(&mut mesh, 1, group, "", &[Extension::Outdated(Outdated { marks, ..Outdated::default() })]);
     assert_eq!(
         [0, 2].map(|at| fate(&mesh, at, group, (0, order))),
         [None, Some(FateState::Unknown)]
@@ -661,10 +661,45 @@ fn pass_on_a_thiefs_ends() -> (Script, GroupId, MessageId) {
 }
 
 #[test]
-#[should_panic(expected = "the thief's end holds")]
-fn known_issue_word_of_a_thiefs_end_falls_at_a_returner_who_never_had_it() {
-    let (mesh, group, _) = pass_on_a_thiefs_ends();
+fn word_of_a_thiefs_end_falls_at_a_returner_who_never_had_it() {
+    let (mesh, group, order) = pass_on_a_thiefs_ends();
     assert!(!markers(&mesh, 4, group).is_empty(), "the thief's end holds");
+    assert_eq!(fate(&mesh, 4, group, (2, order)), Some(FateState::Unknown));
+}
+
+#[test]
+fn a_returner_who_had_word_of_a_thiefs_ends_believes_that_of_true_ones_also_after_a_wipe() {
+    let (mut mesh, group, order) = pass_on_a_thiefs_ends();
+    let all = messages(&mesh, 0, group);
+    let of = all.iter().find(|it| it.marker().is_some()).unwrap().id;
+    join(&mut mesh, 0, group, 2);
+    leave(&mut mesh, 4, group);
+    say(&mut mesh, 2, group, "again", &revise(order, true));
+    say(&mut mesh, 0, group, "", &[Extension::Unmark(Unmark { of })]);
+    join(&mut mesh, 0, group, 4);
+    for _ in 0..2 {
+        assert_eq!(fate(&mesh, 4, group, (2, order)), Some(FateState::Withdrawn));
+        assert_eq!(markers(&mesh, 4, group), [""; 0]);
+        mesh.restart(4, NodeFault::Wipe);
+        mesh.run_for(secs(120));
+    }
+}
+
+#[test]
+fn word_of_a_true_end_outlasts_a_later_report_of_its_author_by_a_joiner() {
+    let (mut mesh, group) = accepted(4, 3);
+    let order = send(&mut mesh, 1, group, to_everyone("cross"), &[]);
+    let of = send(&mut mesh, 0, group, somewhere("wire"), &[HAZARD]);
+    leave(&mut mesh, 2, group);
+    say(&mut mesh, 1, group, "", &revise(order, true));
+    say(&mut mesh, 1, group, "", &[Extension::Unmark(Unmark { of })]);
+    mesh.inflict(1, NodeFault::Kill);
+    (2..4).for_each(|it| join(&mut mesh, 0, group, it));
+    mesh.inflict(0, NodeFault::Kill);
+    mesh.remove_for_cause(3, group, 1);
+    mesh.run_for(secs(60));
+    assert_eq!(fate(&mesh, 2, group, (1, order)), Some(FateState::Withdrawn));
+    assert_eq!(markers(&mesh, 2, group), [""; 0]);
 }
 
 #[test]

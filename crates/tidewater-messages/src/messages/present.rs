@@ -60,13 +60,10 @@ impl Present<'_> {
         }
         let marker = markers::place(self.records, version).map(|it| it.0);
         let (told, epoch) = match version.sender == self.me {
-            true => (outdated::told_call_off(self.records, version), marker),
+            true => (outdated::told_call_off(self, version), marker),
             false => {
                 let order = || roll_call::subject(self.records, version.group, version.id)?.epoch;
-                (
-                    outdated::told_fate(self.records, version),
-                    marker.or_else(|| Some(order()?.into())),
-                )
+                (outdated::told_fate(self, version), marker.or_else(|| Some(order()?.into())))
             }
         };
         let is_from_before = || self.is_back(self.me) || markers::is_quoted(self.records, version);
@@ -74,7 +71,8 @@ impl Present<'_> {
         // A member who had a marked correction first may send word of it, which is then worth no more. But
         // it may as well be word of a true one that this node has missed, which its second mark shows.
         let is_doubted = read.as_ref().is_some_and(|it| it.state == FateState::Doubted);
-        let state = match told.filter(|_| !is_doubted || may_have_missed_it()) {
+        let is_suspect = is_doubted || told == Some(FateState::Unknown);
+        let state = match told.filter(|_| !is_suspect || may_have_missed_it()) {
             Some(_) if is_doubted && !outdated::is_truly_replaced(self, version) => {
                 FateState::Unknown
             }
