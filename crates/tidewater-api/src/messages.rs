@@ -9,7 +9,7 @@ use tidewater_core::{
 };
 use utoipa::ToSchema;
 
-use super::{Api, Json, Path, Reply, Routes, groups::Done, people};
+use super::{Api, Json, Path, Problem, Reply, Routes, groups::Done, people};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -182,7 +182,7 @@ async fn discard(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Rep
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = RollCall)))]
 async fn roll_call(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
-    Ok(Json(api.node.inquire(move |node, now| node.oversee(now, (group, id), false)).await?))
+    oversee(&api, (group, id), false).await
 }
 
 /// The same, and asks up to 25 of those who have not answered. Repeat it every second.
@@ -190,7 +190,19 @@ async fn roll_call(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> R
     params(("group" = GroupId, Path), ("id" = MessageId, Path)),
     responses((status = OK, body = RollCall)))]
 async fn call_roll(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> Reply<RollCall> {
-    Ok(Json(api.node.inquire(move |node, now| node.oversee(now, (group, id), true)).await?))
+    oversee(&api, (group, id), true).await
+}
+
+/// Another's order has the code that it had before anyone could oversee one.
+async fn oversee(api: &Api, message: (GroupId, MessageId), asks: bool) -> Reply<RollCall> {
+    let call = api.node.inquire(move |node, now| match node.oversee(now, message, asks) {
+        Err(Error::UnknownMessage) => Ok(None),
+        call => call.map(Some),
+    });
+    let advice = "a roll call is for a message's sender, and an order's also for an admin, or a relief to whom \
+        its sender has handed it; ask one, or check the message's ID";
+    let refusal = || Problem::new(axum::http::StatusCode::NOT_FOUND, "unknown_message", advice);
+    Ok(Json(call.await?.ok_or_else(refusal)?))
 }
 
 /// Acknowledges a message that asks for it. Its sender is told, however long that takes.

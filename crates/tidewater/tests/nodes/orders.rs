@@ -134,7 +134,12 @@ fn an_admin_and_a_relief_list_anothers_order_and_call_it_off_and_a_box_is_not_as
     assert_eq!(north.cli(&["alarms"]), "Nothing rings.");
     fails_saying(tidewater(&north.data).args(["acknowledge", "Boats", &first]), "has asked you");
     ana.cli(&["acknowledge", "Boats", &first]);
-    fails_saying(tidewater(&ana.data).args(["cancel", "Boats", &first]), "an admin, or a relief");
+    for command in ["cancel", "roll-call"] {
+        fails_saying(
+            tidewater(&ana.data).args([command, "Boats", &first]),
+            "an admin, or a relief",
+        );
+    }
 
     chief.cli(&["group", "add", "Boats", &night.me().card]);
     has_boats(&night);
