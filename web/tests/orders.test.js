@@ -182,7 +182,8 @@ test("an admin finds another's order among the open ones, sees its answers, and 
   await luis.pinned.getByText("The water is down").waitFor();
   await inspect(luis, "called-off");
   await chief.press("Open orders");
-  await chief.sees("No order waits");
+  await chief.sees("Cancels an order");
+  assert.equal(await chief.dialog.getByText("Leave the valley").count(), 0);
   await chief.confirm("Close");
   await chief.openGroup("North sector");
   await chief.message("Leave the valley").locator(".text").click();

@@ -21,6 +21,8 @@ pub(super) fn routes() -> Routes {
 }
 
 /// An order that holds, and that the user has yet to answer, or oversees while someone has not acknowledged it.
+///
+/// A cancellation is overseen until someone has acknowledged it, and all whom its order is known to have reached.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct OpenOrder {
     /// Its group.
@@ -37,6 +39,8 @@ pub struct OpenOrder {
     pub sent_at_unix_s: u64,
     /// What it says.
     pub content: Content,
+    /// The order that it cancels, if it is a cancellation. That can't be called off in turn.
+    pub cancels: Option<MessageId>,
     /// Whether the user has yet to answer it.
     pub awaits_answer: bool,
     /// Whether it may have been ended, by a message that this node can't read or does not believe.
@@ -91,7 +95,7 @@ async fn list(api: &Api, asks: bool) -> Reply<Vec<OpenOrder>> {
     for group in groups {
         let id = group.id;
         let entries = api.indexed(move |index| index.last_orders(id)).await?;
-        let read = Vec::from_iter(entries.iter().filter_map(|it| it.what.message()?.order()));
+        let read = Vec::from_iter(entries.iter().filter_map(|it| asking(it.what.message()?)));
         let of_group = move |node: &mut Node, now| Ok((open_in(node, now, id, read, asks), group));
         let (open, group) = api.node.inquire(of_group).await?;
         all.extend(open.into_iter().map(|it| named(it, &group, &lookalikes)));
@@ -100,16 +104,24 @@ async fn list(api: &Api, asks: bool) -> Reply<Vec<OpenOrder>> {
     Ok(Json(all))
 }
 
+/// An order, or a cancellation that asks as one does, with the order that it ends.
+fn asking(message: &Message) -> Option<(Order, Option<MessageId>)> {
+    let withdrawn = message.revision().filter(|it| it.is_withdrawn);
+    let withdrawn = withdrawn.map(|it| *it.replaces.last().unwrap_or(&it.of));
+    Some((message.asking()?, message.call_off().map(|it| it.of).or(withdrawn)))
+}
+
 fn open_in(
     node: &mut Node,
     now: Now,
     group: GroupId,
-    read: Vec<Order>,
+    read: Vec<(Order, Option<MessageId>)>,
     asks: bool,
 ) -> Vec<OpenOrder> {
     let (me, waiting) = (node.id(), node.waiting(group));
-    let all = node.handed_orders(group).into_iter().chain(read).map(|it| (it.id, it));
-    let describe = |order: Order| {
+    let handed = node.handed_orders(group).into_iter().map(|it| (it, None));
+    let all = handed.chain(read).map(|it| (it.0.id, it));
+    let describe = |(order, cancels): (Order, Option<MessageId>)| {
         let (fate, Order { id, sender, sent_at_unix_s, content, .. }) =
             (node.fate(order.version(group)), order);
         let ends_it = |own: &Message| {
@@ -119,13 +131,20 @@ fn open_in(
         if fate.as_ref().is_some_and(|it| it.is_void()) || waiting.iter().any(ends_it) {
             return None;
         }
-        let answers = node.oversee(now, (group, id), false).ok().map(|it| AnswerCounts {
+        let call = node.oversee(now, (group, id), false).ok();
+        let answers = call.as_ref().map(|it| AnswerCounts {
             acknowledged: it.acknowledged.len(),
             unable: it.unable.len(),
             awaited: it.awaited.len(),
         });
         let awaits_answer = node.awaits_answer(group, id);
-        let is_open = answers.as_ref().is_some_and(|it| it.awaited + it.unable > 0);
+        // Otherwise a dead phone would keep each cancellation listed for good.
+        let ended = cancels.and_then(|it| node.oversee(now, (group, it), false).ok());
+        let is_open = call.is_some_and(|call| {
+            let spared = ended.map(|it| it.missing).filter(|_| !call.acknowledged.is_empty());
+            let matters = |it| spared.as_ref().is_none_or(|all| !all.contains(it));
+            call.awaited.iter().chain(&call.unable).any(matters)
+        });
         if is_open && asks {
             node.oversee(now, (group, id), true).ok();
         }
@@ -137,6 +156,7 @@ fn open_in(
             sender_name: String::new(),
             sent_at_unix_s,
             content,
+            cancels,
             awaits_answer,
             is_unconfirmed: fate.is_some_and(|it| it.state != FateState::Rivalled),
             answers,

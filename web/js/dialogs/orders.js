@@ -18,7 +18,7 @@ import { RollCall, useAsking } from "./roll-call.js";
 /**
  * @typedef {{ id: string, sender: string, content: any }} Order
  * @typedef {{ acknowledged: number, unable: number, awaited: number }} Counts
- * @typedef {Order & { group: string, sent_at_unix_s: number, awaits_answer: boolean, is_unconfirmed: boolean, answers: Counts | null }} OpenOrder
+ * @typedef {Order & { group: string, sent_at_unix_s: number, cancels: string | null, awaits_answer: boolean, is_unconfirmed: boolean, answers: Counts | null }} OpenOrder
  */
 
 const ASK_EVERY_MS = 2000;
@@ -54,6 +54,7 @@ function OrderRow({ order }) {
   const show = () => (closeDialog(), go({ group: group.id, message: id }));
   const oversee = () => openDialog(() => html`<${Overseen} order=${order} />`);
   const states = [
+    order.cancels && t.orders.cancels,
     order.is_unconfirmed && t.fates.unknown,
     order.awaits_answer && t.orders.waitsForYou,
     answers &&
@@ -92,7 +93,7 @@ function Overseen({ order }) {
       </p>
       ${order.awaits_answer && html`<button class="primary" disabled=${busy} onClick=${() => run(acknowledge)}>${t.acknowledge}</button>`}
       <${Problem} error=${error} />
-      <${Oversight} group=${group} order=${order} holds />
+      <${Oversight} group=${group} order=${order} holds=${!order.cancels} />
       <button onClick=${openOrders}>${t.orders.all}</button>
     <//>
   `;

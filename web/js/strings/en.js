@@ -1336,6 +1336,7 @@ export default {
     none: "No order waits for your answer, or for answers that you oversee.",
     all: "All open orders",
     waitsForYou: "Waits for your answer",
+    cancels: "Cancels an order",
     askedNow:
       "Each member's device is asked now. Someone who is out of reach may have answered its sender already.",
     callItOff: "Call it off",

@@ -1359,6 +1359,7 @@ export default {
     none: "Ninguna orden espera tu respuesta, ni respuestas que tú supervises.",
     all: "Todas las órdenes abiertas",
     waitsForYou: "Espera tu respuesta",
+    cancels: "Anula una orden",
     askedNow:
       "Se pregunta ahora al equipo de cada miembro. Quien esté fuera de alcance puede haber respondido ya al remitente.",
     callItOff: "Anularla",

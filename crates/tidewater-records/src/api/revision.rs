@@ -157,10 +157,14 @@ impl Message {
 
     /// The order that it gives, unless a thief may have written it.
     pub fn order(&self) -> Option<Order> {
+        self.asking().filter(|_| !self.is_cancellation())
+    }
+
+    /// The same, also if it is a cancellation that asks to be acknowledged.
+    pub fn asking(&self) -> Option<Order> {
         let &Message { id, sender, sent_at_unix_s, .. } = self;
-        let is_one = self.content.acknowledge.is_some() && !self.is_cancellation();
         let original = self.revision().map_or(id, |it| it.of);
-        (is_one && !self.after_removal).then(|| Order {
+        (self.content.acknowledge.is_some() && !self.after_removal).then(|| Order {
             id,
             original,
             sender,

@@ -22,7 +22,7 @@ pub fn list(wait_s: u32, client: &Client, out: Output) -> Result<()> {
     }
     out.list(all, "No order is open.", |order| {
         let [group, sender] = [&order.group_name, &order.sender_name].map(|it| isolated(it));
-        let mut states = Vec::new();
+        let mut states = Vec::from_iter(order.cancels.map(|it| format!("CANCELS {it}")));
         states.extend(order.is_unconfirmed.then(|| "MAY NO LONGER HOLD".to_owned()));
         states.extend(order.awaits_answer.then(|| "WAITS FOR YOU".to_owned()));
         if let Some(AnswerCounts { acknowledged, unable, awaited }) = order.answers {

@@ -162,8 +162,20 @@ fn an_admin_and_a_relief_list_anothers_order_and_call_it_off_and_a_box_is_not_as
 
     let off = night.cli(&["cancel", "Boats", &first, "the water is down"]);
     fails_saying(tidewater(&night.data).args(["cancel", "Boats", &off]), "give the order anew");
-    chief.cli(&["cancel", "Boats", &second]);
+    let other = chief.cli(&["cancel", "Boats", &second]);
     day.start_again();
+    let is_listed = |node: &Node, id: &str| orders(node).lines().any(|it| it.starts_with(id));
+    for node in [&north, &chief, &day, &ana] {
+        eventually("only their cancellations are open", || {
+            is_listed(node, &off) && orders(node).lines().all(|it| it.contains("(CANCELS "))
+        });
+    }
+    for (id, asked) in [(&off, [&chief, &day, &ana]), (&other, [&night, &day, &ana])] {
+        for node in asked {
+            eventually("it is asked", || is_listed(node, id));
+            node.cli(&["acknowledge", "Boats", id]);
+        }
+    }
     for node in [&north, &chief, &day, &ana, &night] {
         eventually("no order is open", || orders(node) == "No order is open.");
     }
