@@ -71,6 +71,10 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         current.extend(logged(&api, other).await?);
     }
     current.sort_by_key(|it| (it.steady_unix_s, it.clock));
+    if current.iter().any(|it| it.call_off().is_some()) {
+        let advice = "that order has been called off; to put it back, give it anew";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
 
     let of = version.original;
     let sealed = Vec::from_iter(current.iter().map(|it| it.id));
