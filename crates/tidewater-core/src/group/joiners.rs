@@ -86,7 +86,8 @@ impl Turn {
     }
 
     pub fn on_left_pin(&mut self, cx: &Context, common: &Common, peer: PersonId, part: Part) {
-        self.left_pins.take(cx, common, peer, part).inspect(|()| self.seen = None);
+        self.left_pins.take(cx, common, peer, part);
+        self.seen = None;
     }
 
     /// Puts what is owed in the outbox, unless another holder has been quicker.

@@ -184,11 +184,16 @@ pub fn left(
     let left = |call: Call| {
         let epochs = call.epochs(present.records, present.group(), |it| !it.is_marked);
         let was_sent = |person| epochs.iter().any(|it| present.is_of_seat(person, it));
-        (!call.is_closed() && !members.iter().copied().any(was_sent)).then_some(())?;
+        (!members.iter().copied().any(was_sent)).then_some(())?;
         let to = Vec::from_iter(heirs.iter().copied().filter(|&it| !was_sent(it)));
-        Some((call.copy_owed(present, &to)?, to))
+        Some((call.copy(present).filter(|_| !to.is_empty())?.0, to))
     };
     Call::all(present.records, present.group()).filter_map(left).collect()
+}
+
+/// The copies of all that may be passed on.
+pub fn copies(present: Present) -> Vec<Sos> {
+    Call::all(present.records, present.group()).filter_map(|it| Some(it.copy(present)?.0)).collect()
 }
 
 /// Whether this seat has been told nothing of a call.
@@ -222,12 +227,12 @@ impl Call {
         members.iter().any(is_owed).then(|| self.0[0].sos.next(SosStep::CopyClosed))
     }
 
-    /// Each seat has to be sent that it is open, the last position, and every responder. The caller sends each something
-    /// of its own too, since only that brings it a receipt.
+    /// The copy of all that may be passed on, and the messages that it follows from.
     ///
     /// This node passes on nothing that may have been closed while it was out. Nor what a sender with more in their
     /// ledger has said: those whom that left out may be people whom they had removed, and no joiners.
-    fn copy_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
+    fn copy(&self, present: Present) -> Option<(Sos, Vec<Word>)> {
+        (!self.is_closed()).then_some(())?;
         let mut words = self.words(present);
         words.retain(|Word { sealed, .. }| {
             sealed.as_ref().is_some_and(|(epoch, _)| {
@@ -237,7 +242,13 @@ impl Call {
         words.iter().any(|it| it.is_of_own_seat(present)).then_some(())?;
         let hearsay = words.iter().find_map(|it| it.sos.source);
         let source = hearsay.filter(|_| !words.iter().any(|it| it.confirms(present)));
-        let all = Sos { source, ..merged(&words)? };
+        Some((Sos { source, ..merged(&words)? }, words))
+    }
+
+    /// Each seat has to be sent that it is open, the last position, and every responder. The caller sends each something
+    /// of its own too, since only that brings it a receipt.
+    fn copy_owed(&self, present: Present, members: &[PersonId]) -> Option<Sos> {
+        let (all, words) = self.copy(present)?;
         let is_lacked = |says: &dyn Fn(&Word) -> bool| {
             let sent = words.iter().rev().filter(|it| says(it));
             let epochs = Vec::from_iter(sent.filter_map(|it| Some(&it.sealed.as_ref()?.0)));

@@ -11,7 +11,7 @@ use crate::{
     },
     group::{
         common::Common,
-        fetch, mesh,
+        fetch, left_pins, mesh,
         presence::Presence,
         recovery::{advance, newest, past, retries},
     },
@@ -28,7 +28,7 @@ use crate::{
 pub fn answer(
     cx: &mut Context,
     common: &mut Common,
-    presence: &Presence,
+    (presence, is_listening): (&Presence, bool),
     peer: PersonId,
     (id, request): (u32, &Request),
 ) {
@@ -60,6 +60,9 @@ pub fn answer(
     };
     if is_long && is_busy(cx, class) {
         (answer, class) = (Answer::Busy, if common.seats(peer) { Class::Keys } else { class });
+    }
+    if let (Request::Ledger(_), Answer::Ledger(page)) = (request, &answer) {
+        left_pins::give_with_join(cx, common, (peer, page), (class, is_listening));
     }
     cx.emit(Output::Say(peer, class, common.id, Talk::Answer(id, answer)));
 }
