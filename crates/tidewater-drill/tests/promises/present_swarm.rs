@@ -498,13 +498,19 @@ impl Shifts {
 }
 
 /// What is wrong in a run of shifts, and after how many steps the brief was only a former member's word.
-fn judge_shifts(seed: u64) -> (Option<String>, usize) {
+/// If it `is_urgent`, a call for help is open throughout, and a relief has nobody in reach from the moment of its removals.
+fn judge_shifts(seed: u64, is_urgent: bool) -> (Option<String>, usize) {
     let (mesh, group) = settled_on(Script::start_with(seed, NODES + 1, quick_link()), 3);
     let (rng, members, others) = (Rng::with_seed(seed), vec![0, 1, 2], (3..=NODES).collect());
     let (mut run, mut story, mut hearsay) =
         (Shifts { mesh, group, rng, members, others }, vec![], 0);
     (0..3).for_each(|it| run.accept(it));
+    is_urgent.then(|| crate::sos::raise(&mut run.mesh, 0, &[group]));
     let mut due = String::new();
+    let has_all = |mesh: &Script, at, due: &str| {
+        brief(mesh, at, group) == [due]
+            && crate::sos::open(mesh, at, group).len() == usize::from(is_urgent)
+    };
     for step in 0..10 {
         run.rng.shuffle(&mut run.members);
         run.rng.shuffle(&mut run.others);
@@ -519,12 +525,19 @@ fn judge_shifts(seed: u64) -> (Option<String>, usize) {
             1..=5 => _ = run.add(by),
             _ => run.change(),
         }
+        if is_urgent && let [relief] = run.members[..] {
+            run.split(&[relief]);
+            run.mesh.run_for(secs(90));
+            if !has_all(&run.mesh, relief, &due) {
+                return (Some(format!("seed {seed}: {relief} is alone with less, at {step}")), 0);
+            }
+        }
         run.mesh.heal();
         run.mesh.run_for(secs(90));
         hearsay += usize::from(run.is_hearsay());
         story.push(format!("{step}: {:?} have {due}, by way of {by}", run.members));
-        if let Some(&at) = run.members.iter().find(|&&it| brief(&run.mesh, it, group) != [&*due]) {
-            let has = brief(&run.mesh, at, group);
+        if let Some(&at) = run.members.iter().find(|&&it| !has_all(&run.mesh, it, &due)) {
+            let has = (brief(&run.mesh, at, group), crate::sos::open(&run.mesh, at, group));
             return (Some(format!("seed {seed}: {at} has {has:?}\n  {}", story.join("\n  "))), 0);
         }
     }
@@ -533,7 +546,16 @@ fn judge_shifts(seed: u64) -> (Option<String>, usize) {
 
 #[test]
 fn every_shift_has_the_last_brief_that_no_thief_has_pinned() {
-    let all: Vec<_> = seeds().into_par_iter().map(judge_shifts).collect();
+    run_shifts(false);
+}
+
+#[test]
+fn every_shift_has_the_brief_and_an_open_sos_although_the_last_is_gone_at_once() {
+    run_shifts(true);
+}
+
+fn run_shifts(is_urgent: bool) {
+    let all: Vec<_> = seeds().into_par_iter().map(|it| judge_shifts(it, is_urgent)).collect();
     let failed = Vec::from_iter(all.iter().filter_map(|it| it.0.clone()));
     assert!(failed.is_empty(), "{} failed:\n{}", failed.len(), failed.join("\n"));
     let hasty = all.iter().filter(|it| it.1 > 0).count();
