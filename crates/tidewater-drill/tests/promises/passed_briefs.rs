@@ -15,6 +15,7 @@ use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
     handovers::{accepted, brief, join, pin},
+    mail::cross,
     ms,
     present::somewhere,
     quick_link, secs, settled_on, sos,
@@ -312,4 +313,21 @@ fn a_new_shift_has_the_brief_although_the_old_one_switches_off_at_once(
     (0..2).for_each(|it| mesh.inflict(it, NodeFault::Kill));
     mesh.run_for(secs(60));
     assert_eq!(brief(&mesh, 2, group), ["bridge closed"], "the new shift has no brief");
+}
+
+/// The inviter lacks the brief, and no stick crosses between the join and the removals.
+#[test]
+#[should_panic(expected = "the new shift has no brief")]
+fn known_issue_a_new_shift_gets_the_brief_by_mail_from_someone_whom_it_has_removed() {
+    let (mut mesh, group) = accepted(4, 3);
+    mesh.partition([0..2, 2..4]);
+    cross(&mut mesh, 1, 2);
+    pin(&mut mesh, 0, group, "school");
+    join(&mut mesh, 2, group, 3);
+    (0..3).for_each(|it| _ = mesh.remove(3, group, it));
+    mesh.run_for(secs(60));
+    for (from, to) in [(2, 1), (3, 1), (1, 2), (1, 3)].repeat(3) {
+        cross(&mut mesh, from, to);
+    }
+    assert_eq!(brief(&mesh, 3, group), ["school"], "the new shift has no brief");
 }
