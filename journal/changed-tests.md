@@ -1714,3 +1714,13 @@ From d8a2ef55 to f33e02ee, and e68d2814, 689a01f2, 9ade791c, d2101c5d to 430968f
 **Still eased:** `saved_ms` (K105 now names it), `churn`'s judge, `every_shift_…`, `nodes::desk` and `slack::behind_a_queue…`. The outside judge has no forgery of a handover.
 
 **Not yet checked by another:** `poster.test.js`, "someone whose phone is lost…", held "You need do nothing", which [the trial](trying-day-one.md) found untrue. The new phone must now say that a member has to confirm it, and must not say that.
+
+## A change of shift
+
+Not yet checked by another.
+
+| test | change |
+|---|---|
+| The known issues of I760, I761 and I762 | They are plain tests, with the same demand or more |
+| `present_swarm::every_shift_…` | Its excuse for I762 is gone. Its seeds draw what they did |
+| `nodes::orders`, and `orders.test.js`, "an admin finds…" | They demanded an empty list straight after a call-off, which was the fault. Both demand that the order is gone and its cancellation listed. The first then has all acknowledge, and demands the empty list |

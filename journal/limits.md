@@ -54,7 +54,7 @@ The other is a wiped node that has moved, in a simulator that has no beacons. Sa
 *Fix:* after that minute ask the user, as for K85. Safe side, near: `overlay::a_removed_member_cannot_talk_a_restored_node_out_of_waiting_for_a_large_group`.
 
 **I76.** A remover who has restarted knows the time since only by the clock that is in doubt, which stands. But in a group of over 37 nobody asks even a remover who could say: `is_worth_dating` stops there, to spare it hundreds of questions.
-*Fix:* only the member whose turn it is to sign a cut asks. Safe side: `present::a_thiefs_work_is_undone_although_its_remover_can_not_be_asked`.
+*Fix:* only the member whose turn it is to sign a cut asks. (That part is [mended](bugs/bug-a-lost-report-undid-saved-work.md), in another way.) Safe side: `present::a_thiefs_work_is_undone_although_its_remover_can_not_be_asked`.
 
 **I630.** An honest leaver's late messages and a liar's new ones are the same bytes only because a leave names numbers. A hash binds it to texts that existed then, and 0.3.0 mostly marked the liar's.
 *Fix:* each message has the hash of the one before, and a leave that of the last. A reader who joined in the middle checks backwards from there, which answers the objection in [cuts](cuts.md#a-leavers-own-numbers). It costs a hash in every envelope.
@@ -110,3 +110,12 @@ So K4, K6, K43 and W7 have no test of the safe side, and thirteen have only a ne
 
 Z3 has since become a limit, and stands: an owner's acknowledgement that was delayed and a thief's that is backdated are the same bytes at the same time.
 Safe side: `latest_answers::a_true_tap_that_arrives_after_a_removal_for_cause_is_shown_as_doubted`.
+
+## Proposed, and not yet checked by another
+
+**N8.** Every device that was sent a handover's messages is destroyed, and so is the one that it was for. What is left is a later joiner's disk, an officer's key and a new device.
+In one story that device is the reader's true replacement. In the other the officer and the joiner have made it up, on a copy of the disk and with no network, to read what was never shared with them.
+The new device has no secret of the old one's, so both have the same inputs, and whatever opens the one opens the other. No node that could refuse, or publish the revocation, takes part.
+That is more than K43, where an honest holder has to be shown the notice. Half of the key for members and half for officers is this very choice, and an officer who joins later would have both.
+So a design keeps either the handover or the secret. The expected failure and its safe side, `replacements::a_member_who_was_not_sent_one_of_a_handovers_messages_has_no_key_to_it`, run one story and demand opposite ends.
+It would be refuted by a secret that a person keeps apart from their device. With that, though, the device is restored and not replaced.

@@ -37,7 +37,8 @@ A handover leaves out what its reader was sent, so a relief who was a member all
 
 ## Open, and boxes
 
-An order has no "done". It is *open* while it holds and some member has not acknowledged it, and a plain member knows that only of themselves. A cancellation is never listed, or each stale order that was called off would leave another.
+An order has no "done". It is *open* while it holds and some member has not acknowledged it, and a plain member knows that only of themselves. A cancellation was never listed, or each stale order that was called off would leave another.
+But that [hid who might still be carrying the order out](trying-orders.md). Now it is listed until someone has acknowledged it, and all whom the order is known to have reached. So a dead phone keeps none open.
 
 A box is a device whose certificate has the role "box". If a device said so itself, anyone could drop out of a count. Without an organisation there are none.
 

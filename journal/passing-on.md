@@ -30,7 +30,7 @@ The price is a scan of up to 512 rows at each look, and an order among over 16 r
 Nothing is said where nothing is owed, which is every ordinary change of shift.
 
 **An end has a second mark, which names the seat that it was written in.** A returner who has a marked end believes word of one from a seat that has no marked messages.
-A source for each mark would have made them four times as long. It would also let a thief's end fall at a returner who never had it, which is left as [I761](bugs/bug-word-of-a-thiefs-end-stays.md).
+A source for each mark would have made them four times as long. It would also let a thief's end fall at a returner who never had it, which was left as [I761](bugs/bug-word-of-a-thiefs-end-stays.md).
 
 **An end that a handover outlives is sent again by the handover's reader, salted** (I271). Keeping plain marks had been rejected, since they let an expired text be guessed. The salt is a hash of the quotes' keys.
 
@@ -44,10 +44,24 @@ A source for each mark would have made them four times as long. It would also le
 | A leaver's marked copy was shown, and not passed on, so the shift after lost it. That was so in 0.3.0 too | It is passed on as that leaver's word |
 | A returner who still had the pin passed such a word on in its author's name, which fell if that one was distrusted (2 seeds) | It names the former member who said it |
 
+## The present comes with the join
+
+A joiner can remove all others as soon as it has the ledger. So whatever comes later than that can be missed, however soon it is sent (I870). The options were weighed on paper.
+
+| option | why not, or why |
+|---|---|
+| The brief in the join | The ledger never expires, and former members can fetch it |
+| A faster first fetch | It narrows the gap from a second to two round trips |
+| A joiner's removals wait for the brief | It can't know that one is due, and a removal must not wait for those whom it removes |
+| **Whoever serves the page with the join says the brief and any open SOS first** | Chosen. It is the frame that a former member uses, and is sealed only if the giver is out and no message has come |
+
+So there is one rule for the brief and an SOS: what was only *said* counts as its giver's hearsay, once they can no longer send it. The brief crosses the air twice for each joiner. Groups that have had neither send nothing new.
+Marks have [a source](bugs/bug-word-of-a-thiefs-end-stays.md) now too, and hearsay [a date](bugs/bug-an-unconfirmed-brief-falls-with-a-later-theft.md). The hope was for fewer lines, and there are more: turns, mail and expiry still need the messages.
+
 ## What is left
 
-- A former member's word falls if they are distrusted later: [I762](bugs/bug-an-unconfirmed-brief-falls-with-a-later-theft.md).
-- A former member's word needs a link, and carries no SOS: [I760](bugs/bug-a-hasty-shift-misses-an-sos.md).
+- What is said with the join is said once, and is in memory until the joiner's turn. If it is lost, or the joiner restarts in those seconds, it takes a former member in reach, as before.
+- A former member's word needs a link: [I760](bugs/bug-a-hasty-shift-misses-an-sos.md).
 - A remover for cause whose clock is slower than the brief is old makes its copies fall, unless a member has the original. That is I76's limit, and before it took no copy.
 - A copy of a pin that is marked for a removal *without* cause still counts, for all alike. To judge by such a removal's date would let any slow clock take the brief from a new shift.
 - A former member's word is taken only while there is no other brief, and goes into the archive only once its reader has accepted the group.

@@ -15,3 +15,5 @@ A model did this by scripts, through the command line and the API: a debug build
 2. **`orders` omits a call-off that waits for acknowledgement.** Run `send GROUP text --acknowledge everyone`, then `cancel GROUP ID why`, as the sender or an admin. A member's `alarms` lists the call-off as an ORDER, and `roll-call` on an admin's call-off says "Not yet acknowledged by 2". Yet `orders` says "No order is open." to sender, admin and member. That may be meant, but the list hides who may still be carrying the order out.
 3. **An SOS's "reached" omits later joiners.** Run `sos raise`, and have another member add Dan. Dan's `sos` shows it, but 8 s later the caller's "reached" still lacks Dan. In another run the caller read "responding: Dan" above "reached: Cat, Bob".
 4. **A misleading refusal.** A plain member's `roll-call GROUP ID` on another's order says "this node sent no such message in this group; check the message's ID". The ID is right. `cancel` says who may do it, and this should too.
+
+All four are mended: see [I870](bugs/bug-the-brief-came-later-than-the-join.md), [open orders](oversight.md#open-and-boxes) and [I871](bugs/bug-an-sos-did-not-count-later-joiners.md). The refusal keeps its code, and says who may ask.

@@ -15,11 +15,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | security | [An officer and one member can read anyone's history](bug-an-officer-and-one-member-can-read-anyones-history.md) |
 | security | [Two members can have a returner write to their guest](bug-two-members-can-have-a-returner-write-to-their-guest.md) |
 | security | [A thief's change of admins was not undone, but left the group with none](bug-a-thief-left-a-group-without-admins.md) |
-| loss | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
-| loss | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
 | loss | [Only a removed sender's draft is left](bug-only-a-removed-senders-draft-is-left.md) |
 | loss | [Three keepers together can end a file](bug-three-keepers-together-can-end-a-file.md) |
-| wrong answer | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
 | wrong answer | [A joiner's removal leaves a returner with its own map](bug-a-joiners-removal-leaves-a-returner-its-own-map.md) |
 | wrong answer | [A wiped victim makes no replacement an admin](bug-a-wiped-victim-makes-no-replacement-an-admin.md) |
 | wrong answer | [A guest's tap seats its own author](bug-a-guests-tap-seats-its-own-author.md) |
@@ -104,6 +101,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
 | wrong answer | [A report of a loss undid the owner's saved work](bug-a-lost-report-undid-saved-work.md) |
+| loss | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
 | wrong answer | [Someone who was added again undid their own saved work](bug-a-returner-undid-its-own-history.md) |
 | wrong answer | ["Refused" can turn into "applied"](bug-refused-can-turn-into-applied.md) |
 | wrong answer | [A `chmod -R` passes for a restore](bug-chmod-passes-for-a-restore.md) |
@@ -145,6 +143,10 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 
 | kind | bug |
 |---|---|
+| loss | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
+| loss | [A new shift lacked the brief if the old one switched off](bug-the-brief-came-later-than-the-join.md) |
+| wrong answer | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
+| wrong answer | [An SOS did not count later joiners as reached](bug-an-sos-did-not-count-later-joiners.md) |
 | hang | [A replacement could not bring back its thief's victim](bug-a-replacement-could-not-bring-back-a-victim.md) |
 | wrong answer | [A stranded starter called an overturned join applied](bug-a-stranded-starter-called-an-overturned-join-applied.md) |
 | wrong answer | [A removal that fell in two steps was not recalled](bug-a-removal-that-fell-in-two-steps-was-not-recalled.md) |
@@ -1261,8 +1263,10 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I701 | fixed | [The spokes of a hub agreed late](bug-the-spokes-of-a-hub-agreed-late.md) |
 | I702 | fixed | [Files crawled once a node had waited for a core](bug-files-crawled-after-a-stall.md) |
 | I703 | fixed | [A wiped node was dropped after a run of losses](bug-a-wiped-node-was-dropped-after-a-run-of-losses.md) |
-| I760 | open | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
-| I761 | open | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
-| I762 | open | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
+| I760 | partly fixed | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
+| I761 | fixed | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
+| I762 | fixed | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
+| I870 | fixed | [A new shift lacked the brief if the old one switched off](bug-the-brief-came-later-than-the-join.md) |
+| I871 | fixed | [An SOS did not count later joiners as reached](bug-an-sos-did-not-count-later-joiners.md) |
 | I872 | fixed | [A conversation stopped following its end](bug-a-conversation-stopped-following.md) |
 | I873 | fixed | [A call for help that the node took early stopped the page](bug-an-early-sos-stopped-the-page.md) |

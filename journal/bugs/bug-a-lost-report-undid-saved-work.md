@@ -32,7 +32,10 @@ It is asked for only when a brief, a marker or another extension would be undone
 
 The cost: two new frames, and a thief's work is undone a round trip later, or 4 s later if the remover does not answer.
 
-**Still open.** The date stands if the remover has restarted since, or does not answer, or if all who had the message have restarted or slept since, or the group has over 37. Time that was spent off is known only by the clock that is in doubt. Plain texts alone are marked by the date as before.
+In a group of over 37 nobody asked, to spare the remover. Now all who would undo something do, 37 a second by rank, so a thief's work counts for up to 13 s longer among 500.
+To let only a few ask would not do: nobody knows which few had the message. `present::a_removers_slow_clock_undoes_no_saved_work_in_a_large_group` failed before. What those questions cost on a thin link has not been measured.
+
+**What is left is [a limit](../limits.md).** The date stands if the remover has restarted since, or does not answer, or if all who had the message have restarted or slept since. Time that was spent off is known only by the clock that is in doubt. Plain texts alone are marked by the date as before.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # An unconfirmed brief falls with a later theft
 
-**Open.** I762. Loss. Found by `present_swarm::every_shift_…`, in 5 of the seeds 1000 to 1199.
+**Fixed.** I762. Loss. Found by `present_swarm::every_shift_…`, in 5 of the seeds 1000 to 1199.
 
 ## How it shows
 
@@ -10,11 +10,13 @@ A new shift has the brief only on [a former member's word](../passing-on.md). Th
 
 Nothing counts on the word of someone who is distrusted, whichever seat it was given in.
 
-## Attempts
+## Fix
 
-None. An earlier seat's word could be spared where a member has sealed it. A marked copy can't be, since a thief can name an earlier seat.
-The swarm's judge ends a run in which an unconfirmed brief has gone with a theft. It still fails one in which anyone shows the thief's.
+Hearsay has the time at which a member first had it. It stands if only a later seat is reported, with a later date. A thief can name an earlier seat, but not an earlier time.
+A marked copy still falls. But the return makes a new seat, which is owed a copy, so by then a member has sealed one.
 
-## Test
+A report of the *same* seat still takes it, as `passed_briefs::a_former_members_brief_falls_once_they_are_distrusted` demands: nobody but that person ever vouched for the words.
 
-`passed_briefs::known_issue_a_former_members_brief_outlasts_a_theft_in_their_next_seat`.
+## Tests
+
+`passed_briefs::a_former_members_brief_outlasts_a_theft_in_their_next_seat`, and `passed_briefs::a_thiefs_brief_falls_although_it_was_taken_for_word_from_an_earlier_seat`. The swarm's judge has lost its excuse.

@@ -10,11 +10,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `jams::known_issue_hundreds_behind_short_queues_are_shown_everything_twenty_seconds_after_a_heal`.
 - **N8. A handover to one person can be lost with their device.** That takes its sharer and all others who were sent all of its messages being gone for good, so that no device is left which was ever allowed to read them. Until one of them is in reach, the replacement can't open it. One of 0.2.0 is lost if the device never ran this release. Hand over to two people.
   Test: `replacements::known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_are_gone`.
-- **I762. An unconfirmed brief goes if the former member who passed it on is later distrusted.** So it does if they were back by then. That takes a hasty change of shift, after which nobody has pinned.
-  Test: `passed_briefs::known_issue_a_former_members_brief_outlasts_a_theft_in_their_next_seat`.
-- **I870. A new shift lacks the brief while all of the old one are off,** if they stopped within 0.6 s of the join. It came once they restarted. [Seen by a script](../trying-orders.md), with no test yet.
-- **I760. A new shift that removes the old one at once can miss an open SOS.** That takes no holder's turn having come. It can also lack the brief, if only mail reaches those who had it.
-  Test: `passed_briefs::known_issue_a_hasty_shift_is_shown_an_open_sos`.
+- **I760. A new shift lacks the brief or an open SOS if only mail reaches those who had it.** That takes an inviter who lacks it, and the removal of all holders before mail has told them of the join.
+  Test: `passed_briefs::known_issue_a_new_shift_gets_the_brief_by_mail_from_someone_whom_it_has_removed`.
 - **K9. A damaged store takes with it what no member has.** On a phone as on any device it is set aside, which is announced: repeat that.
   Test: the last in `web/tests/own-damage.test.js`.
 - **K10. Some records are on one disk only.** Retry keys of foundings and joins, the list of people from an officer's kit, and up to 3 h of read marks go with a lost disk. So do decisions that had reached no backup holder, ICS 214 marks on notices, and marks and enrolments beyond some 200. Print the log at the end of each shift, and keep the charter's `register.csv`.
@@ -105,7 +102,6 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Wrong answers
 
-- **I871. An SOS does not count later joiners as reached,** even those who respond. [Seen by a script](../trying-orders.md), with no test yet.
 - **I326. Someone who was out while a file's caption was corrected has no file for later corrections.** The earlier version still has it. Send the file again.
   Case: `heirs/returner_lacks_a_file_whose_caption_was_corrected`.
 - **B11. A `chmod -R` passes for a restore if that run ends in a kill or a power cut.** Messages that were waiting become unsent. Send them again.
@@ -119,10 +115,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `ahead::known_issue_the_mark_stays_on_a_message_whose_predecessor_is_lost_for_good`.
 - **I630. Two tampered leavers can have one of them heard unmarked.** One extends the other's cut to numbers that are unused, and both leave. One alone can only hold back what it had written before its leave. Remove them for cause.
   The safe side: `removed::a_leave_vouches_for_nothing_beyond_its_numbers_and_a_removal_for_cause_outweighs_those`.
-- **I76. A remover's slow clock can undo someone's last markers, briefs and cancellations.** That takes a split, a removal for cause or a restart that the remover had not seen, and a remover who can't say when it signed: it has restarted since, or is out of reach. So it does in a group of over 37, or if all who had them have restarted or slept since. Their texts stay, marked. Have a member say them again.
+- **I76. A remover's slow clock can undo someone's last markers, briefs and cancellations.** That takes a split, a removal for cause or a restart that the remover had not seen, and a remover who can't say when it signed: it has restarted since, or is out of reach. So it does if all who had them have restarted or slept since. Their texts stay, marked. Have a member say them again.
   Test: `present::known_issue_the_slow_clock_of_a_remover_who_has_restarted_since_undoes_no_saved_work`.
-- **I761. A thief's cancellation can stay in force for someone who was out.** That takes a member who has not heard of the removal, and adds them again. The same goes for a marker that the thief took off.
-  Test: `present::known_issue_word_of_a_thiefs_end_falls_at_a_returner_who_never_had_it`.
 - **K56. A restored sender can be shown out of order.** If you go on without all who hold your last messages, those come as late, or even unmarked if your clock or epoch has gone back and your device has nothing of that run. Wait for them if you can.
   Test: `order::known_issue_a_restored_sender_who_passes_over_every_holder_is_shown_out_of_order`.
 - **K57. A message that only a former member holds comes late.** After a lost disk your device does not wait for one who is away.
@@ -147,8 +141,6 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`.
 - **I940. A right clock is called wrong when most of those asked are wrong, though no two of them agree.** With one member three hours fast and one three hours slow, each of two right ones is told that it is three hours off. [Found by the checked record](../checked-record.md).
   Case: `ages/two_wrong_clocks_outvote_a_right_one`.
-- **I941. A node refuses its own draft for an order that was called off.** The `correction` has the call-off's text and extension, and gets `bad_extension`. [Found by the checked record](../checked-record.md).
-  Case: `orders/draft_of_a_called_off_order_is_refused`.
 - **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
   Case: `restores/unsent_retry_keeps_its_later_place`.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
