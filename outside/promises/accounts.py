@@ -254,11 +254,7 @@ def processes(judge: "Judge") -> Findings:
         is_stale = is_stale or status == 409 and error in call.get("may", ())
         is_stale = is_stale or status == 403 and (error == "not_an_admin" and call["g"] in judge.admins
                                                   or error == "not_yours_to_call_off" and "order" in call)
-        [original, *_] = (call.get("extras") or {}).get("revise") or [None]
-        if error == "bad_extension" and any(it.get("route") == "call-off" and it["order"] == original
-                                            for it in judge.calls):
-            yield "draft_refused", call["g"], f"node {call['n']} refuses its own draft for {original}"
-        elif 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
+        if 400 <= status < 500 and not call.get("again") and not is_stale and ERRORS.get(error) != status:
             yield "wrong_error", call["g"], f"node {call['n']}'s {call['op']} at {judge.at(call['t'])} got {error}"
     if (largest := max((entry.get("largest", 0) for entry in judge.kinds["relay"]), default=0)) > MOST_BYTES:
         yield "datagram_too_large", None, f"one had {largest} bytes"

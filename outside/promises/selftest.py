@@ -557,7 +557,6 @@ HONEST_DUTIES = [lambda r: watches(r, why="end"), lambda r: watches(r, off=True,
 
 FORGERIES = {
     "outvoted_clock": lambda r: (r.add(0.3, "clock", n=0, ahead_s=3600), r.add(301, "warnings", n=2, warnings={"clock_ahead_s": -3600})),
-    "draft_refused": lambda r: (orders(r, called_off_by=0), r.call(60, 0, "send", status=400, error="bad_extension", tx="h", extras={"revise": ["d"]})),
     "admins_bypassed": lambda r: (has_admins(r), r.call(50, 2, "join", ["k"], people=[5], key="k")),
     "wrong_admins": lambda r: has_admins(r, last=[0]),
     "colleague_unverified": lambda r: has_admins(r, unverified=[3]),
