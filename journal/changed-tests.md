@@ -1724,3 +1724,37 @@ Not yet checked by another.
 | The known issues of I760, I761 and I762 | They are plain tests, with the same demand or more |
 | `present_swarm::every_shift_…` | Its excuse for I762 is gone. Its seeds draw what they did |
 | `nodes::orders`, and `orders.test.js`, "an admin finds…" | They demanded an empty list straight after a call-off, which was the fault. Both demand that the order is gone and its cancellation listed. The first then has all acknowledge, and demands the empty list |
+**Checked below:** `poster.test.js`, "someone whose phone is lost…", held "You need do nothing", which [the trial](trying-day-one.md) found untrue. The new phone must now say that a member has to confirm it, and must not say that.
+
+### The mends, checked by someone else again
+
+Each was compared with 0.3.0, by reading unless it says otherwise.
+
+| mend | verdict |
+|---|---|
+| `mail.test.js` | As strict: the same words within the same 45 s |
+| `alarms.test.js`, which 0.3.0 lacked | **Not quite.** The alarm and the rest have their 45 s. But the wait for the title still has 180 s, so a title that comes only with the next poll passes. Give that `until` `BEFORE_A_POLL_MS` too |
+| `camps::hears_everyone_after_a_long_split` | As strict: the function and both of its tests are those of 0.3.0, byte for byte |
+| The outside judge's `_has_let_anyone_back` | **Half mended.** It has the order and the check for outsiders, but not the generation. The seat may even stand after the handover, which may be for anyone. Outside `quick`, `_makes_good` now demands all three, and has forgeries. `quick` keeps the weaker rule, so that CI demands what it did |
+| K74's script, in `seam::` | Its demand is as strict: ten seconds, for all 39, on six tries, of which one must be cut in time. **But nothing records that it fails without the fix,** and the bug's page says that 16 earlier scripts never showed the bug. A try with `unheard.extend` taken out of `node/groups.rs` did not get through its build. The case of 0.3.0, with its guard and its ten seconds, was run on this program and was right in 3 of 3 |
+| The mark on `pressure` | As in 0.3.0 |
+| The lost phone's sentence in `poster.test.js`, which 0.3.0 lacked | Stricter than before. It demands the new words with the group's name, and forbids the old. The test then shows them true: a member confirms, and the history comes |
+
+| still eased | what would make it as strict |
+|---|---|
+| `saved_ms` | Its infinity serves three expected failures, and only the newcomer's has a reason for it. Put `unwrap` back for the other two. Give the newcomer who never hears of the group a test of its own, which expects just that |
+| `churn`'s judge | In `let_in_the_doubted`, fail unless the run's own history has each doubted member invited by someone who was removed, or removed themselves. Let in only those who are apart, and not all of `view.doubted` |
+| `every_shift_…`, which 0.3.0 lacked | Note who passed the brief on before each step. Excuse only an empty brief, at every member, when that person is the thief. Then go on with the empty one as due, since `break` leaves the later steps unjudged |
+| `nodes::desk` | Have `desk open` return once the desk listens, and delete the wait. Repeat a step after a 408 only if it did take ten seconds, so that a desk which gives up early fails |
+| `slack::behind_a_queue…`, which 0.3.0 lacked | Its neighbour with no queue is no control, since there no messages share a datagram. Demand under one ack for two *datagrams* of data, or add a breakage to `sabotage/` that sets the slack to zero |
+
+### The outside judge, where it was behind the documents
+
+These four call less broken than before, and none applies to `quick`. Each has a forgery on its other side. **Their author is the checker, and nobody else has read them.**
+
+| clause | change | why |
+|---|---|---|
+| `wrong_error`, `turned_away` | A correction may be refused as `taken_off`. `wrong_markers` now demands that someone did take it off | The API says so. `shift` and `mail` failed on it |
+| `untrue_unsent` | A message that waited in a backup, and was never sealed, may be `unsent`. That is counted | Promise 5 of the manual |
+| `never_saved` | A member who ends with a handover marked is no holder of it | Nobody fetches the file of a marked message |
+| `withdrawn_words_shared` | Where there are admins, a pin is known only once the ledger names it. A call-off is not replaced by a correction that names it | The API says the first. A correction replaces only the original and other corrections |

@@ -198,4 +198,5 @@ class Command:
             await self.call_the_roll(node, group, "end")
             node.note("office", g=group, asked=asked, why="end", admins=list(map(who, seen["authority"]["admins"])),
                       unverified=[who(it["id"]) for it in seen["members"] if not it["verified"]],
+                      unconfirmed=[it["id"][:16] for it in orders if it["is_unconfirmed"]],
                       orders={it["id"][:16]: it["awaits_answer"] for it in orders if it["group"] == seen["id"]})

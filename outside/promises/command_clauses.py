@@ -120,7 +120,8 @@ def open_orders(judge: "Judge") -> Findings:
                 continue
             judge.checked["orders at the end"] += 1
             is_asked = held_since(judge, life, name) < entry["asked"] - INDEXED_S and call["n"] != life.n
-            if name in entry["orders"] and any(is_with_a_member(judge, it) for it in ends[name]):
+            is_warned = name in entry.get("unconfirmed", ()) and not any(it in life.offers for it in ends[name])
+            if name in entry["orders"] and not is_warned and any(is_with_a_member(judge, it) for it in ends[name]):
                 yield "wrong_open_orders", call["g"], f"{life} lists {name}, which {ends[name]} called off"
             elif (is_asked and name not in ended and (life.n, name) not in answered and not entry["orders"].get(name)
                   and (call["g"], life.n) not in judge.heirs):

@@ -28,8 +28,7 @@ def naming(judge: "Judge", kind: str) -> dict[str, list[str]]:
     found = defaultdict(list)
     for name, message in judge.messages.items():
         for named in extension(message["call"], kind) or ():
-            author = judge.messages.get(named, message)["call"]["n"]
-            if kind != "revise" or author == message["call"]["n"]:  # A correction may name another's call-off.
+            if not is_call_off(judge.messages.get(named, {}).get("call", {})):  # A draft names it, and it still holds.
                 found[named].append(name)
     return found
 
@@ -158,7 +157,8 @@ def quotes(judge: "Judge") -> Findings:
             if was_replaced(name, call):
                 yield "withdrawn_words_shared", group, f"{what} {name}, which node {call['n']} knew to be replaced"
             [original, *_] = extension(sent, "revise") or [name]
-            if is_outdated and not (revising[name] or pinning[name] or unmarking[original] or name in called_off):
+            is_overtaken = name in called_off or is_call_off(sent) and revising[sent["order"]]
+            if is_outdated and not (revising[name] or pinning[name] or unmarking[original] or is_overtaken):
                 yield "false_outdated", group, f"{what} that {name} is outdated, and nothing replaces it"
     for life, entry in last_looks(judge, "quotes"):
         handover = judge.messages.get(entry["id"])

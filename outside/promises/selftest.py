@@ -707,6 +707,8 @@ EDGES = {
     "a reader who never had the order": ("false_roll_call", True, lambda r: orders(r, reached=[4])),
     "an unable that is left out": ("answer_missing", True, lambda r: orders(r, unable=[])),
     "an order that stays once it is called off": ("wrong_open_orders", True, lambda r: orders(r, called_off_by=1)),
+    "one that is called unconfirmed beside its call-off": ("wrong_open_orders", True, lambda r: (
+        orders(r, called_off_by=1), next(e for e in r.entries if e["k"] == "office").update(unconfirmed=["d"]))),
     "a responder who is none": ("false_sos", True, lambda r: calls_for_help(r, responders=[1, 3])),
     "a call that has reached someone who lacks it": ("false_sos", True, lambda r: calls_for_help(r, reached=[5])),
     "a call without its responder": ("sos_missing", True, lambda r: calls_for_help(r, responders=[])),
@@ -762,6 +764,8 @@ EDGES = {
     "an earlier brief that is shared": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, how="pin")),
     "one whose successor the ledger has yet to name": ("withdrawn_words_shared", False, lambda r: (has_admins(r), hands_over(r, withdrawn_at=50, how="pin"))),
     "one whose successor it names": ("withdrawn_words_shared", True, lambda r: (has_admins(r), hands_over(r, withdrawn_at=50, how="pin"), r.event(51, 1, "briefed"))),
+    "a call-off that a correction names": ("withdrawn_words_shared", False, lambda r: (
+        hands_over(r, withdrawn_at=50), next(e for e in r.entries if e.get("tx") == "b").update(route="call-off", order="a"))),
     "a forward of withdrawn words": ("withdrawn_words_shared", True, lambda r: hands_over(r, withdrawn_at=50, quotes=[], is_forward=True)),
     "a location that was given after hiding": ("location_not_shared", True, lambda r: walks(r, hides_at=52)),
     "a location for someone removed, after a wipe": ("location_for_removed", True, lambda r: (r.wipe(45, 0), walks(r, reader=4))),
