@@ -143,6 +143,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Case: `ages/two_wrong_clocks_outvote_a_right_one`.
 - **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
   Case: `restores/unsent_retry_keeps_its_later_place`.
+- **I943. A join is called applied, though its guest is out and nobody is asked.** Both sides of a split had removed the inviter and the guest, and one side had added both again. The join is refused at the heal, and turns to applied when a tap lets the inviter in. It should be pending.
+  No test, since [its script](../checked-record.md#the-script-of-i943) shows it only in 7 of 8 runs.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
   Test: `limits::known_issue_a_removed_member_cannot_raise_a_false_schism`.
 
