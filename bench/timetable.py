@@ -6,6 +6,8 @@
 
 `play` leaves DIR/trace.pickle. Every reading is timed, and those of one message in 16 are followed back through the
 stages that bench/hops.py names. The scenario has one partition, between two ranges of nodes, and one heal.
+A machine that vanished has no trace, and one that lost its power has only that of its last start. Readings that went
+through what is missing are timed, and not followed.
 """
 
 import argparse
@@ -159,7 +161,7 @@ def set_clocks(history: History, traces: list[Trace]) -> list[float]:
     homes = {log.person: (machine, log) for machine, trace in enumerate(traces) for log in trace.logs}
     offsets = [float("inf")] * len(traces)
     for shown in (shown for phase in history.phases.values() for shown in phase.sample):
-        machine, log = homes[history.people[shown.reader]]
+        machine, log = homes.get(history.people[shown.reader], (0, Log()))
         if shown.message in log.shown:
             offsets[machine] = min(offsets[machine], shown.at - log.shown[shown.message])
     for machine, log in homes.values():
@@ -169,9 +171,9 @@ def set_clocks(history: History, traces: list[Trace]) -> list[float]:
 
 def follow(shown: Shown, people: list[str], logs: dict[str, Log]) -> Reading | None:
     """A reading's stages, unless a log on its way lacks a line."""
-    log = logs[people[shown.reader]]
     reading = Reading(shown.at - shown.due, shown.due, shown.message, defaultdict(float), [])
     try:
+        log = logs[people[shown.reader]]
         kept_at, shown_at = log.kept[shown.message][0], log.shown[shown.message]
         durable_at = min(log.durable_at(kept_at), shown_at)
         reading.stages.update(sync2=durable_at - kept_at, order=shown_at - durable_at, client=shown.at - shown_at)
@@ -181,7 +183,7 @@ def follow(shown: Shown, people: list[str], logs: dict[str, Log]) -> Reading | N
     return reading
 
 
-def print_phase(name: str, phase: Phase, trace: Callable[[Shown], Reading | None], machine_of: list[int]) -> None:
+def print_phase(name: str, phase: Phase, trace: Callable[[Shown], Reading | None], machine_of: list[int | None]) -> None:
     messages = [sorted(waits) for waits in phase.by_message.values()]
     print(f"{name}: {sum(map(len, messages))} readings; p50/p90/p99/last in ms")
     print("  readings:", hops.spread((wait for waits in messages for wait in waits), SHARES))
@@ -227,13 +229,13 @@ def print_table(scenario: Path, path: Path, trace_paths: list[Path]) -> None:
     offsets = set_clocks(history, traces)
     logs = {log.person: log for trace in traces for log in trace.logs}
     homes = {log.person: machine for machine, trace in enumerate(traces) for log in trace.logs}
-    machine_of = [homes[person] for person in history.people]
+    machine_of = [homes.get(person) for person in history.people]
     for name, phase in history.phases.items():
         print_phase(name, phase, lambda shown: follow(shown, history.people, logs), machine_of)
     load = history.marks["load"]
     edges = (load, load + split.begins, load + split.heals, history.marks["quiet"])
     for name, began, ended in zip(PHASES, edges, edges[1:], strict=False):
-        pairs = zip(traces, offsets, strict=True)
+        pairs = (it for it in zip(traces, offsets, strict=True) if it[0].usages[0].at + it[1] <= began)
         print_machines(name, (machine_figures(trace, began - offset, ended - offset) for trace, offset in pairs))
 
 

@@ -1,5 +1,11 @@
 # Where the time goes, on 12,000 real processes
 
+**The question, for 0.4.0.** The runs below are from before large changes to the network, and no machine failed in them. Do 12,000 real processes of today's code keep all five promises on `city.toml`, with a p99 under 1 s,
+when at the peak one machine loses its power and another is destroyed? And where does the time go now in `full.toml`? One machine carries 1,000 nodes and can't lose its own power, so it can't tell.
+`city.toml` was short of cores on 472, and `full.toml` jammed on 480 and held on 960. So the runs get 150 machines of 6 cores: one for each access point, so that a machine's loss takes no other's air with it.
+
+## The earlier runs
+
 **The question.** At full size, what does a message wait for, and how far is that from what the hardware allows? [The last run of `full.toml`](twelve-thousand.md) had a p99 of 30 s, and nobody knew whether the cores or the protocol caused it.
 One machine carries 1,000 nodes, so it can't tell. We began with 60 machines of 8 cores. `full.toml` filled those after the heal, which left the question open, so it ran once more on 120, with the same seed.
 

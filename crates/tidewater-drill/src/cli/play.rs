@@ -81,6 +81,12 @@ pub struct Play {
     /// Lets any machine but 0 lose its power during the load. Run its command again to bring it back.
     #[arg(long, requires = "machines", help_heading = MANY_MACHINES)]
     power_cuts: bool,
+    // It lets a run be judged although a machine is gone with its disk. It is off since machine 0
+    // then takes every record as it is written. Turn it on for the machines that something will
+    // destroy. See `journal/where-the-time-goes.md`.
+    /// Lets this machine be destroyed during the load. Machine 0 keeps a copy of its history.
+    #[arg(long, requires = "machines", help_heading = MANY_MACHINES)]
+    may_vanish: bool,
 }
 
 impl Play {
@@ -158,6 +164,7 @@ impl Play {
             nodes: self.nodes.clone(),
             relay_port: self.relay_port,
             power_cuts: self.power_cuts,
+            may_vanish: self.may_vanish,
         };
         let options = Options {
             out: self.out.clone(),

@@ -14,7 +14,7 @@ pub struct Comeback {
     /// How far each node's event log had been read.
     pub cursors: BTreeMap<NodeIndex, u64>,
     /// The machine's last sign of life.
-    pub(super) cut_at: Micros,
+    pub cut_at: Micros,
     pub(super) last_call: Option<u64>,
 }
 

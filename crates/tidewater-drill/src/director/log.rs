@@ -19,12 +19,16 @@ pub struct Log {
     checker: Option<Checker>,
     latest: Micros,
     unbuffered: bool,
+    copy: Option<Copier>,
 }
+
+type Copier = Box<dyn Fn(&Record) + Send + Sync>;
 
 impl Log {
     /// Keeps no file: the checker's verdict is all that comes of it.
     pub fn in_memory() -> Log {
-        Log { file: None, checker: Some(Checker::default()), latest: 0, unbuffered: false }
+        let checker = Some(Checker::default());
+        Log { file: None, checker, latest: 0, unbuffered: false, copy: None }
     }
 
     /// Writes the file at `path`, whose folder is created if it is missing.
@@ -45,6 +49,11 @@ impl Log {
         Log { unbuffered: true, ..self }
     }
 
+    /// For a drill whose disk may go with it: also hands each record to `copy`.
+    pub fn copied_to(self, copy: impl Fn(&Record) + Send + Sync + 'static) -> Log {
+        Log { copy: Some(Box::new(copy)), ..self }
+    }
+
     /// Observations of different nodes may come slightly out of order; the history never does.
     /// An event or a call that is moved to a later time for that has it added to its lag.
     pub fn write(&mut self, at: Micros, mut entry: Entry) -> Result<()> {
@@ -57,6 +66,9 @@ impl Log {
         let record = Record(self.latest, entry);
         if let Some(checker) = &mut self.checker {
             checker.observe(&record);
+        }
+        if let Some(copy) = &self.copy {
+            copy(&record);
         }
         let Some(file) = &mut self.file else { return Ok(()) };
         let written =

@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 pub use client::{CallError, Client, Endpoint};
 pub use clock::Clock;
 pub use fleet::Fleet;
@@ -194,11 +194,14 @@ fn open_log(
         return Ok((None, Log::create(&options.out.join(HISTORY_FILE))?));
     };
     let part = machines.part(machines.share().machine);
+    let may_vanish = options.cluster.as_ref().is_some_and(|cluster| cluster.may_vanish);
     let (comeback, log) = if is_back {
+        ensure!(!may_vanish, "a machine that has vanished can't come back");
         Comeback::recall(&part).map(|(comeback, log)| (Some(comeback), log))?
     } else {
         (None, Log::create(&part)?)
     };
+    let log = if may_vanish { machines.copy_to_first(log) } else { log };
     let may_be_cut = options.cluster.as_ref().is_some_and(|cluster| cluster.power_cuts);
     Ok((comeback, if may_be_cut { log.unbuffered() } else { log }.unchecked()))
 }

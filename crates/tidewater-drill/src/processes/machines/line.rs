@@ -7,10 +7,12 @@ use std::{
     path::Path,
     sync::mpsc,
     thread,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_verdict::history::Record;
 
 use crate::{director::News, scenario::NodeSet, time::Micros};
 
@@ -33,6 +35,8 @@ pub(super) enum Frame {
         time: Micros,
     },
     News(News),
+    /// The next record of a machine that may vanish.
+    Record(Record),
     /// A machine has finished. This many bytes of history follow it.
     History {
         bytes: u64,
@@ -89,6 +93,11 @@ impl Ear {
         let mut line = String::new();
         ensure!(self.0.read_line(&mut line)? > 0, "it hung up");
         Ok(serde_json::from_str(&line)?)
+    }
+
+    /// From now on, so long a silence is an error.
+    pub fn wait_at_most(&self, silence: Duration) -> io::Result<()> {
+        self.0.get_ref().set_read_timeout(Some(silence))
     }
 
     pub fn hang_up(&self) {

@@ -9,6 +9,7 @@ mod line;
 #[cfg(test)]
 mod tests;
 mod timekeeper;
+mod transcript;
 
 use std::{
     collections::BTreeMap,
@@ -24,17 +25,20 @@ use gather::{Door, Gathered, Line};
 use line::{Frame, Hello, Mouth};
 use parking_lot::Mutex;
 use timekeeper::Timekeeper;
+use transcript::Transcript;
 
 use super::{Clock, Heard, relay::Trunk};
 use crate::{
     NodeIndex,
-    director::{News, Share},
+    director::{Log, News, Share},
     scenario::{NodeSet, Scenario},
     time::Micros,
 };
 
 const FIRST_PINGS: usize = 32;
 const PING_EVERY: Duration = Duration::from_millis(250);
+/// A machine that may vanish has done so once it has missed this much of its pings.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 /// One machine's place among those of a run, from the command line.
 #[derive(Clone, Debug)]
@@ -50,6 +54,8 @@ pub struct Cluster {
     /// Whether a machine other than the first may lose its power during the load, and be started
     /// again. Otherwise the loss of a machine ends the run.
     pub power_cuts: bool,
+    /// Whether this machine may be destroyed during the load. The first may not.
+    pub may_vanish: bool,
 }
 
 /// This machine's connections to the others.
@@ -84,6 +90,7 @@ impl Machines {
         let addresses = cluster.addresses.iter().map(|a| resolve(a)).collect::<Result<Vec<_>>>()?;
         let (machine, count) = (cluster.machine, addresses.len());
         ensure!(machine < count, "--machine must be below {count}, the number of --machines");
+        ensure!(machine != 0 || !cluster.may_vanish, "machine 0 may not vanish");
         let edge = |machine: usize| (scenario.nodes as usize * machine / count) as NodeIndex;
         let even_part = (edge(machine)..edge(machine + 1)).into();
         let run = format!("{scenario:?} {count} {} {}", cluster.relay_port, cluster.power_cuts);
@@ -164,6 +171,12 @@ impl Machines {
         self.out.join(format!("history-{machine}.jsonl"))
     }
 
+    /// Has each record sent to the first machine as it is written.
+    pub fn copy_to_first(&self, log: Log) -> Log {
+        let first = self.talk.lock().mouths[&0].clone();
+        log.copied_to(move |record| _ = first.say(Frame::Record(record.clone())))
+    }
+
     /// Sends this machine's part to the first, unless this is the first.
     pub fn hand_in(&self) -> Result<()> {
         let first = self.talk.lock().mouths.get(&0).cloned();
@@ -218,9 +231,18 @@ impl Machines {
     fn spawn_listener(self: &Arc<Self>, mut line: Line, may_come_back: bool) {
         let machines = self.clone();
         thread::spawn(move || {
-            let last = match machines.listen(&mut line) {
+            let mut transcript = None;
+            let ended = match (machines.listen(&mut line, &mut transcript), transcript) {
+                (Err(error), Some(transcript)) => {
+                    line.ear.hang_up();
+                    let nodes = &machines.shares[line.peer];
+                    transcript.end_in_destruction(line.peer, nodes).context(error)
+                }
+                (Err(_), None) if may_come_back => return,
+                (ended, _) => ended,
+            };
+            let last = match ended {
                 Ok(()) => Heard::HandedIn,
-                Err(_) if may_come_back => return,
                 Err(error) => Heard::GiveUp(format!("lost machine {}: {error:#}", line.peer)),
             };
             machines.heard.send(last).ok();
@@ -228,10 +250,20 @@ impl Machines {
     }
 
     /// Returns once a history has changed hands.
-    fn listen(&self, line: &mut Line) -> Result<()> {
+    fn listen(&self, line: &mut Line, transcript: &mut Option<Transcript>) -> Result<()> {
         loop {
             match line.ear.hear()? {
+                Frame::Record(record) => match transcript {
+                    Some(transcript) => transcript.write(&record)?,
+                    None => {
+                        line.ear.wait_at_most(LONGEST_SILENCE)?;
+                        transcript
+                            .insert(Transcript::create(self.part(line.peer))?)
+                            .write(&record)?;
+                    }
+                },
                 Frame::History { bytes } => {
+                    *transcript = None;
                     line.ear.save_history(bytes, &self.part(line.peer))?;
                     line.mouth.say(Frame::Thanks);
                     // The peer hangs up once it has heard that, and until then we must not.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use tempfile::TempDir;
+use tidewater_verdict::history::{Entry, Fault, Phase, Reader, Record};
 
 use super::*;
 
@@ -30,7 +31,9 @@ fn addresses(count: usize) -> Vec<String> {
 fn start(addresses: &[String], machine: usize, seed: u64) -> Result<Machine> {
     let scenario = format!("seed = {seed}\nnodes = 9\nduration_s = 1").parse()?;
     let addresses = addresses.to_vec();
-    let cluster = Cluster { addresses, machine, nodes: None, relay_port: 0, power_cuts: true };
+    let (power_cuts, may_vanish) = (true, false);
+    let cluster =
+        Cluster { addresses, machine, nodes: None, relay_port: 0, power_cuts, may_vanish };
     let ((sender, heard), out) = (channel(), TempDir::new()?);
     let (machines, missed) = Machines::gather(&cluster, &scenario, out.path(), &sender)?;
     Ok(Machine { machines, missed, heard, _out: out })
@@ -64,6 +67,38 @@ fn the_first_machine_gets_the_others_histories() {
     second.machines.hand_in().unwrap();
     assert!(matches!(first.heard.recv(), Ok(Heard::HandedIn)));
     assert!(fs::read_to_string(first.machines.part(1)).unwrap() == history);
+}
+
+/// What the first machine hears, and then has of the second, which vanishes in the last of `phases`.
+fn vanish_in(phases: &[Phase]) -> (Heard, Vec<Record>) {
+    let addresses = addresses(2);
+    let first = thread::scope(|scope| {
+        let first = scope.spawn(|| start(&addresses, 0, 1).unwrap());
+        let scenario: Scenario = "seed = 1\nnodes = 9\nduration_s = 1".parse().unwrap();
+        let run = blake3::hash(format!("{scenario:?} 2 0 true").as_bytes()).to_string();
+        let hello = Hello { machine: 1, run, nodes: (4..9).into() };
+        let line = gather::visit(resolve(&addresses[0]).unwrap(), hello).unwrap().lines.remove(0);
+        for (at, phase) in (7..).zip(phases) {
+            line.mouth.say(Frame::Record(Record(at, Entry::Phase(*phase))));
+        }
+        first.join().unwrap()
+    });
+    let heard = first.heard.recv().unwrap();
+    (heard, Reader::open(&first.machines.part(1)).unwrap().map(Result::unwrap).collect())
+}
+
+#[test]
+fn the_nodes_of_a_machine_that_vanishes_were_destroyed_at_its_last_record() {
+    let (heard, part) = vanish_in(&[Phase::Load]);
+    let destruction = Entry::Fault(Fault::Destroy((4..9).collect()));
+    assert!(matches!(heard, Heard::HandedIn));
+    assert_eq!(part[..2], [Record(7, Entry::Phase(Phase::Load)), Record(7, destruction)]);
+}
+
+#[test]
+fn a_machine_that_vanishes_after_the_load_ends_the_run() {
+    let (heard, _) = vanish_in(&[Phase::Load, Phase::Quiet]);
+    assert!(matches!(heard, Heard::GiveUp(why) if why.contains("only during the load")));
 }
 
 #[test]
