@@ -8,6 +8,9 @@
 stages that bench/hops.py names. The scenario has one partition, between two ranges of nodes, and one heal.
 A machine that vanished has no trace, and one that lost its power has only that of its last start. Readings that went
 through what is missing are timed, and not followed.
+
+A reading of the backlog is followed back to the first copy that crossed. `uncrossed` is from the heal until that left,
+`unasked` is how long each later holder had it before it left, `flight` includes repairs, and `hops` counts the copies.
 """
 
 import argparse
@@ -30,6 +33,7 @@ from hops import Log, Reading, Usage
 
 PHASES = ("before", "split", "healed", "backlog")
 BANDS = {"to p90": (0.0, 0.9), "p90 to p99": (0.9, 0.99), "slowest 1%": (0.99, 1.0)}
+STAGES = ("uncrossed", "unasked", *hops.STAGES, "hops")
 SHARES = (0.5, 0.9, 0.99, 1.0)
 
 
@@ -121,7 +125,7 @@ def read_history(path: Path, split: Split) -> History:
                 case [at, {"event": {"n": node, "is": {"shown": {"id": message, "by": by}}}}] if node != by:
                     seen.append((at / 1e3, node, message[:8]))
                 case [_, {"header": {"people": people}}]:
-                    history.people.extend(person[:8] for person in people)
+                    history.people[:] = [person[:8] for person in people]
                 case [_, {"call": call}]:
                     calls[call["call"]] = (call["due"] / 1e3, call["node"])
                 case [_, {"reply": {"call": call, "outcome": {"accepted": message}}}]:
@@ -132,10 +136,10 @@ def read_history(path: Path, split: Split) -> History:
     for at, reader, message in seen:
         due, author = sends[message]
         if due < heals < at and (author < split.edge) != (reader < split.edge):
-            name, wait = "backlog", at - heals
+            name, due = "backlog", heals
         else:
-            name, wait = "before" if due < begins else "split" if due < heals else "healed", at - due
-        phase = history.phases[name]
+            name = "before" if due < begins else "split" if due < heals else "healed"
+        phase, wait = history.phases[name], at - due
         phase.by_message[message].append(wait)
         phase.longest_by_node[reader] = max(phase.longest_by_node[reader], wait)
         if is_sampled(message):
@@ -169,15 +173,38 @@ def set_clocks(history: History, traces: list[Trace]) -> list[float]:
     return offsets
 
 
-def follow(shown: Shown, people: list[str], logs: dict[str, Log]) -> Reading | None:
-    """A reading's stages, unless a log on its way lacks a line."""
+def follow_backlog(logs: dict[str, Log], log: Log, is_beyond: Callable[[Log], bool], reading: Reading) -> None:
+    """Fills in the stages from the heal until a reader kept a message from beyond the split."""
+    while not is_beyond(log):
+        kept_at, arrival = log.kept[reading.message]
+        assert arrival
+        sender = logs[arrival.sender]
+        # What had waited for its epoch is kept after some other frame, whose sender may have got it later.
+        if "message" not in arrival.cargo or sender.kept[reading.message][0] >= kept_at:
+            reading.stages["parked"] = kept_at - reading.due
+            return
+        left_at = sender.tries[log.person, arrival.tag][0].at
+        if is_beyond(sender):
+            reading.stages["uncrossed"] = left_at - reading.due
+        else:
+            reading.stages["unasked"] += left_at - sender.kept[reading.message][0]
+        reading.stages["flight"] += kept_at - left_at
+        reading.stages["hops"] += 1
+        log = sender
+
+
+def follow(shown: Shown, people: list[str], logs: dict[str, Log], sides: dict[str, bool] | None) -> Reading | None:
+    """A reading's stages, unless a log on its way lacks a line. The backlog's need the side of each person."""
     reading = Reading(shown.at - shown.due, shown.due, shown.message, defaultdict(float), [])
     try:
         log = logs[people[shown.reader]]
         kept_at, shown_at = log.kept[shown.message][0], log.shown[shown.message]
         durable_at = min(log.durable_at(kept_at), shown_at)
         reading.stages.update(sync2=durable_at - kept_at, order=shown_at - durable_at, client=shown.at - shown_at)
-        hops.follow(logs, log, logs[people[shown.author]], reading)
+        if sides:
+            follow_backlog(logs, log, lambda it: sides[it.person] != sides[log.person], reading)
+        else:
+            hops.follow(logs, log, logs[people[shown.author]], reading)
     except (KeyError, IndexError):
         return None
     return reading
@@ -191,14 +218,12 @@ def print_phase(name: str, phase: Phase, trace: Callable[[Shown], Reading | None
     for label, share in (("half", 0.5), ("90%", 0.9), ("all", 1.0)):
         reached = (waits[int(share * (len(waits) - 1))] for waits in messages)
         print(f"  a message has reached {label}:", hops.spread(reached, SHARES))
-    if name == "backlog":
-        return
     followed = [(reading, shown) for shown in phase.sample if (reading := trace(shown))]
     followed.sort(key=lambda pair: pair[0].total)
     print(f"  followed {len(followed)} of {len(phase.sample)}; mean ms by stage")
     for label, (low, high) in BANDS.items():
         band = followed[int(low * len(followed)) : int(high * len(followed))]
-        means = {stage: statistics.fmean(reading.stages[stage] for reading, _ in band) for stage in hops.STAGES}
+        means = {stage: statistics.fmean(reading.stages[stage] for reading, _ in band) for stage in STAGES}
         worst = Counter(machine_of[shown.reader] for _, shown in band).most_common(3)
         print(f"  {label}:", *(f"{stage} {mean:.1f}" for stage, mean in means.items() if abs(mean) >= 0.05), end="; ")
         print("machines", *(f"{machine}: {count / len(band):.0%}" for machine, count in worst))
@@ -230,8 +255,10 @@ def print_table(scenario: Path, path: Path, trace_paths: list[Path]) -> None:
     logs = {log.person: log for trace in traces for log in trace.logs}
     homes = {log.person: machine for machine, trace in enumerate(traces) for log in trace.logs}
     machine_of = [homes.get(person) for person in history.people]
+    sides = {person: node < split.edge for node, person in enumerate(history.people)}
     for name, phase in history.phases.items():
-        print_phase(name, phase, lambda shown: follow(shown, history.people, logs), machine_of)
+        stages_of = partial(follow, people=history.people, logs=logs, sides=sides if name == "backlog" else None)
+        print_phase(name, phase, stages_of, machine_of)
     load = history.marks["load"]
     edges = (load, load + split.begins, load + split.heals, history.marks["quiet"])
     for name, began, ended in zip(PHASES, edges, edges[1:], strict=False):
