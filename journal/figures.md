@@ -34,7 +34,7 @@ Only the longest wait meets its target, and only with the cores to spare. On see
 | `full.toml`, simulated, at 42312632 | 80 | 398 | |
 | `city.toml`, simulated, on a new seed | | 250 | convergence |
 
-A simulation takes 18 to 25 minutes on six or seven cores, and 44 to 56 GB. This code has not been run at that size on real processes. [Two runs with those changes](twelve-thousand.md) broke promises.
+A simulation takes 18 to 25 minutes on six or seven cores, and 44 to 56 GB. On real processes, [two runs with those changes](twelve-thousand.md) broke promises. [Later runs](where-the-time-goes.md) are of merged code.
 
 ## Field networks
 

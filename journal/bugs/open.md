@@ -202,7 +202,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Tests: `ten_seconds::known_issue_one_pair_joins_the_halves_of_48_after_twelve_minutes`, `places::known_issue_one_pair_joins_the_halves_of_four_places_soon_after_they_are_split`.
 - **K98. A split of one large subnet floods it with ARP.** Halves of 200 try about 3,600 addresses a second in vain. Give each site a subnet of its own.
   Test: `slowness::known_issue_the_halves_of_a_subnet_try_under_a_thousand_addresses_a_second_in_vain`.
-- **K90. The ten seconds are missed at full size.** [Of three real runs](../where-the-time-goes.md), `full.toml` held with cores to spare, and jammed without. `city.toml` was late in one group. No test.
+- **K90. The ten seconds are missed at full size.** In one of [two real runs](../where-the-time-goes.md) of `city.toml`, a guest whose whole cell had just started was 1.4 s late. `full.toml` held with cores to spare, and on earlier code jammed without. No test.
 - **K91. A group over 150 sites is slow.** Its p99 is [about 5 s](../city.md#trunks-among-many-places), and a root that is cut off costs up to 29 s.
   Test: `slowness::known_issue_a_group_over_150_sites_has_a_p99_of_a_second_while_a_hub_is_cut_off`.
 - **I573. A box is slow to read for a large group of sleepers.** Each other member's visit costs a reader about 3 KB, and 60 bytes more for each member: 0.7 MB for a round of 80. Keep such groups under 100.
