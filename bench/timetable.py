@@ -210,7 +210,9 @@ def follow(shown: Shown, people: list[str], logs: dict[str, Log], sides: dict[st
     return reading
 
 
-def print_phase(name: str, phase: Phase, trace: Callable[[Shown], Reading | None], machine_of: list[int | None]) -> None:
+def print_phase(
+    name: str, phase: Phase, trace: Callable[[Shown], Reading | None], machine_of: list[int | None]
+) -> None:
     messages = [sorted(waits) for waits in phase.by_message.values()]
     print(f"{name}: {sum(map(len, messages))} readings; p50/p90/p99/last in ms")
     print("  readings:", hops.spread((wait for waits in messages for wait in waits), SHARES))
