@@ -80,6 +80,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [steady tail](steady-tail.md) | What shortens the slowest percent of steady chat? |
 | | [twelve thousand](twelve-thousand.md) | Do 12,000 real processes keep the promises, and the p99? |
 | | [where the time goes](where-the-time-goes.md) | What does a message wait for at that size, and what is the limit? |
+| | [backlog after a heal](backlog-after-a-heal.md) | What does a backlog wait for, and why does a split make places? |
 | | [held back](held-back.md) | Which changes are built and not in the product, and what does each still need? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |
