@@ -58,6 +58,18 @@ A joiner can remove all others as soon as it has the ledger. So whatever comes l
 So there is one rule for the brief and an SOS: what was only *said* counts as its giver's hearsay, once they can no longer send it. The brief crosses the air twice for each joiner. Groups that have had neither send nothing new.
 Marks have [a source](bugs/bug-word-of-a-thiefs-end-stays.md) now too, and hearsay [a date](bugs/bug-an-unconfirmed-brief-falls-with-a-later-theft.md). The hope was for fewer lines, and there are more: turns, mail and expiry still need the messages.
 
+## On new seeds
+
+| tester | seeds | |
+|---|---|---|
+| Both runs of shifts, with no excuse | 1000 to 1199 | All pass. 142 and 141 have a brief on a former member's word |
+| `sos_swarm` | 69000 to 69299 | All pass |
+| `office_swarm` | 1000 to 1039 | All pass |
+| The other runs of `present_swarm` | 1100 to 1199 | 1155 and 1182 fail with oversight, as they do without these changes |
+
+By their stories alone: in 1155 a member pins who has not heard that there are admins, and the judge expects that to count. In 1182 an admin pins straight after a heal.
+Its new `Brief` keeps only the rivals whose messages it holds (`pins::hashes`), so one that the ledger already names is dropped unseen. That is I900. To keep every named hash would keep for good those whose texts are gone. No fix was tried.
+
 ## What is left
 
 - What is said with the join is said once, and is in memory until the joiner's turn. If it is lost, or the joiner restarts in those seconds, it takes a former member in reach, as before.

@@ -102,6 +102,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Wrong answers
 
+- **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
 - **I326. Someone who was out while a file's caption was corrected has no file for later corrections.** The earlier version still has it. Send the file again.
   Case: `heirs/returner_lacks_a_file_whose_caption_was_corrected`.
 - **B11. A `chmod -R` passes for a restore if that run ends in a kill or a power cut.** Messages that were waiting become unsent. Send them again.
