@@ -20,6 +20,10 @@ At first the note was also written if the times had changed while the store was 
 
 It is written again now, but only if no fold has found another journal or another fold's database among the files, the last fold is the engine's own, and all rows match its digest.
 
+That left a `chmod` as a trap for the whole run: a power cut days later still passed for a restore. So the same check has moved from the stop to the fold.
+A sync that finds the header touched asks for a fold. That reads all rows through a new connection, and if they are the last fold's it notes the new time. The journal needs no check, since the fold takes it from memory.
+A fold that finds anything else notes no origin at all, for the rest of the run. Otherwise a backup that came after a `chmod` would inherit the good one.
+
 ## Why the rest has no fix
 
 Two histories were played on one folder. In one the node is halted and has its modes set. In the other it is backed up at that moment, confirms another message, is killed, and gets the backup by `rsync -aI --inplace --delete`.
@@ -28,8 +32,8 @@ A note that the running node writes on seeing the `chmod` would miss one that co
 
 ## Cost
 
-One more file in the store, written at each stop. A stop after a `chmod` reads the whole store.
+One more file in the store, written at each stop. Each sync looks at two inodes, and the fold after a `chmod` reads the whole store.
 
 ## Tests
 
-`copies::the_mark_outlasts_a_change_of_modes_before_or_after_a_stop`, `copies::a_backup_that_is_written_over_an_open_store…`, and the cases `restores/restore_over_running_node` and `restores/chmod_passes_for_a_restore`. What is left is `restores/chmod_and_a_kill_pass_for_a_restore`.
+`copies::the_mark_outlasts_a_change_of_modes_before_or_after_a_stop`, `copies::the_mark_outlasts_a_change_of_modes_and_a_kill_if_a_fold_has_come_between`, both of `copies::a_backup_that_is_written_over_an_open_store…`, and the cases `restores/restore_over_running_node` and `restores/chmod_passes_for_a_restore`. What is left is `restores/chmod_and_a_kill_pass_for_a_restore`.

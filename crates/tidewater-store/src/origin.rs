@@ -6,6 +6,7 @@
 //!
 //! A change of mode or owner sets the time of change too. That time is needed only for a backup of the present
 //! journal, and a store that was closed has nothing in that. So for such a one the births alone count.
+//! One that is open has that journal in memory. So its next fold checks the rows, and notes the new time.
 
 use std::fs::{self, Metadata};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -22,7 +23,7 @@ use crate::{database, header, journal};
 const CLOSING_NOTE: &str = "closed";
 
 /// Which files a store was opened from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Origin(blake3::Hash);
 
 impl Origin {
@@ -32,6 +33,12 @@ impl Origin {
         // The header is written only once.
         let header = [header.ino().into(), changed_ns(&header)].map(i128::to_le_bytes);
         Ok(Origin(blake3::hash([header, rows].as_flattened().as_flattened())))
+    }
+
+    /// What it is now, if that is another. A backup made of hard links must not be taken for the store.
+    pub fn touched(self, dir: &Path) -> Option<Origin> {
+        let is_unlinked = || about(&dir.join(header::FILE_NAME)).is_ok_and(|it| it.nlink() == 1);
+        Origin::of(dir).ok().filter(|&it| it != self && is_unlinked())
     }
 
     /// What the database keeps of these files and of the journal that follows on from it.

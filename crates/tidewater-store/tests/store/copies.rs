@@ -71,21 +71,63 @@ fn the_mark_outlasts_folds_stops_kills_and_a_new_name_for_the_folder() {
     assert_eq!(Store::open(&second, &KEY).unwrap().mark(), mark);
 }
 
+fn set_modes(dir: &TempDir) {
+    std::thread::sleep(Duration::from_millis(100));
+    for path in files_under(dir.path()) {
+        fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+    }
+}
+
+#[test]
+fn the_mark_outlasts_a_change_of_modes_and_a_kill_if_a_fold_has_come_between() {
+    for rows in [0, 10] {
+        let dir = TempDir::new().unwrap();
+        let store = open(&dir);
+        let (mark, then) = (store.mark(), write(&store, 0, rows));
+        set_modes(&dir);
+        store.fold().unwrap();
+        kill(store);
+        let store = open(&dir);
+        assert_eq!((store.mark(), contents(&store)), (mark, then));
+    }
+}
+
+#[test]
+fn a_backup_that_is_written_over_an_open_store_is_never_taken_for_a_change_of_modes() {
+    // A file at a time, and before each the store may fold.
+    for folds_before in 0..8 {
+        let dir = TempDir::new().unwrap();
+        write(&open(&dir), 0, 10);
+        let store = open(&dir);
+        let backup = snapshot(dir.path());
+        write(&store, 1, 10);
+        store.fold().unwrap();
+        let mark = store.mark();
+        set_modes(&dir);
+        for (at, (name, bytes)) in backup.into_iter().enumerate() {
+            if at == folds_before {
+                store.fold().ok();
+            }
+            // Open connections have this one mapped.
+            if !name.ends_with("rows.db-shm") {
+                fs::write(dir.path().join(name), bytes).unwrap();
+            }
+        }
+        store.fold().ok();
+        kill(store);
+        assert_ne!(open(&dir).mark(), mark, "with a fold before file {folds_before}");
+    }
+}
+
 #[test]
 fn the_mark_outlasts_a_change_of_modes_before_or_after_a_stop() {
     let dir = TempDir::new().unwrap();
-    let set_modes = || {
-        std::thread::sleep(Duration::from_millis(100));
-        for path in files_under(dir.path()) {
-            fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
-        }
-    };
     let store = open(&dir);
     let mark = store.mark();
     write(&store, 0, 10);
-    set_modes();
+    set_modes(&dir);
     drop(store);
-    set_modes();
+    set_modes(&dir);
     for _ in 0..2 {
         let store = open(&dir);
         assert_eq!(store.mark() == mark, dir.path().metadata().unwrap().created().is_ok());
