@@ -61,12 +61,8 @@ def warnings(judge: "Judge") -> Findings:
         for fast, slow, ahead_s in claims:
             judge.checked["warnings of a clock"] += 1
             true = {a - b for a in errors(judge, fast) for b in errors(judge, slow) if abs(a - b) > WARNED_FROM_S}
-            if any(abs(it - ahead_s) <= TOLERANCE_S for it in true):
-                continue
-            others = {it["ahead_s"] for it in judge.kinds["clock"] if it["n"] != n} if fast == n else set()
-            is_by_one = any(abs(own - it - ahead_s) <= TOLERANCE_S for own in errors(judge, n) for it in others)
-            yield ("outvoted_clock" if is_by_one else "false_warning", None,
-                   f"node {n} says that the clock of node {fast} is {ahead_s} s ahead")
+            if not any(abs(it - ahead_s) <= TOLERANCE_S for it in true):
+                yield "false_warning", None, f"node {n} says that the clock of node {fast} is {ahead_s} s ahead"
 
 
 CHECKS = [warnings]

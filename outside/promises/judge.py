@@ -64,7 +64,7 @@ STORIES = {
 # Each of these is a bug of docs/known-issues.md, with its promise and its ID. It is broken like any other.
 KNOWN: dict[str, tuple[int, str]] = {
     "kept_apart": (7, "K72"), "apart_until_answered": (7, "K73"), "witness_passed_over": (9, "K29"), "holder_passed_over": (12, "K56"),
-    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"), "late_on_a_busy_host": (7, "K106"), "outvoted_clock": (57, "I940"),
+    "joiner_in_doubt": (45, "K77"), "member_doubted": (54, "K77"), "late_on_a_busy_host": (7, "K106"),
 }
 CLAUSES |= STORIES | {clause: promise for clause, (promise, _) in KNOWN.items()}
 # These say only that something took too long, so a late relay makes them worthless.

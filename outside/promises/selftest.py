@@ -556,7 +556,6 @@ HONEST_DUTIES = [lambda r: watches(r, why="end"), lambda r: watches(r, off=True,
                  has_a_wrong_clock, lambda r: pins_with_more(r, ["x"])]
 
 FORGERIES = {
-    "outvoted_clock": lambda r: (r.add(0.3, "clock", n=0, ahead_s=3600), r.add(301, "warnings", n=2, warnings={"clock_ahead_s": -3600})),
     "admins_bypassed": lambda r: (has_admins(r), r.call(50, 2, "join", ["k"], people=[5], key="k")),
     "wrong_admins": lambda r: has_admins(r, last=[0]),
     "colleague_unverified": lambda r: has_admins(r, unverified=[3]),
@@ -714,6 +713,7 @@ EDGES = {
     "a call without its responder": ("sos_missing", True, lambda r: calls_for_help(r, responders=[])),
     "a call that someone removed hears": ("shown_to_outsider", True, lambda r: calls_for_help(r, reader=4)),
     "a warning of a right clock": ("false_warning", True, lambda r: has_a_wrong_clock(r, of=1)),
+    "a right clock that is outvoted": ("false_warning", True, lambda r: (r.add(0.3, "clock", n=0, ahead_s=3600), r.add(301, "warnings", n=2, warnings={"clock_ahead_s": -3600}))),
     "a warning with another difference": ("false_warning", True, lambda r: has_a_wrong_clock(r, ahead_s=7200)),
     "a log's time by no clock": ("wrong_logbook", True, lambda r: has_a_wrong_clock(r, arrived_s=1800)),
     "a returner who doubts someone removed for cause": ("wrong_waiting_list", True, lambda r: (waits(r, own_removal=True), doubts(r, 5, True))),

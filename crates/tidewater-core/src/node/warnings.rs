@@ -68,9 +68,15 @@ impl Node {
         let mut wrong = Vec::from_iter(clocks.iter().map(|&(id, theirs)| (lead(theirs), id)));
         wrong.retain(|(lead_s, _)| lead_s.unsigned_abs() > tuning::WRONG_CLOCK_S);
         wrong.sort_unstable();
+        let agreeing_from = |at: usize| {
+            let (rest, first_s) = (&wrong[at..], wrong[at].0);
+            &rest[..rest.partition_point(|it| it.0.abs_diff(first_s) <= tuning::WRONG_CLOCK_S)]
+        };
+        let most =
+            (0..wrong.len()).map(agreeing_from).max_by_key(|it| it.len()).unwrap_or_default();
         // This node's own clock has a vote too, and a tie is a reason to look at it.
-        if 2 * wrong.len() > clocks.len() {
-            warnings.clock_ahead_s = Some(wrong[wrong.len() / 2].0.saturating_neg());
+        if most.len() > clocks.len() - wrong.len() {
+            warnings.clock_ahead_s = Some(most[most.len() / 2].0.saturating_neg());
         } else {
             let describe = |(ahead_s, id)| WrongClock { who: named(id), ahead_s };
             warnings.wrong_clocks = wrong.into_iter().map(describe).collect();
