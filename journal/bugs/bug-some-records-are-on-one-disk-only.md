@@ -27,7 +27,7 @@ The people whom an officer has enrolled are in no register, so their IDs, names 
 | Decisions that had reached no trustee | With nobody in reach there is no second disk. To refuse a block until there is would be worse |
 | Read marks of the last hours | They are paced to 5 bytes a second. Their loss shows messages as unread, and hides nothing |
 | The list from an officer's kit | It can have thousands, and the kit and the charter's register have it too |
-| Retry keys of foundings, joins and refreshes | See below |
+| Retry keys of refreshes and replacements, and of some joins | See below |
 
 **Retry keys.** Two runs that made the same update under different keys left the same bytes on all other disks, so a wiped node could not tell a retry from a new request.
 A keepsake does not mend that. It travels apart from the update, so either can outlast the disk alone. If the key does, a retried removal is called done though nobody has it, which is worse than doing it twice.
@@ -38,7 +38,10 @@ That is built for a name and the settings, where a repeat undid a later choice, 
 
 A removal lists its requests, so a keyed request's ID now follows from its key, and a retry finds that in the ledger.
 
-Neither carries over to the rest. The answer to a join is the ID of a request that was only on the lost disk, and one that is asked for while the node listens is signed later, outside its command. A refresh is no update, and a founding has no ledger to look in.
+We thought that neither carried over to the rest, but the two together do. A join has the key in its signature, and its requests' IDs follow from the key, so a retry finds it and gives the same answer.
+A founding has it too, and is looked for among the groups that have come back.
+
+A join that is asked for while the node listens may be signed later, outside its command, and has no tag. One that is retried just after a restore, before the ledger is back, is a new request: in the test's story it stays `pending`. A refresh is no update, and to repeat one does no harm.
 
 ## Cost
 
@@ -46,4 +49,4 @@ A mark causes three copies, 10 s later at the soonest, and within the keepsake's
 
 ## Tests
 
-`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::the_retry_key_of_a_choice_outlasts_a_wipe`, which was the known issue. `keepsakes::the_retry_key_of_a_removal_outlasts_the_disk`. What is left: `keepsakes::known_issue_the_retry_key_of_a_join_outlasts_a_wipe`.
+`keepsakes::the_marks_for_the_activity_log_outlast_a_wipe_and_a_restore`, `keepsakes::an_officers_list_of_those_whom_it_has_enrolled_outlasts_a_wipe`, `keepsakes::marks_outlast_a_wipe_in_a_group_whose_messages_expire`, and `keepsakes::the_retry_key_of_a_choice_outlasts_a_wipe`, which was the known issue. `keepsakes::the_retry_key_of_a_removal_outlasts_the_disk`. `settings_backups::the_retry_key_of_a_join_outlasts_the_disk` and `…_of_a_founding_outlasts_a_wipe`. What is left: `settings_backups::known_issue_a_join_that_is_retried_before_the_ledger_is_back_is_recognised`.

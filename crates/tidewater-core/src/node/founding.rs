@@ -39,6 +39,16 @@ impl Node {
     pub fn create_group(&mut self, now: Now, name: &str) -> Result<GroupId, Error> {
         self.cx.set_time(now);
         let (name, founder) = (checked(name)?, self.cx.own.profile().clone());
+        let is_retried = |group: &&Group| {
+            let founding = self.cx.retry_tag.zip(group.founding());
+            founding.is_some_and(|(tag, it)| {
+                matches!(&it.action, Action::Found { name: given, .. } if *given == name)
+                    && it.has_tag(&self.cx.identity, tag)
+            })
+        };
+        if let Some(group) = self.groups.iter().find(is_retried) {
+            return Ok(group.id());
+        }
         let founding = Update::founding(founder, name, self.cx.rng.random());
         self.found(now, founding)
     }

@@ -297,23 +297,54 @@ fn the_retry_key_of_a_removal_outlasts_the_disk((loss, after_s): (NodeFault, u64
     assert_eq!(members(&mesh), 4);
 }
 
+#[test_case::test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+fn the_retry_key_of_a_join_outlasts_the_disk(loss: NodeFault) {
+    retry_a_join(loss, 120);
+}
+
 #[test]
-#[should_panic(expected = "it is done twice")]
-fn known_issue_the_retry_key_of_a_join_outlasts_a_wipe() {
+#[should_panic(expected = "it is not called applied")]
+fn known_issue_a_join_that_is_retried_before_the_ledger_is_back_is_recognised() {
+    retry_a_join(NodeFault::Restore, 0);
+}
+
+fn retry_a_join(loss: NodeFault, after_s: u64) {
     let (mut mesh, group) = accepted(1, 5);
     let cards = [mesh.card(4)];
-    let add = |mesh: &mut Script| {
-        mesh.command(1, |node, now| node.once(Some("key"), &(), |it| it.add(now, group, &cards)));
+    let add = |mesh: &mut Script, key| {
+        let ids =
+            mesh.command(1, |node, now| node.once(Some(key), &(), |it| it.add(now, group, &cards)));
         mesh.run_for(secs(120));
+        let state = mesh.update(1, group, ids[0]);
+        assert_eq!(state, tidewater_core::api::UpdateState::Applied, "it is not called applied");
+        ids
     };
     let remove = |mesh: &mut Script| (mesh.remove(0, group, 4), mesh.run_for(secs(10)));
     remove(&mut mesh);
-    add(&mut mesh);
+    mesh.inflict(1, NodeFault::Backup);
+    let first = add(&mut mesh, "key");
     remove(&mut mesh);
+    mesh.restart(1, loss);
+    mesh.run_for(secs(after_s));
+    let again = add(&mut mesh, "key");
+    assert_eq!(mesh.group(0, group).unwrap().members.len(), 4, "it is done twice");
+    assert_eq!(again, first);
+    add(&mut mesh, "another");
+    assert_eq!(mesh.group(0, group).unwrap().members.len(), 5);
+}
+
+#[test]
+fn the_retry_key_of_a_founding_outlasts_a_wipe() {
+    let (mut mesh, _) = accepted(1, 5);
+    let found = |mesh: &mut Script| {
+        mesh.command(1, |node, now| node.once(Some("key"), &(), |it| it.create_group(now, "Ford")))
+    };
+    let first = found(&mut mesh);
+    mesh.add(1, first, 0);
+    mesh.run_for(secs(120));
     mesh.restart(1, NodeFault::Wipe);
     mesh.run_for(secs(120));
-    add(&mut mesh);
-    assert_eq!(mesh.group(0, group).unwrap().members.len(), 4, "it is done twice");
+    assert_eq!(found(&mut mesh), first, "it is done twice");
 }
 
 #[test]

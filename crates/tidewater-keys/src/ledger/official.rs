@@ -93,7 +93,7 @@ impl Carried {
 
 impl Ledger {
     /// The update that began the group. Every summary carries it.
-    pub fn founding(&self) -> Option<&Update> {
+    pub fn founding(&self) -> Option<&SignedUpdate> {
         let carried = self.base.iter().flat_map(|base| &base.official.updates);
         let first = carried.chain(self.listed().map(|it| it.1)).find(|it| it.under.is_none())?;
         Some(first)

@@ -8,6 +8,7 @@ use super::{Ledger, pages::Bookmark};
 use crate::{
     codec,
     ids::{PersonId, UpdateId},
+    ledger::update::Update,
 };
 
 /// One person's, in one group.
@@ -21,7 +22,7 @@ pub struct Pass {
 impl Pass {
     /// This person's, unless the ledger is empty.
     pub fn of(ledger: &Ledger, person: PersonId) -> Option<Pass> {
-        let founding = ledger.founding()?;
+        let founding: &Update = ledger.founding()?;
         let [instead, besides] =
             [true, false].map(|it| UpdateId(codec::hash("pass", &(founding, person, it))));
         Some(Pass { founding: founding.id(), instead, besides })

@@ -20,7 +20,7 @@ use crate::{
         Ledger,
         seats::{Outcome, Seat, Seats},
         settings::{SeatId, Setting},
-        update::{Action, Cause, Invite, Loss, Reinstatement, Terms, Update},
+        update::{Action, Cause, Invite, Loss, Reinstatement, SignedUpdate, Terms, Update},
     },
     messages::passages,
     organisation::notice::Notice,
@@ -32,7 +32,7 @@ use crate::{
 /// Founds a group of one.
 pub fn found(cx: &mut Context, founding: Update) -> Common {
     let mut common = Common::load(cx, GroupId(founding.id().0));
-    let founding = Arc::new(Signed::new(&cx.identity, founding));
+    let founding = signed(cx, founding);
     reminders::note_signed(&mut cx.records, common.id, founding.id(), cx.own.profile().card);
     common.keys.book.add(&mut cx.records, &founding);
     cx.records.put(&Key::own(Table::Group).and(common.id.0), &common.id);
@@ -115,10 +115,27 @@ fn invite_by(
     if invites.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let id = start(cx, common, action(invites.clone()))?;
+    Ok(carriers(start(cx, common, action(invites.clone()))?, &invites))
+}
+
+fn carriers(id: UpdateId, invites: &[Invite]) -> Carriers {
     let carrier =
-        |Invite { profile, generation }| (profile.person, Carrier::Ledger { id, generation });
-    Ok(invites.into_iter().map(carrier).collect())
+        |it: &Invite| (it.profile.person, Carrier::Ledger { id, generation: it.generation });
+    invites.iter().map(carrier).collect()
+}
+
+/// Begins to follow one person's part of a join. If the join does not name them, it has `otherwise`.
+pub fn follow_join(
+    cx: &mut Context,
+    (common, reports): (&Common, &mut Reports),
+    (person, carriers): (PersonId, &mut Carriers),
+    otherwise: Carrier,
+) -> UpdateId {
+    let (kind, carrier) = (UpdateKind::Join(person), carriers.remove(&person));
+    match carrier.zip(keyed_request(cx, common, person)) {
+        Some((carrier, id)) => reports.start_as(cx, &common.keys, (id, kind), carrier),
+        None => reports.start(cx, &common.keys, kind, carrier.unwrap_or(otherwise)),
+    }
 }
 
 /// Starts a refresh of this node's leaf. It is no update of the ledger.
@@ -411,7 +428,20 @@ pub fn signed_for(me: PersonId, ledger: &Ledger, request: UpdateId) -> Option<Ca
     })
 }
 
-/// The ID of a request to remove someone, if it has a retry key. The removal names it, so no lost disk forgets it.
+/// The join of some of these people that the ledger has under the present retry key, which a lost disk has forgotten.
+pub fn invited_for(cx: &Context, common: &Common, cards: &[Card]) -> Option<Carriers> {
+    let (tag, people) =
+        (cx.retry_tag?, BTreeSet::from_iter(cards.iter().map(|it| it.profile.person)));
+    let (id, join) = common.keys.book.listed().find(|(_, it)| {
+        it.author == cx.me
+            && !it.invites().is_empty()
+            && it.invites().iter().all(|it| people.contains(&it.profile.person))
+            && it.has_tag(&cx.identity, tag)
+    })?;
+    Some(carriers(id, join.invites()))
+}
+
+/// The ID of a request to add or remove someone, if it has a retry key. A removal names it, so no lost disk forgets it.
 pub fn keyed_request(cx: &Context, common: &Common, person: PersonId) -> Option<UpdateId> {
     let secret = || *cx.identity.derive_key("tidewater request ids");
     cx.retry_tag
@@ -597,16 +627,22 @@ fn take(cx: &mut Context, common: &mut Common, update: Update) -> UpdateId {
             || common.keys.book.open_questions().next().is_none(),
         "no summary hides an open question"
     );
-    let (id, is_choice) =
-        (update.id(), matches!(update.action, Action::Rename(_) | Action::Set(_)));
-    let update = Arc::new(match cx.retry_tag.filter(|_| is_choice) {
-        Some(tag) => Signed::tagged(&cx.identity, update, tag),
-        None => Signed::new(&cx.identity, update),
-    });
-    debug_assert!(!is_choice || cx.retry_tag.is_none() || update.is_genuine());
+    let (id, update) = (update.id(), signed(cx, update));
     reminders::note_signed(&mut cx.records, common.id, id, cx.own.profile().card);
     common.keys.book.add(&mut cx.records, &update);
     common.on_updates(cx, std::slice::from_ref(&update));
     common.keys.on_start(update);
     id
+}
+
+/// What a retry must not do again has the retry key in its signature. A removal names its request instead.
+fn signed(cx: &Context, update: Update) -> SignedUpdate {
+    use Action::{Found, Join, Rename, Set, Tap};
+    let is_tagged = matches!(update.action, Found { .. } | Join(_) | Tap(_) | Rename(_) | Set(_));
+    let Some(tag) = cx.retry_tag.filter(|_| is_tagged) else {
+        return Arc::new(Signed::new(&cx.identity, update));
+    };
+    let update = Signed::tagged(&cx.identity, update, tag);
+    debug_assert!(update.is_genuine());
+    Arc::new(update)
 }
