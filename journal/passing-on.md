@@ -77,4 +77,4 @@ Its new `Brief` keeps only the rivals whose messages it holds (`pins::hashes`), 
 - A remover for cause whose clock is slower than the brief is old makes its copies fall, unless a member has the original. That is I76's limit, and before it took no copy.
 - A copy of a pin that is marked for a removal *without* cause still counts, for all alike. To judge by such a removal's date would let any slow clock take the brief from a new shift.
 - A former member's word is taken only while there is no other brief, and goes into the archive only once its reader has accepted the group.
-- I326 is untouched. A correction would have to name the version that has its file, and that must come from the client's request, since a retry's ID follows from it.
+- I326 was [fixed later](bugs/bug-a-returner-gave-a-replaced-file.md). A correction has to name the version that has its file, and that must come from the client's request, since a retry's ID follows from it.

@@ -1,6 +1,6 @@
 # A returner gave a replaced file as the latest correction's
 
-**Partly fixed.** I326. Wrong answer. Found by an outside test of changes of shift.
+**Fixed.** I326. Wrong answer. Found by an outside test of changes of shift.
 
 ## How it showed
 
@@ -14,12 +14,15 @@ It had missed the correction that replaced the file, and read a later one of the
 
 A correction that names a version which is not here has no file until that comes, by itself or in a handover. An enclosed file is not taken by a reader who has that correction, and another file for it, from the author.
 
-## What is left
+That left someone who had missed only a correction of the caption with no file for the next. The reader had to guess, since nothing said which of the missed versions had brought a file.
+So the author now says it: the API's draft has `file_of`, the version whose file it keeps, and only the lack of that one counts. It is in the draft, and not added by the node, because a retry's ID follows from its request.
 
-Someone who has missed only a correction of the caption has no file for the next. The earlier version still has its own. A correction that came before this release keeps its bearer.
+A part of its own was the other way. Drafts, forwards and the app would each have had to learn to pass it over, and a field of the correction needs none of that.
+
+## Cost
+
+16 bytes in each correction of a message with a file, and one more kind of part. A client that writes its own `revise` without `file_of` gets the earlier rule, which gives no file and never a wrong one.
 
 ## Tests
 
-The case `heirs/returner_gives_a_replaced_file`.
-
-What is left: the case `heirs/returner_lacks_a_file_whose_caption_was_corrected`.
+The cases `heirs/returner_gives_a_replaced_file` and `heirs/returner_lacks_a_file_whose_caption_was_corrected`, and `files::captions::`.

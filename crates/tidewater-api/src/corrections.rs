@@ -63,8 +63,12 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         return Err(Error::TakenOff.into());
     }
     let version = named.version(group);
-    let (fate, mut waiting) =
-        api.node.read(move |node, _| Ok((node.fate(version), node.waiting(group)))).await?;
+    let (fate, mut waiting, file) = api
+        .node
+        .read(move |node, _| {
+            Ok((node.fate(version), node.waiting(group), node.latest_file(version)))
+        })
+        .await?;
     let mut current =
         Vec::from_iter(fate.as_ref().is_none_or(|it| !it.is_void()).then(|| named.clone()));
     for other in fate.into_iter().flat_map(|it| it.current).take(MAX_REPLACED - current.len()) {
@@ -91,8 +95,10 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
             replaces.push(id);
         }
     }
-    let revise =
-        |is_withdrawn| Extension::Revise(Revision { of, replaces: replaces.clone(), is_withdrawn });
+    let revise = |is_withdrawn: bool| {
+        let file_of = file.as_ref().map(|it| it.0).filter(|_| !is_withdrawn);
+        Extension::Revise(Revision { of, replaces: replaces.clone(), is_withdrawn, file_of })
+    };
     let says_something = |it: &&Message| it.revision().is_none_or(|it| !it.is_withdrawn);
     let mut correction = draft_like(current.iter().rfind(says_something).unwrap_or(&named));
     let withdrawal = Draft {

@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::Node;
 use crate::{
-    api::{Content, Error, Extension, File, FileProgress, Message},
+    api::{Content, Error, Extension, File, FileProgress, Message, Version},
     codec,
     copies::{self, Stake},
     files::{SealedFile, Sealer, bearers, catalogue::Entry},
@@ -73,16 +73,20 @@ impl Node {
 
     /// A message's file, and the version that has brought it. The user's own count while they wait.
     pub fn file_of(&self, group: GroupId, message: &Message) -> Option<(MessageId, File)> {
-        let own = |it: &Message| Some((it.id, it.attachment()?.clone()));
-        own(message).or_else(|| {
+        own_file(message).or_else(|| {
             message.revision().filter(|it| !it.is_withdrawn)?;
-            let (this, mut waiting) = (message.version(group), self.waiting(group));
-            waiting.retain(|it| {
-                it.sender == this.sender && it.version(group).original == this.original
-            });
-            let sealed = || bearers::of(&self.cx.records, this).map(|it| (it.0, it.2));
-            waiting.iter().rev().find_map(own).or_else(sealed)
+            self.latest_file(message.version(group))
         })
+    }
+
+    /// The same for a correction of this version that brings none.
+    pub fn latest_file(&self, this: Version) -> Option<(MessageId, File)> {
+        let mut waiting = self.waiting(this.group);
+        waiting.retain(|it| {
+            it.sender == this.sender && it.version(this.group).original == this.original
+        });
+        let sealed = || bearers::of(&self.cx.records, this).map(|it| (it.0, it.2));
+        waiting.iter().rev().find_map(own_file).or_else(sealed)
     }
 
     /// How much of a message's file is here.
@@ -121,4 +125,8 @@ impl Node {
             });
         }
     }
+}
+
+fn own_file(message: &Message) -> Option<(MessageId, File)> {
+    Some((message.id, message.attachment()?.clone()))
 }

@@ -86,7 +86,9 @@ fn named_by(extensions: &mut [Extension]) -> Vec<&mut MessageId> {
     let mut named = Vec::new();
     for extension in extensions {
         match extension {
-            Extension::Revise(it) => named.extend(it.replaces.iter_mut().chain([&mut it.of])),
+            Extension::Revise(it) => {
+                named.extend(it.replaces.iter_mut().chain([&mut it.of]).chain(&mut it.file_of))
+            }
             Extension::Pin(it) => named.extend(&mut it.replaces),
             Extension::Unmark(it) => named.push(&mut it.of),
             Extension::CallOff(it) => named.push(&mut it.of),

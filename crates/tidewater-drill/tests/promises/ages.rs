@@ -25,7 +25,12 @@ fn order(mesh: &mut Script, group: GroupId) -> MessageId {
 }
 
 fn withdraw(mesh: &mut Script, group: GroupId, of: MessageId) {
-    let revision = [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: true })];
+    let revision = [Extension::Revise(Revision {
+        of,
+        replaces: Vec::new(),
+        is_withdrawn: true,
+        file_of: None,
+    })];
     let content = Content { text: "stay".into(), ..Content::default() };
     mesh.command(0, |node, now| node.send_with(now, group, content, &revision, None));
 }
@@ -132,7 +137,7 @@ fn a_withdrawal_lasts_as_long_as_a_correction_whose_original_has_expired() {
     keep(&mut mesh, 0, group, Some(3600));
     let of = order(&mut mesh, group);
     let revise = |mesh: &mut Script, text: &str, replaces: Vec<MessageId>| {
-        let revision = Revision { of, is_withdrawn: !replaces.is_empty(), replaces };
+        let revision = Revision { of, is_withdrawn: !replaces.is_empty(), replaces, file_of: None };
         let (content, revision) =
             (Content { text: text.into(), ..Content::default() }, [Extension::Revise(revision)]);
         mesh.command(0, |node, now| node.send_with(now, group, content, &revision, None))

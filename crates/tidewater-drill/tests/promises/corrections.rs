@@ -28,7 +28,7 @@ fn send(
 }
 
 fn revise(of: MessageId, replaces: &[MessageId], is_withdrawn: bool) -> [Extension; 1] {
-    [Extension::Revise(Revision { of, replaces: replaces.into(), is_withdrawn })]
+    [Extension::Revise(Revision { of, replaces: replaces.into(), is_withdrawn, file_of: None })]
 }
 
 /// What a node says has become of a version of node 0's.

@@ -37,7 +37,7 @@ pub fn say(
 }
 
 pub fn revise(of: MessageId, is_withdrawn: bool) -> [Extension; 1] {
-    [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn })]
+    [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn, file_of: None })]
 }
 
 pub fn pin(mesh: &mut Script, by: NodeIndex, group: GroupId, text: &str) -> MessageId {

@@ -167,7 +167,9 @@ fn say(
 fn a_marker_is_moved_only_by_its_author_and_stays_off_although_the_other_camp_has_moved_it() {
     let (mut mesh, group) = settled(4, 4);
     let [moved, cleared, kept] = [1, 2, 3].map(|it| say(&mut mesh, 0, group, it, &[HAZARD]));
-    let revise = |of| Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: false });
+    let revise = |of| {
+        Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: false, file_of: None })
+    };
     mesh.partition([0..2, 2..4]);
     say(&mut mesh, 2, group, 0, &[Extension::Unmark(Unmark { of: cleared })]);
     say(&mut mesh, 2, group, 0, &[revise(kept)]);

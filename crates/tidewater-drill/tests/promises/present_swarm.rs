@@ -216,7 +216,8 @@ impl Run {
         let old =
             self.pick(by, |it| it.sender == sender && (is_order(it) || it.marker().is_some()))?;
         let (of, is_withdrawn) = (old.version(self.group).original, self.rng.bool());
-        let revision = Extension::Revise(Revision { of, replaces: vec![old.id], is_withdrawn });
+        let revision =
+            Extension::Revise(Revision { of, replaces: vec![old.id], is_withdrawn, file_of: None });
         match (is_withdrawn, is_order(&old)) {
             (true, _) => self.write(by, plain, vec![revision]),
             (false, true) => self.write(by, to_everyone, vec![revision]),

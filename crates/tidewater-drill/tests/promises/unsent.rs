@@ -173,7 +173,12 @@ fn a_draft_that_was_written_to_expire_is_offered_only_for_that_long() {
 fn a_withdrawal_that_is_sent_anew_withdraws_what_its_draft_was_sent_anew_as() {
     let (mut mesh, group) = settled(3, 3);
     let of = back_up_a_draft(&mut mesh, group);
-    let more = [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: true })];
+    let more = [Extension::Revise(Revision {
+        of,
+        replaces: Vec::new(),
+        is_withdrawn: true,
+        file_of: None,
+    })];
     mesh.command(0, |node, now| node.send_with(now, group, Content::default(), &more, None));
     mesh.run_for(secs(1));
     mesh.inflict(0, NodeFault::Backup);
@@ -190,7 +195,12 @@ fn a_withdrawal_is_not_sent_before_its_original_and_what_has_been_sent_is_not_ca
     let (mut mesh, group) = settled(3, 3);
     let saved = save(&mut mesh, 0, group, "zero");
     let of = back_up_a_draft(&mut mesh, group);
-    let revise = [Extension::Revise(Revision { of, replaces: Vec::new(), is_withdrawn: true })];
+    let revise = [Extension::Revise(Revision {
+        of,
+        replaces: Vec::new(),
+        is_withdrawn: true,
+        file_of: None,
+    })];
     let off =
         mesh.command(0, |node, now| node.send_with(now, group, Content::default(), &revise, None));
     mesh.run_for(secs(2));

@@ -178,7 +178,13 @@ fn a_thief_neither_cancels_its_victims_order_nor_answers_anothers() {
     siege.run_for(SETTLE);
     let mut thief = siege.expel(3);
     let extensions = vec![
-        Extension::Revise(Revision { of: own, replaces: Vec::new(), is_withdrawn: true }).part(),
+        Extension::Revise(Revision {
+            of: own,
+            replaces: Vec::new(),
+            is_withdrawn: true,
+            file_of: None,
+        })
+        .part(),
         Extension::Answer(OrderAnswer { of: others, can: false }).part(),
     ];
     let (forger, under) = (&thief.forger, &thief.forger.head);

@@ -2,7 +2,8 @@
 //!
 //! A version with no file of its own has that of the *bearer*: the latest version that has brought one here, by
 //! itself or in a handover. So a file that was replaced comes back with no later correction. Behind a
-//! version that has not come here there is no bearer, since that may have replaced the file.
+//! version that has not come here there is no bearer, since that may have replaced the file, unless
+//! the correction that follows it names the version whose file it keeps.
 
 use std::collections::BTreeSet;
 

@@ -15,7 +15,7 @@ pub fn note(records: &mut Records, group: GroupId, message: &Message) {
     }
 }
 
-/// A correction with no file replaces a version that is not here, and may have brought one.
+/// A correction with no file may have that of a version which is not here.
 pub fn note_gap(records: &mut Records, group: GroupId, message: &Message, missing: MessageId) {
     records.put(&gaps_of(group, message).and(missing.0), &missing);
 }

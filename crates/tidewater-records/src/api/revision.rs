@@ -22,6 +22,10 @@ pub struct Revision {
     /// Nothing takes their place, and its text only says why. For an order this cancels it.
     #[serde(default)]
     pub is_withdrawn: bool,
+    /// The version whose file it keeps. Without this, a reader who lacks one that it replaces is given no file.
+    #[serde(default, with = "super::extension::unstored", skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "schema", schema(value_type = Option<MessageId>))]
+    pub file_of: Option<MessageId>,
 }
 
 /// Makes a message an answer to an order, which the whole group reads. A person's latest counts.
@@ -122,6 +126,11 @@ impl Revision {
         extensions
             .iter()
             .find_map(|it| if let Extension::Revise(it) = it { Some(it) } else { None })
+    }
+
+    /// The earlier versions that may have brought the file which it keeps.
+    pub fn possible_bearers(&self) -> &[MessageId] {
+        if self.file_of.is_some() { self.file_of.as_slice() } else { &self.replaces }
     }
 
     /// All that it replaces.

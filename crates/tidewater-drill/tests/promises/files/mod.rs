@@ -1,5 +1,6 @@
 //! Files: read whole and right or not at all, by those who may, for as long as their messages last.
 
+mod captions;
 mod keeping;
 mod links;
 mod mailed;

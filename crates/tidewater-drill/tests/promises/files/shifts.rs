@@ -174,7 +174,8 @@ fn a_leaver_does_not_count_a_keeper_who_has_been_lost_since_the_leave() {
 fn corrected_caption() -> (Script, GroupId, Sent) {
     let (mut mesh, group) = accepted(7, 6);
     let sent = save(&mut mesh, 1, group, PLAN);
-    let revision = Revision { of: sent.id, replaces: Vec::new(), is_withdrawn: false };
+    let revision =
+        Revision { of: sent.id, replaces: Vec::new(), is_withdrawn: false, file_of: None };
     let content = Content { text: "the south ramp".into(), ..Content::default() };
     let id = mesh.command(1, |node, now| {
         node.send_with(now, group, content, &[Extension::Revise(revision)], None)
