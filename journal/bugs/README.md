@@ -96,7 +96,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [An admin whom a thief had removed was none once brought back](bug-an-admin-who-was-brought-back-was-none.md) |
 | wrong answer | [A fast clock cost a true acknowledgement](bug-a-fast-clock-cost-a-true-acknowledgement.md) |
 | wrong answer | [A thief's answer stayed in a roll call](bug-a-thiefs-answer-stayed-in-a-roll-call.md) |
-| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | wrong answer | [A wiped returner is shown again what it had deleted](bug-a-wiped-returner-is-shown-what-it-had-deleted.md) |
 | wrong answer | [What was written just after a removal counts for its sender alone](bug-a-late-word-counts-for-its-sender-alone.md) |
 | wrong answer | [After a change of shift the old one's messages were marked](bug-an-old-shifts-messages-are-marked.md) |
@@ -154,6 +153,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | loss | [A leaver passes on no brief while a removal is being dated](bug-a-leaver-passes-no-brief-during-a-dating.md) |
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
+| wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| wrong answer | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
 | wrong answer | [A quote held again once what had ended it had expired](bug-a-handover-outlived-what-had-ended-its-quote.md) |
@@ -1202,7 +1203,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I323 | fixed | [One short-lived message took a whole handover with it](bug-one-short-lived-message-took-a-handover-with-it.md) |
 | I324 | fixed | [An expiring handover took a marker that a lasting one had too](bug-an-expiring-handover-took-anothers-marker.md) |
 | I325 | fixed | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
-| I326 | partly fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| I326 | fixed | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
 | I327 | fixed | [The log of a past shift lacked a mark that came after it](bug-a-past-log-lacked-a-later-mark.md) |
 | I328 | fixed | [A remainder had a corrected photo without its photo](bug-a-remainder-lacked-a-corrected-photo.md) |
 | I329 | fixed | [An expiring handover took the photo off a member's own corrected message](bug-an-expiring-handover-took-a-members-photo.md) |
@@ -1270,3 +1271,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I871 | fixed | [An SOS did not count later joiners as reached](bug-an-sos-did-not-count-later-joiners.md) |
 | I872 | fixed | [A conversation stopped following its end](bug-a-conversation-stopped-following.md) |
 | I873 | fixed | [A call for help that the node took early stopped the page](bug-an-early-sos-stopped-the-page.md) |
+| I940 | fixed | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |

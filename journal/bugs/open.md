@@ -14,8 +14,9 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `passed_briefs::known_issue_a_new_shift_gets_the_brief_by_mail_from_someone_whom_it_has_removed`.
 - **K9. A damaged store takes with it what no member has.** On a phone as on any device it is set aside, which is announced: repeat that.
   Test: the last in `web/tests/own-damage.test.js`.
-- **K10. Some records are on one disk only.** Retry keys of foundings and joins, the list of people from an officer's kit, and up to 3 h of read marks go with a lost disk. So do decisions that had reached no backup holder, ICS 214 marks on notices, and marks and enrolments beyond some 200. Print the log at the end of each shift, and keep the charter's `register.csv`.
-  Test: `settings_backups::known_issue_the_retry_key_of_a_join_outlasts_a_wipe`.
+- **K10. Some records are on one disk only.** Retry keys of refreshes and replacements, the list of people from an officer's kit, and up to 3 h of read marks go with a lost disk. So do decisions that had reached no backup holder, ICS 214 marks on notices, and marks and enrolments beyond some 200. Print the log at the end of each shift, and keep the charter's `register.csv`.
+  A founding or a join is recognised only once its ledger is back, and a join only if it was signed at once and is not yet in a summary.
+  Test: `settings_backups::known_issue_a_join_that_is_retried_before_the_ledger_is_back_is_recognised`.
 - **K11. A folder from before 0.1.0 is refused.** Its history can't be put back. Export it with the old program. That is by design: no release wrote one, and it is left untouched.
   Test: `formats::a_folder_of_an_earlier_format_is_refused_untouched_and_the_advice_works`.
 - **K5. Saved on two disks.** A receipt counts for 20 s, even if its holder has lost its disk since. That holder fetches the message again when it is back.
@@ -140,12 +141,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   No test. `out::a_removed_starters_update_that_is_called_refused_is_not_applied_later` has the form that is fixed.
 - **I200. A guest's tap can seat its own author.** That takes a guest whose inviter is removed across a split, and who taps for another just before it hears that its own join has fallen. It says `refused`, and not `out`, until a member taps.
   Test: `waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`.
-- **I940. A right clock is called wrong when most of those asked are wrong, though no two of them agree.** With one member three hours fast and one three hours slow, each of two right ones is told that it is three hours off. [Found by the checked record](../checked-record.md).
-  Case: `ages/two_wrong_clocks_outvote_a_right_one`.
 - **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
   Case: `restores/unsent_retry_keeps_its_later_place`.
-- **I943. A join is called applied, though its guest is out and nobody is asked.** Both sides of a split had removed the inviter and the guest, and one side had added both again. The join is refused at the heal, and turns to applied when a tap lets the inviter in. It should be pending.
-  No test, since [its script](../checked-record.md#the-script-of-i943) shows it only in 7 of 8 runs.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
   Test: `limits::known_issue_a_removed_member_cannot_raise_a_false_schism`.
 
