@@ -43,25 +43,7 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
         return Err(Problem::new(StatusCode::CONFLICT, "unsent", advice));
     }
     let named = logged(&api, id).await?.ok_or(Error::UnknownMessage)?;
-    if named.answer().is_some() {
-        let advice = "an answer to an order is changed by answering that order again";
-        return Err(Problem::new(StatusCode::CONFLICT, "is_an_answer", advice));
-    }
-    if named.call_off().is_some() {
-        let advice = "that message calls an order off; to put that back, give the order anew";
-        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
-    }
-    if named.sos().is_some() {
-        let advice = "an SOS is not corrected; close it, or write a message";
-        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
-    }
-    if named.pin().is_some() || named.handover().is_some() || named.is_silent() {
-        let advice = "a brief is changed by pinning another, and a handover can't be taken back";
-        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
-    }
-    if named.unmarks().is_some() {
-        return Err(Error::TakenOff.into());
-    }
+    ensure_correctable(&named)?;
     let version = named.version(group);
     let (fate, mut waiting, file) = api
         .node
@@ -110,6 +92,29 @@ async fn correction(api: Api, Path((group, id)): Path<(GroupId, MessageId)>) -> 
     };
     correction.extensions.push(revise(false));
     Ok(Json(Correction { current, correction, withdrawal, new_readers: roll.left_out }))
+}
+
+fn ensure_correctable(named: &Message) -> Result<(), Problem> {
+    if named.answer().is_some() {
+        let advice = "an answer to an order is changed by answering that order again";
+        return Err(Problem::new(StatusCode::CONFLICT, "is_an_answer", advice));
+    }
+    if named.call_off().is_some() {
+        let advice = "that message calls an order off; to put that back, give the order anew";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
+    if named.sos().is_some() {
+        let advice = "an SOS is not corrected; close it, or write a message";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
+    if named.pin().is_some() || named.handover().is_some() || named.is_silent() {
+        let advice = "a brief is changed by pinning another, and a handover can't be taken back";
+        return Err(Problem::new(StatusCode::CONFLICT, "not_corrected", advice));
+    }
+    if named.unmarks().is_some() {
+        return Err(Error::TakenOff.into());
+    }
+    Ok(())
 }
 
 async fn logged(api: &Api, id: MessageId) -> Result<Option<Message>, Problem> {
