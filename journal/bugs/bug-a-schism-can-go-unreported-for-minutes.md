@@ -24,4 +24,16 @@ A rival of 3 s was taken for opposed while the ration of work was spent. After 3
 `schisms::known_issue_every_member_says_within_ten_seconds_that_the_group_is_two`.
 
 Of seeds 4 to 69 of that test, 2 had a silent member at 10 s, and none at 30 s. Seed 4 was traced, and work was not the cause. The member had judged five opposed ledgers within 2 s. But its only rival lapsed, the others counted as rivals only from their hellos at 8 s, and it spoke at 10 to 11 s.
-In the other, one of the two silent members was [going out and in](bug-words-flip-while-a-long-split-heals.md), which clears its rivals each time. No further fix was tried.
+In the other, one of the two silent members was [going out and in](bug-words-flip-while-a-long-split-heals.md), which clears its rivals each time.
+
+## Rivals from their ledgers
+
+`X50` in [the trials](../single-bug-trials.patch) counts a peer as a rival from when its ledger is judged, and not from its next hello. These are the seeds with a silent member, in the test's story:
+
+| | 8 nodes, seeds 3 to 82, at 10 s | at 30 s | 14 nodes, seeds 3 to 70, at 10 s | at 30 s |
+|---|---|---|---|---|
+| As it is | 6, 65 | none | 69 | none |
+| `X50` | 6, 65 | **65** | none | none |
+| [Staying out](bug-words-flip-while-a-long-split-heals.md#staying-out), in its wider form | none | none | none | none |
+
+It was not kept, since one seed is worse. In all three late seeds someone goes out seven times or more, and they go with that. So on this code K50 is most likely a symptom of K53.

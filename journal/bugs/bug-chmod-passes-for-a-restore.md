@@ -30,6 +30,10 @@ Two histories were played on one folder. In one the node is halted and has its m
 All seven entries of the store came out with the same inode, time of birth, time of writing, size and bytes. Only the times of change differ, and in both they are that of the operator's command. So no rule at the next start can pass the first and catch the second, which must be caught: it may have forgotten a removal.
 A note that the running node writes on seeing the `chmod` would miss one that comes just before the kill, as in the case, or after it.
 
+[The review of the limits](../limits.md#refuted) would make one small file anew with each sync. We timed only its system calls, 200 times each by turns on a busy disk: the median sync went from 0.15 to 0.52 ms. Every sync would pay that, also the light ones, so it was not built.
+
+On real nodes, a `chmod`, a command and a kill 50 s later left the waiting message unsent before this change, and it went out after.
+
 ## Cost
 
 One more file in the store, written at each stop. Each sync looks at two inodes, and the fold after a `chmod` reads the whole store.

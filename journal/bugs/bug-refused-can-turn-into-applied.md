@@ -18,6 +18,13 @@ So is one that every removal of its starter has seen. That had been left, since 
 
 **What is left.** If the remover had not seen it, members may take it or refuse it, and the starter can't know which while it hears none.
 
+## Pending instead
+
+`X64` in [the trials](../single-bug-trials.patch) calls such an update pending, where it is now refused after 4 s. The test's story then gives *pending* and *applied*, which is right.
+Of swarm seeds 1 to 100 the same three fail, but heals take other courses, since the drill waits for last words.
+Of the 68 tests of `out::`, `seats::`, `turmoil::` and `reunions::`, `a_removed_member_on_its_own_cannot_remove_its_remover` fails: its starter still says pending when the members have agreed.
+Where no member is left it would say so for good, and the verdict calls that an update that was dropped. It was not kept. A fourth word, *unknown*, would serve both, and is a change to the API.
+
 ## Cost
 
 Where no member is left at all, such a join is called applied, and no epoch ever lists its guest.
@@ -25,3 +32,4 @@ Where no member is left at all, such a join is called applied, and no epoch ever
 ## Tests
 
 `out::a_leave_that_no_member_takes_is_not_called_refused_and_is_settled_once_one_does`. `out::a_leavers_last_update_that_is_called_refused_is_not_applied_later`. `out::a_removed_starters_update_that_is_called_refused_is_not_applied_later`.
+What is left: `out::known_issue_an_update_that_its_starters_remover_had_not_seen_is_not_refused_and_then_applied`.

@@ -138,7 +138,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 - **K63. A lost device's rightful guests can be put out.** One wrong clock does that, or a member who was away. A tap brings them back.
   Tests: `lost_devices::known_issue_an_officers_slow_clock_puts_out_no_earlier_guest`, `lost_devices::known_issue_a_member_who_was_cut_off_puts_out_no_earlier_guest`.
 - **K64. "Refused" can turn into "applied".** A starter whose remover had not seen the update says the first after 4 s of silence. An update that only later joiners hold can also be dropped after 3 s.
-  No test. `out::a_removed_starters_update_that_is_called_refused_is_not_applied_later` has the form that is fixed.
+  Test: `out::known_issue_an_update_that_its_starters_remover_had_not_seen_is_not_refused_and_then_applied`, for the first.
 - **I200. A guest's tap can seat its own author.** That takes a guest whose inviter is removed across a split, and who taps for another just before it hears that its own join has fallen. It says `refused`, and not `out`, until a member taps.
   Test: `waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`.
 - **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
