@@ -24,7 +24,21 @@ On seeds 3 to 39 of the test's story, of which 5 show it:
 | The same from any peer | None flips. But in 3, members still differ after 30 s and some say nothing of it, which is worse |
 | A join that the node has lost is no invitation for lack of a witness alone | The same 5, with 4 flips at most for 6 |
 
-None was kept. Not tried: to stay out for as long as the peer who put it out stands, and is in reach.
+None was kept.
+
+## Staying out
+
+`X53` in [the trials](../single-bug-trials.patch) has a node remember which peer's ledger put it out. While that peer is in reach, it takes the lost join back from nobody else. These seeds flip, with the most times that one node went out:
+
+| | 8 nodes, seeds 3 to 82 | 14 nodes, seeds 3 to 70 |
+|---|---|---|
+| As it is | 6 (8), 65 (22) | 9 seeds (2 to 9) |
+| While that peer stands in its ledger | 65 (22) | Not run |
+| Whether it stands or not | none | 4, 13 and 41 (2 each) |
+
+With the wider form nobody is silent at 10 s either, so it also hides [K50](bug-a-schism-can-go-unreported-for-minutes.md). But 14 nodes end as two groups on 6 seeds and not 3, and 8 nodes on 29 and not 28.
+And of some 120 nearby tests that were run, two fail: `crossed::refusing_the_removal_of_a_guest_seats_the_guest` and `out::someone_whose_removal_the_only_members_in_reach_refuse_takes_their_seat_again`.
+Both are of someone who should get a lost seat back. It was not kept, but it is the best lead: the wait must end once that peer's own word has been refused.
 
 ## Test
 

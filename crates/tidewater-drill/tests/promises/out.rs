@@ -721,3 +721,22 @@ fn a_removed_starters_update_that_is_called_refused_is_not_applied_later() {
     let is_in = mesh.roster(2, group).contains(3);
     assert!(first != LOST_SEAT || !is_in, "it was called refused");
 }
+
+#[test]
+#[should_panic(expected = "it was called refused")]
+fn known_issue_an_update_that_its_starters_remover_had_not_seen_is_not_refused_and_then_applied() {
+    let (mut mesh, group) = settled(5, 5);
+    mesh.partition([0..1, 1..2, 2..5]);
+    let removal = mesh.remove(0, group, 4);
+    mesh.remove(1, group, 0);
+    mesh.run_for(secs(5));
+    mesh.partition([0..2, 2..5]);
+    mesh.wait_for(secs(30), |mesh| mesh.standing(0, group) == Some(Standing::Out));
+    mesh.inflict(1, NodeFault::Kill);
+    mesh.run_for(secs(10));
+    let first = mesh.update(0, group, removal);
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let words = [first, mesh.update(0, group, removal)];
+    assert_ne!(words, [LOST_SEAT, UpdateState::Applied], "it was called refused");
+}
