@@ -154,6 +154,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A thief's brief spreads by a member's copy](bug-a-thiefs-brief-spreads-by-a-copy.md) |
 | loss | [A new shift that removed the old one at once never got the brief](bug-a-quick-new-shift-never-got-the-brief.md) |
 | wrong answer | [A returner gave a replaced file as the latest correction's](bug-a-returner-gave-a-replaced-file.md) |
+| wrong answer | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |
 | wrong answer | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
 | wrong answer | [A replaced brief in a handover held again once its replacement had expired](bug-a-replaced-brief-held-again-in-a-handover.md) |
 | wrong answer | [A marked end hid a true one from a returner](bug-a-marked-end-hid-a-true-one-from-a-returner.md) |
@@ -1272,3 +1273,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I872 | fixed | [A conversation stopped following its end](bug-a-conversation-stopped-following.md) |
 | I873 | fixed | [A call for help that the node took early stopped the page](bug-an-early-sos-stopped-the-page.md) |
 | I940 | fixed | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
+| I943 | fixed | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |

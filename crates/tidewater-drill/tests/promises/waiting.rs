@@ -348,3 +348,24 @@ fn known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_its
     let standings = [4, 5].map(|it| mesh.standing(it, group));
     assert_eq!(standings, [Some(tidewater_core::api::Standing::Out); 2], "its words disagree");
 }
+
+#[test_matrix(1..=4)]
+fn a_tap_for_its_inviter_does_not_have_a_join_called_applied_whose_guest_is_out(seed: u64) {
+    let (mut mesh, group) = settled_on(Script::start_with(seed, 6, crate::reference_link()), 6);
+    mesh.partition([0..3, 3..6]);
+    for whom in [5, 4] {
+        [3, 0].into_iter().for_each(|by| _ = mesh.remove(by, group, whom));
+        mesh.run_for(secs(5));
+    }
+    mesh.add(3, group, 4);
+    mesh.run_for(secs(5));
+    let join = mesh.add(4, group, 5);
+    mesh.run_for(secs(5));
+    mesh.heal();
+    mesh.run_for(secs(60));
+    let inviter = people(&mesh, [4]);
+    mesh.command(3, |node, now| node.let_in(now, group, &inviter));
+    mesh.run_for(secs(60));
+    assert!(mesh.agree(group, 0..5) && !mesh.roster(0, group).contains(5));
+    assert_ne!(mesh.update(4, group, join), UpdateState::Applied);
+}

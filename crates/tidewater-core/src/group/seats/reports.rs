@@ -585,10 +585,11 @@ fn fate(ledger: &LedgerStore, row: &Row) -> Option<Fate> {
                 {
                     Fate::Held
                 }
+                // A tap that lets this node back in does nothing for its guest.
                 Some(Outcome::Ended)
                     if is_outweighed(person, Cause::Ordinary)
                         && ledger.holds(id)
-                        && !ledger.is_by_member(id) =>
+                        && (!ledger.is_by_member(id) || row.report.state == LOST_SEAT) =>
                 {
                     Fate::Fallen
                 }
