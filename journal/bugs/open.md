@@ -104,9 +104,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 ## Wrong answers
 
 - **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
-- **I326. Someone who was out while a file's caption was corrected has no file for later corrections.** The earlier version still has it. Send the file again.
-  Case: `heirs/returner_lacks_a_file_whose_caption_was_corrected`.
-- **B11. A `chmod -R` passes for a restore if that run ends in a kill or a power cut.** Messages that were waiting become unsent. Send them again.
+- **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.
 - **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered, but for any that came back after a newer message. Nothing is lost. Go by their dates. No test.
 - **I77. Saved messages can stay marked once their witnesses have gone.** That takes a remover who had not seen them. Only a member signs a cut, in its turn and once all is calm, so a witness who is removed or wiped before that never does. One who leaves signs first. A removed witness's word would be as good from two former members who lie, and a wiped one has the same copy as a member who got the message too late. Have a member say them again.
