@@ -112,6 +112,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [offices](offices.md) | Who is an admin after a theft or a loss? |
 | | [one command](one-command.md) | How does a new box go from a spreadsheet to a camp, wholly or not at all? |
 | | [trying Day one](trying-day-one.md) | Can a newcomer set up two camps from that page alone? |
+| | [trying the documents](trying-the-documents.md) | Can a newcomer find the winner rule, and follow a message, from the README alone? |
 | | [trying orders](trying-orders.md) | Do orders, SOS and the brief outlast a change of shift, for someone who did not write them? |
 | | [rosters](rosters.md) | How is a spreadsheet read without guessing, and what does giving it again do? |
 | | [orders](orders.md) | How does a sender learn that an order has arrived, and been read? |
