@@ -91,7 +91,8 @@ test("a hidden page waits for alarms alone, and has the rest as soon as it is sh
   const dozesAgain = dozes();
   await base.say(group, "Evacuate", { urgent: true });
   await ear.hears(["alarm"], BEFORE_A_POLL_MS);
-  await until("the title has it", async () => /URGENT.*\(2\)/.test(await medic.page.title()));
+  const isInTitle = async () => /URGENT.*\(2\)/.test(await medic.page.title());
+  await until("the title has it", isInTitle, BEFORE_A_POLL_MS);
   await dozesAgain;
   assert.equal(streams, 0);
   await base.say(group, "All are out");
