@@ -27,8 +27,8 @@ LAST = "The last word"
 
 
 class Node:
-    def __init__(self, program: str, data: Path, cleanup: ExitStack) -> None:
-        self.data, self.listen = data, "127.0.0.1:0"
+    def __init__(self, program: str, data: Path, cleanup: ExitStack, listen: str = "127.0.0.1:0") -> None:
+        self.data, self.listen = data, listen
         self.start(program)
         cleanup.callback(self.stop)
 
