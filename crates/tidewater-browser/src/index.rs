@@ -2,7 +2,6 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use futures_util::future::BoxFuture;
 use rusqlite::{Connection, backup::Backup};
 use tidewater_api::{
     app::keeper::{Failure, IndexKeeper, Shelter, Workshop},
@@ -29,10 +28,6 @@ impl Workshop for BetweenTurns {
 
     fn look(&self, at: Box<dyn FnOnce(&Node) + Send>) -> Result<(), CallError> {
         driver::with(|driver| driver.look(at))
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        wasm_bindgen_futures::spawn_local(task);
     }
 
     fn slice(&self) -> Option<usize> {

@@ -6,7 +6,6 @@ use std::{
     sync::Arc,
 };
 
-use futures_util::future::BoxFuture;
 use rusqlite::Connection;
 use tidewater_core::{Identity, Node};
 use tidewater_store::{open_encrypted, read_into_memory, read_through};
@@ -46,10 +45,6 @@ impl Workshop for Threads {
             at(node);
             Ok(())
         }))
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(crate::vital::vital(task));
     }
 
     fn slice(&self) -> Option<usize> {

@@ -297,15 +297,18 @@ async fn search_shared(api: Api, Query(search): Query<Search>) -> Reply<Vec<Shar
 }
 
 async fn scope(api: &Api, search: &Search) -> Result<Scope, Problem> {
-    let mut scope = Scope::default();
-    for group in api.node.read(groups::all).await?.into_iter().filter(|it| !it.is_request) {
-        scope.groups.push(group.id);
-        if !search.text.is_empty() {
-            scope.people.extend(api.node.read(move |node, _| node.long_gone(group.id)).await?);
+    let has_text = !search.text.is_empty();
+    let scope = api.node.read(move |node, now| {
+        let mut scope = Scope::default();
+        for group in groups::all(node, now)?.into_iter().filter(|it| !it.is_request) {
+            scope.groups.push(group.id);
+            if has_text {
+                scope.people.extend(node.long_gone(group.id)?);
+            }
+            let people = group.members.into_iter().chain(group.former);
+            scope.people.extend(people.map(|it| (it.id, it.name)));
         }
-        scope
-            .people
-            .extend(group.members.into_iter().chain(group.former).map(|it| (it.id, it.name)));
-    }
-    Ok(scope)
+        Ok(scope)
+    });
+    Ok(scope.await?)
 }

@@ -1,7 +1,5 @@
 //! Work on the index that is done before a user has to wait for it. Each step is short, and calls get in between.
 
-use std::sync::{Arc, Mutex};
-
 use tidewater_core::api::Sieve;
 use tokio::sync::broadcast::error::RecvError;
 
@@ -29,18 +27,5 @@ pub async fn follow(node: NodeHandle, index: IndexKeeper) {
             Err(RecvError::Lagged(missed)) => missed,
             Err(RecvError::Closed) => return,
         };
-    }
-}
-
-/// Reads the latest messages once, so that the first search after a start is as quick as the next.
-pub(super) async fn prepare_search(index: IndexKeeper) {
-    let next = Arc::new(Mutex::new(Some(i64::MAX)));
-    let take = || next.lock().expect("nothing panics with it").take();
-    while let Some(before) = take() {
-        let next = next.clone();
-        let step = index.run(Box::new(move |index| {
-            index.trace_some(before).map(|it| *next.lock().expect("nothing panics with it") = it)
-        }));
-        step.await.ok();
     }
 }

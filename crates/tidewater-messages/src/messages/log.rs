@@ -5,6 +5,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use zeroize::Zeroizing;
+
 use super::{archive, expiry, quotes::Quote, roll_call};
 use crate::{
     api::{Acknowledgement, Dated, Delivery, Error, Event, Extension, Happening, Message, Slice},
@@ -28,6 +30,18 @@ pub fn number_shelf(records: &mut Records, group: GroupId, epoch: EpochTag) -> u
         records.put(&shelf_key(number), &(group, epoch));
         number
     })
+}
+
+/// The number of the shelf that has the message of the event with this cursor, if that has been sealed.
+pub fn shelf_at(records: &Records, cursor: u64) -> Option<u32> {
+    let Logged::Message(pointer) = records.logged(cursor)? else { return None };
+    Some(pointer.shelf)
+}
+
+/// A secret that can be worked out for just as long as the shelf with this number can be read. It opens no message.
+pub fn shelf_secret(records: &Records, number: u32) -> Option<Zeroizing<[u8; 32]>> {
+    let (group, epoch) = records.get(&shelf_key(number))?;
+    Some(keyring::load_key(records, group, epoch)?.derive(b"a secret that goes with the shelf"))
 }
 
 /// Erases every row of a group, and its events.

@@ -205,7 +205,7 @@ pub(super) fn remove(db: &Index, arrival: i64) -> Result<()> {
     let (conv, unread): (i64, i64) = db
         .sql("DELETE FROM entry WHERE arrival = ? RETURNING conv, unread")?
         .query_one([arrival], |row| row.try_into())?;
-    db.sieve.borrow_mut().forget(arrival);
+    db.sieve.forget();
     read_marks::count_unread(db, conv, -unread)
 }
 

@@ -61,7 +61,11 @@ pub struct Conversation {
     pub applied_again: Vec<UpdateId>,
 }
 
-pub(super) fn conversation(db: &Index, group: GroupId) -> Result<Conversation> {
+pub(super) fn conversation(
+    db: &Index,
+    group: GroupId,
+    last: Option<Entry>,
+) -> Result<Conversation> {
     let conv = db.conv(group)?;
     let number =
         |sql: &str| db.sql(sql)?.query_one([conv], |row| row.get(0).map(i64::unsigned_abs));
@@ -78,7 +82,7 @@ pub(super) fn conversation(db: &Index, group: GroupId) -> Result<Conversation> {
     let (pinned, pinned_count) = pins::pinned(db, conv)?;
     Ok(Conversation {
         group,
-        last: window::preview(db, conv)?,
+        last,
         for_me: count(&for_me)?,
         first_for_me: first(&for_me)?,
         pinned,

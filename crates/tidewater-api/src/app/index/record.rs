@@ -13,9 +13,11 @@ use super::{
     pins,
     place::{ShortId, short},
     read_marks, send_order,
+    sieve::Masked,
 };
 
 pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
+    let traces = db.sieve.traces(events.iter())?;
     for event in events {
         if let Some(silent) = event.what.message().filter(|it| it.is_silent()) {
             if silent.outdated().is_some() {
@@ -24,11 +26,13 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
             continue;
         }
         let (conv, cursor) = (db.conv(event.group)?, event.cursor);
+        let at = (cursor, traces.get(&cursor).copied());
         match &event.what {
             Happening::Shown(shown) | Happening::Ahead(shown) | Happening::Late(shown) => {
-                message(db, conv, cursor, shown, true)?
+                // After a lost disk the user's own can come ahead too.
+                message(db, conv, at, shown, shown.sender != db.me)?
             }
-            Happening::Accepted(mine) => message(db, conv, cursor, mine, false)?,
+            Happening::Accepted(mine) => message(db, conv, at, mine, false)?,
             Happening::Cleared(it) | Happening::Marked(it) => judged(db, conv, it)?,
             Happening::Discarded(id) => entry::of_message(db, conv, *id)?
                 .map_or(Ok(()), |it| entry::remove(db, it.arrival))?,
@@ -68,7 +72,13 @@ pub(super) fn events(db: &Index, events: &[Event]) -> Result<()> {
     Ok(())
 }
 
-fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) -> Result<()> {
+fn message(
+    db: &Index,
+    conv: i64,
+    (cursor, trace): (u64, Option<Masked>),
+    message: &Message,
+    unread: bool,
+) -> Result<()> {
     let what = cursor.cast_signed();
     if let Some(entry) = entry::of_message(db, conv, message.id)? {
         db.sql("UPDATE entry SET what = ?, cleared = 0 WHERE arrival = ?")?
@@ -81,11 +91,20 @@ fn message(db: &Index, conv: i64, cursor: u64, message: &Message, unread: bool) 
     let place = send_order::make_room(db, conv, Place::of_message(message))?;
     let unread = unread && !db.recalled.covers(conv, &place.turn);
     let late = unread && read_marks::is_late(db, conv, place)?;
-    let arrival = db
-        .sql("INSERT INTO entry (conv, clock, turn, what, unread, late) VALUES (?, ?, ?, ?, ?, ?)")?
-        .insert(params![conv, place.clock, place.turn, what, unread, late])?;
+    let (shelf, trace) = trace.unzip();
+    let sql = "INSERT INTO entry (conv, clock, turn, what, unread, late, shelf, trace)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let arrival = db.sql(sql)?.insert(params![
+        conv,
+        place.clock,
+        place.turn,
+        what,
+        unread,
+        late,
+        shelf,
+        trace
+    ])?;
     pins::note(db, conv, arrival, message)?;
-    db.sieve.borrow_mut().note(arrival, message);
     // One that has an epoch already has come back after a lost disk, with others' messages to follow.
     if !unread && message.epoch.is_none() {
         read_marks::raise(db, conv, place)?;
@@ -220,7 +239,7 @@ fn expire(db: &Index, conv: i64, cursor: u64, expired: &Expired) -> Result<()> {
 }
 
 fn forget(db: &Index, conv: i64) -> Result<()> {
-    forget_traces(db, conv, i64::MAX)?;
+    db.sieve.forget();
     for table in ["entry", "applied", "draft", "forebear"] {
         db.db.execute(&format!("DELETE FROM {table} WHERE conv = ?"), [conv])?;
     }
@@ -229,7 +248,7 @@ fn forget(db: &Index, conv: i64) -> Result<()> {
 
 /// A deleted group can stay on the disk for others, and come back with a new invitation.
 pub(super) fn forget_up_to(db: &Index, conv: i64, cursor: u64) -> Result<()> {
-    forget_traces(db, conv, cursor.cast_signed())?;
+    db.sieve.forget();
     let sql = "DELETE FROM entry WHERE conv = ? AND what BETWEEN 0 AND ?";
     if db.sql(sql)?.execute([conv, cursor.cast_signed()])? == 0 {
         return Ok(());
@@ -242,12 +261,4 @@ pub(super) fn forget_up_to(db: &Index, conv: i64, cursor: u64) -> Result<()> {
         "UPDATE conversation SET unread = (SELECT count(*) FROM entry WHERE conv = ?1 AND unread)
         WHERE number = ?1";
     db.sql(sql)?.execute([conv]).map(drop)
-}
-
-fn forget_traces(db: &Index, conv: i64, up_to: i64) -> Result<()> {
-    let mut arrivals = db.sql("SELECT arrival FROM entry WHERE conv = ? AND what <= ?")?;
-    for arrival in arrivals.query_map([conv, up_to], |row| row.get(0))? {
-        db.sieve.borrow_mut().forget(arrival?);
-    }
-    Ok(())
 }

@@ -32,7 +32,9 @@ CREATE TABLE entry (
     cleared  INTEGER NOT NULL DEFAULT 0, -- of the mark that its event has
     answered INTEGER NOT NULL DEFAULT 0, -- it is not to be pinned again. The node has the user's answer
     pin      TEXT,              -- JSON
-    also     TEXT               -- JSON
+    also     TEXT,              -- JSON
+    shelf    INTEGER,           -- whose secret masks the next
+    trace    BLOB               -- see sieve.rs
 );
 -- Few entries share a clock, so those are sorted as they are read.
 CREATE INDEX in_order ON entry (conv, clock);

@@ -17,7 +17,7 @@ use super::{
     EVENTS_PER_CALL, Entry, Index, Pin,
     entry::{select, stored},
     folding::fold,
-    sieve::{ShortSender, Trace, Trigrams, searched, short_sender},
+    sieve::{self, Grain, ShortSender, Trace, Trigrams, searched, short_sender},
 };
 
 pub(super) const RESULTS: usize = 50;
@@ -27,8 +27,12 @@ const MOST_WORDS: usize = 16;
 const NEAR_E7: u32 = 10_000;
 /// Fewer digits than these are in nearly every position.
 const FEWEST_DIGITS: usize = 3;
-/// How many entries one call looks at. Nothing else is read from the index meanwhile.
+/// About how many messages one call reads. Nothing else is read from the index meanwhile.
 pub(super) const MOST_READ: usize = 10_000;
+/// The same for the entries that it sifts, which takes a thirtieth of the time,
+const MOST_SIFTED: usize = 100_000;
+/// and how many of those it takes at a time.
+const SIFTED_AT_ONCE: usize = 1000;
 
 /// What to look for.
 #[derive(Default, Deserialize, IntoParams)]
@@ -113,26 +117,32 @@ pub(super) fn find(db: &Index, scope: &Scope, search: &Search) -> Result<Found> 
         Some(Only::Positions) | None => "true",
     };
     let mut older = db.sql(&format!(
-        "SELECT arrival, what FROM entry NOT INDEXED
+        "SELECT {} FROM entry NOT INDEXED
         WHERE arrival < ? AND conv IN (SELECT value FROM json_each(?)) AND {kind}
-        ORDER BY arrival DESC LIMIT {EVENTS_PER_CALL}"
+        ORDER BY arrival DESC LIMIT {SIFTED_AT_ONCE}",
+        Grain::COLUMNS
     ))?;
     let wanted = Wanted::new(scope, search);
     let mut found =
         Found { entries: Vec::new(), more: true, before: search.before.unwrap_or(i64::MAX) };
-    for _ in 0..MOST_READ / EVENTS_PER_CALL {
-        let page = older.query_map(params![found.before, stored(&convs)], |row| row.try_into())?;
-        let mut page: Vec<(i64, i64)> = page.collect::<Result<_>>()?;
-        let (is_last, end) = (page.len() < EVENTS_PER_CALL, page.last().map(|it| it.0));
-        page.retain(|it| db.sieve.borrow().get(it.0).is_none_or(|it| wanted.may_be(it)));
-        for (&(arrival, _), what) in page.iter().zip(db.happenings(page.iter().map(|it| it.1))?) {
-            let Some(message) = what.as_ref().and_then(|it| it.what.message()) else { continue };
-            db.sieve.borrow_mut().note(arrival, message);
-            if wanted.is(message) {
-                if found.entries.len() == RESULTS {
-                    return Ok(Found { before: arrival + 1, ..found });
+    let (convs, mut sifted, mut read) = (stored(&convs), 0, 0);
+    while sifted < MOST_SIFTED && read < MOST_READ {
+        let page = older.query_map(params![found.before, convs], Grain::read)?;
+        let mut page: Vec<Grain> = page.collect::<Result<_>>()?;
+        let (is_last, end) = (page.len() < SIFTED_AT_ONCE, page.last().map(|it| it.arrival));
+        db.sieve.sift(&mut page, |it| wanted.may_be(it))?;
+        (sifted, read) = (sifted + SIFTED_AT_ONCE, read + page.len());
+        for grains in page.chunks(EVENTS_PER_CALL) {
+            let events = db.happenings(grains.iter().map(|it| it.what))?;
+            // On a full disk they are read by each search.
+            _ = sieve::add_missing(db, grains, &events);
+            for (&Grain { arrival, .. }, event) in grains.iter().zip(&events) {
+                if event.as_ref().and_then(|it| it.what.message()).is_some_and(|it| wanted.is(it)) {
+                    if found.entries.len() == RESULTS {
+                        return Ok(Found { before: arrival + 1, ..found });
+                    }
+                    found.entries.extend(select(db, "entry e WHERE e.arrival = ?", [arrival])?);
                 }
-                found.entries.extend(select(db, "entry e WHERE e.arrival = ?", [arrival])?);
             }
         }
         found.before = end.unwrap_or(found.before);

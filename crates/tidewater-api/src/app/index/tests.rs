@@ -3,7 +3,7 @@ use std::sync::{Arc, Mutex};
 use rusqlite::Connection;
 use tidewater_core::{GroupId, MessageId, PersonId, UpdateId, api::*};
 
-use super::{search::Only, *};
+use super::{Sieve, search::Only, *};
 
 pub const GROUP: GroupId = GroupId([1; _]);
 pub const ME: PersonId = PersonId([0xee; 32]);
@@ -36,6 +36,24 @@ pub fn lookup_in(log: Arc<Mutex<Vec<Event>>>) -> Lookup {
     })
 }
 
+/// Has each hundred events on a shelf, whose secret goes with the first of them.
+struct Hundreds(Arc<Mutex<Vec<Event>>>);
+
+impl Shelves for Hundreds {
+    fn at(&self, cursors: Vec<u64>) -> Result<Vec<Option<u32>>, CallError> {
+        Ok(cursors.into_iter().map(|it| Some((it - 1) as u32 / 100)).collect())
+    }
+
+    fn secrets(&self, shelves: Vec<u32>) -> Result<Vec<Option<Secret>>, CallError> {
+        let log = self.0.lock().unwrap();
+        let secret = |shelf: u32| {
+            log.binary_search_by_key(&(u64::from(shelf) * 100 + 1), |it| it.cursor).ok()?;
+            Some(Secret::new(blake3::hash(&shelf.to_le_bytes()).into()))
+        };
+        Ok(shelves.into_iter().map(secret).collect())
+    }
+}
+
 pub struct Fixture {
     pub index: Index,
     log: Arc<Mutex<Vec<Event>>>,
@@ -46,8 +64,25 @@ impl Fixture {
         let (db, log) = (Connection::open_in_memory().unwrap(), Arc::<Mutex<_>>::default());
         let index = Index::open(db, ME, lookup_in(log.clone())).unwrap().unwrap();
         let mut fixture = Fixture { index, log };
+        fixture.restart_sieve();
         fixture.add(happenings);
         fixture
+    }
+
+    fn restart_sieve(&mut self) {
+        self.index.sieve = Sieve::new(Some(Arc::new(Hundreds(self.log.clone()))));
+    }
+
+    /// From now on. It gives the calls to the node and the events read since it was last asked.
+    fn count_reads(&mut self) -> impl Fn() -> (usize, usize) + use<> {
+        let (lookup, reads) = (lookup_in(self.log.clone()), Arc::new(Mutex::new((0, 0))));
+        let counter = reads.clone();
+        self.index.lookup = Box::new(move |cursors| {
+            let (calls, events) = &mut *counter.lock().unwrap();
+            (*calls, *events) = (*calls + 1, *events + cursors.len());
+            lookup(cursors)
+        });
+        move || std::mem::take(&mut *reads.lock().unwrap())
     }
 
     pub fn add(&mut self, happenings: impl IntoIterator<Item = Happening>) {
@@ -416,7 +451,8 @@ fn one_notice_of_joins_names_no_more_people_than_a_group_can_hold() {
 #[test]
 fn a_search_goes_on_through_a_history_too_long_for_one_call() {
     let chatter = (2..search::MOST_READ as u64 + 9).map(|clock| shown(1, clock, "chatter"));
-    let fixture = Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter));
+    let mut fixture = Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter));
+    fixture.index.sieve = Sieve::default();
     let mut search = Search { text: "needle".into(), ..Search::default() };
     let first = fixture.index.search(&scope(), &search).unwrap();
     assert!(first.entries.is_empty() && first.more);
@@ -570,26 +606,75 @@ fn search_finds_a_position_by_its_numbers_or_by_a_place_near_it() {
     );
 }
 
-#[test]
-fn a_search_reads_few_of_the_messages_that_have_been_read_once() {
+fn haystack() -> Fixture {
     let chatter = (2..2000).map(|clock| shown(1, clock, &format!("report {clock} from the ferry")));
-    let mut fixture = Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter));
-    let (lookup, reads) = (lookup_in(fixture.log.clone()), Arc::new(Mutex::new(0)));
-    let counter = reads.clone();
-    fixture.index.lookup = Box::new(move |cursors| {
-        *counter.lock().unwrap() += cursors.len();
-        lookup(cursors)
-    });
-    let cost = || {
+    Fixture::with([shown(1, 1, "needle")].into_iter().chain(chatter))
+}
+
+#[test]
+fn the_first_search_after_a_start_reads_few_messages() {
+    let mut fixture = haystack();
+    let reads = fixture.count_reads();
+    fixture.restart_sieve();
+    assert_eq!(fixture.find("NEEDLE"), ["needle"]);
+    assert!(reads().1 < 20);
+}
+
+#[test]
+fn entries_without_traces_are_read_by_one_search_only() {
+    let mut fixture = haystack();
+    fixture.index.db.execute_batch("UPDATE entry SET shelf = NULL, trace = NULL").unwrap();
+    let reads = fixture.count_reads();
+    for expected in [1999..2020, 1..20] {
         assert_eq!(fixture.find("NEEDLE"), ["needle"]);
-        std::mem::take(&mut *reads.lock().unwrap())
-    };
-    assert!(cost() < 20);
-    // As after a restart.
-    fixture.index.sieve.take();
-    assert!(cost() >= 1999 && cost() < 20);
-    fixture.add([Happening::Deleted]);
-    assert!(fixture.index.sieve.borrow().get(1).is_none(), "a deleted message has left a trace");
+        assert!(expected.contains(&reads().1));
+    }
+}
+
+#[test]
+fn a_message_is_found_although_its_shelfs_number_has_gone_to_another() {
+    let fixture = haystack();
+    fixture.index.db.execute_batch("UPDATE entry SET shelf = 7").unwrap();
+    assert_eq!(fixture.find("needle"), ["needle"]);
+}
+
+#[test]
+fn a_trace_says_nothing_without_its_shelfs_secret() {
+    let mut fixture = Fixture::with((1..=100).map(|clock| shown(1, clock, "the same")));
+    let sql = "SELECT count(DISTINCT trace) FROM entry";
+    assert_eq!(fixture.index.db.query_one(sql, [], |row| row.get(0)), Ok(100));
+    let reads = fixture.count_reads();
+    assert!(fixture.find("needle").is_empty() && reads().1 == 0);
+    // The index learns that a message is gone, and with it the secret.
+    fixture.log.lock().unwrap().remove(0);
+    assert_eq!(fixture.index.place_of(GROUP, message(1, 1, "").id), Ok(None));
+    reads();
+    assert!(fixture.find("needle").is_empty() && reads().1 == 99);
+}
+
+#[test]
+fn the_list_asks_the_node_about_many_groups_at_once_and_compiles_nothing_twice() {
+    let groups = Vec::from_iter((0..=255).map(|n| GroupId([n; _])));
+    let mut fixture = Fixture::with([]);
+    for (n, &group) in groups.iter().enumerate() {
+        let joined = (n % 2 == 0).then_some(Happening::Standing(Standing::Member));
+        fixture.add_in(group, [shown(1, 2, &n.to_string()), shown(2, 1, "older")]);
+        fixture.add_in(group, joined);
+    }
+    let reads = fixture.count_reads();
+    let lasts = fixture.index.conversations(&groups).unwrap().into_iter().flat_map(|it| it.last);
+    assert_eq!(texts(&Vec::from_iter(lasts)), Vec::from_iter((0..256).map(|n| n.to_string())));
+    assert_eq!(reads(), (4, 256 + 128));
+    let mut limited = fixture.index.sql("SELECT 1 FROM entry LIMIT ?").unwrap();
+    assert!([1, 2].into_iter().all(|limit| limited.exists([limit]).unwrap()));
+    assert_eq!(limited.get_status(rusqlite::StatementStatus::RePrepare), 0);
+}
+
+#[test]
+fn the_users_own_message_that_comes_back_ahead_of_its_turn_is_not_unread() {
+    let mine = Message { sender: ME, ..message(1, 2, "mine") };
+    let fixture = Fixture::with([Happening::Ahead(mine.clone()), Happening::Accepted(mine)]);
+    assert_eq!(fixture.unread_and_late(), (0, 0));
 }
 
 #[test]

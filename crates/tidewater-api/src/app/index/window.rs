@@ -1,12 +1,20 @@
 //! Stretches of a conversation. Each is one range of an index, so its cost does not depend on how
 //! long the conversation is.
 
+use std::collections::HashMap;
+
 use rusqlite::{Result, params};
 use serde::Serialize;
-use tidewater_core::api::{Happening, Standing};
+use tidewater_core::{
+    GroupId,
+    api::{Happening, Standing},
+};
 use utoipa::ToSchema;
 
-use super::{Entry, Index, Place, entry::select};
+use super::{
+    Entry, Index, Place,
+    entry::{select, stored},
+};
 
 /// Entries on each side of a page's middle: over three screens of the shortest ones.
 pub(super) const HALF_PAGE: usize = 80;
@@ -37,14 +45,21 @@ pub(super) fn page(db: &Index, conv: i64, around: Place) -> Result<Page> {
     Ok(Page { entries, more_before, more_after, as_of })
 }
 
-/// The entry that stands for a group in the list. A joiner may be shown a message a moment before
+/// The entries that stand for some groups in the list. A joiner may be shown a message a moment before
 /// it is told that it is a member, and that notice must not hide the message.
-pub(super) fn preview(db: &Index, conv: i64) -> Result<Option<Entry>> {
-    let mut latest = back_from(db, conv, Place::END, 2)?.into_iter();
-    let (last, before) = (latest.next(), latest.next());
-    let has_joined =
-        last.as_ref().is_some_and(|it| it.what == Happening::Standing(Standing::Member));
-    Ok(before.filter(|it| has_joined && it.what.message().is_some()).or(last))
+pub(super) fn previews(db: &Index, convs: &[i64]) -> Result<HashMap<GroupId, Entry>> {
+    let mut lasts = from_end(db, convs, 0)?;
+    let joined = lasts.iter().filter(|it| it.what == Happening::Standing(Standing::Member));
+    let joined: Vec<i64> = joined.map(|it| db.conv(it.group)).collect::<Result<_>>()?;
+    lasts.extend(from_end(db, &joined, 1)?.into_iter().filter(|it| it.what.message().is_some()));
+    Ok(lasts.into_iter().map(|it| (it.group, it)).collect())
+}
+
+/// The entry of each conversation that has so many after it. The node is asked about all of them at once.
+fn from_end(db: &Index, convs: &[i64], count: i64) -> Result<Vec<Entry>> {
+    let selection = "json_each(?) CROSS JOIN entry e ON e.arrival = (SELECT arrival FROM entry
+        WHERE conv = value ORDER BY clock DESC, turn DESC LIMIT 1 OFFSET ?)";
+    select(db, selection, params![stored(&convs), count])
 }
 
 pub(super) fn after(db: &Index, conv: i64, place: Place, limit: usize) -> Result<Vec<Entry>> {
