@@ -204,7 +204,7 @@ impl Fetching {
             }
             (Some(_), _) => return Step::End(CarrierState::OutOfReach),
         }
-        let uncounted = &mut Loaded::default();
+        let (uncounted, mut bytes_read) = (&mut Loaded::default(), 0);
         while let Some(first) = self.listed.front_mut() {
             if first.want == Want::Now {
                 if dealings.marks.lacks(first) {
@@ -222,8 +222,10 @@ impl Fetching {
                 return Step::Wait(wait);
             }
             let read = self.reading.take();
+            bytes_read +=
+                read.as_ref().map_or(0, |_| first.length.max(tuning::LEAST_BUNDLE_PRICE as usize));
             self.pass_first(desk, dealings, read.as_ref());
-            if read.is_some() {
+            if bytes_read >= tuning::MAIL_PIECE_BYTES {
                 return Step::Wait(tuning::MAIL_PAUSE);
             }
         }

@@ -69,6 +69,10 @@ impl Post {
         earliest(self.visitors.iter().map(Visitor::deadline).chain([self.look_at]))
     }
 
+    pub fn on_synced(&mut self, cx: &Context) {
+        self.visitors.iter_mut().for_each(|it| it.on_synced(cx));
+    }
+
     /// Someone has announced themselves on one of this node's links.
     pub fn on_nearby(&mut self, cx: &mut Context, person: PersonId) {
         self.carrier.iter_mut().for_each(|it| it.offer(cx, person));

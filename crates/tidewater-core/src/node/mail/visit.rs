@@ -158,6 +158,15 @@ impl Visit {
         is_awaited
     }
 
+    /// A bundle that has waited for the disk may be handed in now.
+    pub fn on_synced(&mut self, cx: &Context) {
+        if let Stage::Leaving(it) = &self.stage
+            && it.bundle.as_ref().is_some_and(|it| it.1 == 0 && cx.records.is_synced(it.2))
+        {
+            self.go_on_at = self.go_on_at.min(cx.now);
+        }
+    }
+
     /// Repeats the open request, whatever the network has come to think of the carrier.
     pub fn call_again(&self, cx: &mut Context) {
         if let Some(Asked { id, errand, .. }) = &self.asked {

@@ -139,6 +139,10 @@ impl Visitor {
         self.is_hurried = true;
     }
 
+    pub fn on_synced(&mut self, cx: &Context) {
+        self.visit.iter_mut().for_each(|it| it.on_synced(cx));
+    }
+
     pub fn on_woken(&mut self) {
         if !self.has_slept {
             let is_cut_short = self.awaited_until.take().is_some() && self.has_held_back;

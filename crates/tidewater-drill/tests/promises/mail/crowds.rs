@@ -154,3 +154,30 @@ fn every_word_crosses_a_box_among_refreshes_restarts_and_a_removal(stride: NodeI
         assert_eq!(inbox.len(), (turns - 3) as usize, "at {member}: {inbox:?}");
     }
 }
+
+#[test]
+fn a_visit_does_not_pause_for_each_of_many_short_letters() {
+    const GROUPS: u64 = 100;
+    let mut mesh = start(3);
+    let groups = Vec::from_iter((0..GROUPS).map(|_| {
+        let group = mesh.command(0, |node, now| node.create_group(now, "incident"));
+        mesh.add(0, group, 1);
+        mesh.run_for(secs(1));
+        mesh.command(1, |node, now| node.accept(now, group));
+        group
+    }));
+    appoint(&mut mesh, 2, 0..1);
+    mesh.partition([vec![0, 2], vec![1]].map(NodeSet::from_iter));
+    groups.iter().for_each(|&it| _ = mesh.send(0, it, "news"));
+    mesh.run_for(secs(150));
+    mesh.partition([0..1, 1..3]);
+    let card = mesh.card(2);
+    mesh.command(1, |node, now| node.use_carrier(now, &card));
+    let mut counts = std::collections::BTreeSet::new();
+    for _ in 0..5000 {
+        mesh.run_for(crate::ms(1));
+        counts.insert(groups.iter().filter(|&&it| !mesh.inbox(1, it).is_empty()).count() as u64);
+    }
+    assert_eq!(counts.last(), Some(&GROUPS));
+    assert!(counts.len() < 40, "they came in {} turns", counts.len());
+}
