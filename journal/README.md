@@ -40,6 +40,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [files](files.md) | How does a photo reach everyone and last, without holding up text? |
 | | [mail](mail.md) | What may a node believe of a bundle that anyone could have kept, and what must it write? |
 | | [log](log.md) | How is a shift found in a long history, with true times and the names of then? |
+| | [large lists](large-lists.md) | What makes a list, a search and a visit slow with a thousand groups or a million messages? |
 | the network | [network layer](network-layer.md) | What replaces the layer that jams on field networks, and when? |
 | | [network switches](network-switches.md) | How does a step land before the fault tests have margin for it? |
 | | [network meters](network-meters.md) | How does every simulated run say what filled its channels? |

@@ -1274,3 +1274,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I873 | fixed | [A call for help that the node took early stopped the page](bug-an-early-sos-stopped-the-page.md) |
 | I940 | fixed | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
 | I943 | fixed | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |
+| I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
