@@ -142,7 +142,8 @@ def time_wipe(messages: int) -> str:
             times.append(timed(open_app))
         back = time.perf_counter() - began
         wrong = sum(it["unread"] for it in listed.values()) - sum(unread.values())
-    return f"median {statistics.median(times)}, worst {max(times)} of {len(times)}; back after {back:.0f} s, {wrong} too many unread"
+    waits = f"median {statistics.median(times)}, worst {max(times)} of {len(times)}"
+    return f"{waits}; back after {back:.0f} s, {wrong} too many unread"
 
 
 def time_visit(groups: int) -> str:

@@ -1,11 +1,24 @@
 # A thousand groups, and a million messages
 
 **The problem.** A stress test found four waits: 0.8 s for the app's list of 1,000 groups, 28 s for the first search of a million messages after a start,
-20 s for the first page after a wipe, and 10 to 43 s for a visit to a box with 600 groups. All four were still there. The targets are 0.1 s for the list, and 1 s for the rest.
+20 s for the first page after a wipe, and 10 to 43 s for a visit to a box with 600 groups. All four were still there, though the long history was tried at 200,000 and 300,000 messages. The targets are 0.1 s for the list, and 1 s for the rest.
 
     bench/crowded.py target/release/tidewater FOLDER SEED list=1000 search=1000000 wipe=300000 visit=600
 
-RESULTS
+Release builds ran by turns on 32 cores of an AMD EPYC, three times each, on seed 7719, which nothing was tuned on. The stories ran side by side. **No target is met in full.**
+
+| ms, in each run | before | after |
+|---|---|---|
+| The list of 1,000 groups: the median of nine | 1,246; 968; 952 | 140; 152; 178 |
+| The list and a page while 300,000 messages come back: the median | 1,773; 957; 567 | 481; 674; **no figure** |
+| The same: the worst | 10,334; 3,409; 15,639 | 3,296; 1,874; **no figure** |
+| A writer's first visit with 600 groups | 13,851; 14,046; 16,653 | 5,827; 6,234; 5,546 |
+| Its next, with news for 30 | 435; 424; 470 | 225; 289; 233 |
+| The reader's first | 8,382; 8,889; 9,158 | 3,928; 4,033; 4,034 |
+| Its next, with no news | 62; 65; 63 | 63; 60; 62 |
+
+- **The third wipe after the change had not ended at 110 s,** when it was stopped. The others took 58 to 73 s. It had used a fifth less of the processor, and left no log, so the cause is unknown.
+- **The search was not timed in a release build, nor on a million.** Writing that history took longer than the seven minutes that it was given.
 
 The figures below are from the dev profile and seed 1, on eight cores of a machine with three times more work than cores. They show causes, and are not to be compared with those above.
 The changes were built together, so each one's own gain is known only as its share of a profile.

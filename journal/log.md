@@ -60,7 +60,7 @@ The app's index was built only when the app asked, so its first page on 100,000 
 Following each event was not tried. It would cost every node a second database write for each message.
 
 A search's sieve is only in memory, since a short text could be guessed from it after it was erased. It is now filled from when the app is opened, at 40 bytes a message and not 100, for a million and not 200,000.
-A search for a rare word in those first seconds still waits for it. Filling it at each start would cost that memory on nodes whose app is never opened.
+A search for a rare word in those first seconds still waits for it. Filling it at each start would cost that memory on nodes whose app is never opened. [It is now kept in the index](large-lists.md#the-first-search).
 
 The figures before that, on a quieter machine:
 
