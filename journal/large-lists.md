@@ -17,7 +17,8 @@ Release builds ran by turns on 32 cores of an AMD EPYC, three times each, on see
 | The reader's first | 8,382; 8,889; 9,158 | 3,928; 4,033; 4,034 |
 | Its next, with no news | 62; 65; 63 | 63; 60; 62 |
 
-- **The third wipe after the change had not ended at 110 s,** when it was stopped. The others took 58 to 73 s. It had used a fifth less of the processor, and left no log, so the cause is unknown.
+- **The third wipe after the change had not ended at 110 s,** when it was stopped. The others took 58 to 73 s. It left no log, but [one like it](#a-history-that-stops-short) was caught later.
+- **These runs had [a change to the store](empty-scans.patch) that was then left out.** By the profiles it was worth a few per cent of the list.
 - **The search was not timed in a release build, nor on a million.** Writing that history took longer than the seven minutes that it was given.
 
 The figures below are from the dev profile and seed 1, on eight cores of a machine with three times more work than cores. They show causes, and are not to be compared with those above.
@@ -33,7 +34,7 @@ The changes were built together, so each one's own gain is known only as its sha
 | Two calls to the node's thread for each group | 7%, and the waits | One pair of calls for 128 groups |
 | The last two entries were read, though the second counts only after a join | about 15% | It is read only then |
 | Each of 14 statements for a group locked the file | 5% | One transaction |
-| A message's fate takes several scans, which nearly always find nothing | 10% | A block that is at hand answers them. **That gained little:** going through the block's rows is most of a scan |
+| A message's fate takes several scans, which nearly always find nothing | 10% | A block that is at hand answers them. **That gained little:** going through the block's rows is most of a scan. It was left out |
 
 What is left is one message for each group, read cold: five rows in five blocks, each decrypted and gone through from its start. That and its fate are two fifths of the rest, and SQL a fifth.
 The floor without a cache is about 60 µs a group. A cache of last entries would go below it, but a fate can change with no event, and a text would stay in memory after its expiry. It was not built.
@@ -63,10 +64,16 @@ The sieve's 40 MB, its limit of a million, and the task that filled it are gone.
 ## After a wipe
 
 A call to the index promised all events that the node had when it was made, and read on until the log had no more. While a history comes back that may be never. It now stops where the log ended.
-On 200,000 messages the app's list and page took 0.8 to 6.6 s, with a median of 1.4 s. They take 1.1 s, and 3.6 at worst. What is left is up to 4,096 events that the index may be behind,
+On 200,000 messages the app's list and page took 0.8 to 6.6 s, with a median of 1.4 s. In four runs they took 0.9 to 1.3 s, and 3.6 to 10.4 at worst, so that machine shows no gain. What is left is up to 4,096 events that the index may be behind,
 read 128 at a time from a node whose thread is full. Only this script shows the change: no test does.
 
 It also found [I930](bugs/bug-own-messages-were-unread-after-a-wipe.md).
+
+### A history that stops short
+
+One of those four runs stopped with 2,705 of 180,000 messages missing in two of 20 groups, and stayed so for the minute that was left to it. The node's own log lacked them, so it is not the index.
+Each of the two had 64 messages offered ahead and `to_go` 0, and the only other member was in reach, last heard 18 s before. A guess is that a fetch was given up, and waited for the group's turn to check in.
+It was not traced. The code before these changes came to the end in four runs of four, which is too few to clear them. The one change that the core's fetching could feel was that to the store, and so it was left out.
 
 ## A visit
 
