@@ -17,7 +17,7 @@ Release builds ran by turns on 32 cores of an AMD EPYC, three times each, on see
 | The reader's first | 8,382; 8,889; 9,158 | 3,928; 4,033; 4,034 |
 | Its next, with no news | 62; 65; 63 | 63; 60; 62 |
 
-- **The third wipe after the change had not ended at 110 s,** when it was stopped. The others took 58 to 73 s. It left no log, but [one like it](#a-history-that-stops-short) was caught later.
+- **The third wipe after the change had not ended at 110 s,** when it was stopped. The others took 58 to 73 s. It left no log, but [one like it](bugs/bug-a-long-history-stops-short-after-a-wipe.md) was caught later.
 - **These runs had [a change to the store](empty-scans.patch) that was then left out.** By the profiles it was worth a few per cent of the list.
 - **The search was not timed in a release build, nor on a million.** Writing that history took longer than the seven minutes that it was given.
 
@@ -69,11 +69,7 @@ read 128 at a time from a node whose thread is full. Only this script shows the 
 
 It also found [I930](bugs/bug-own-messages-were-unread-after-a-wipe.md).
 
-### A history that stops short
-
-One of those four runs stopped with 2,705 of 180,000 messages missing in two of 20 groups, and stayed so for the minute that was left to it. The node's own log lacked them, so it is not the index.
-Each of the two had 64 messages offered ahead and `to_go` 0, and the only other member was in reach, last heard 18 s before. A guess is that a fetch was given up, and waited for the group's turn to check in.
-It was not traced. The code before these changes came to the end in four runs of four, which is too few to clear them. The one change that the core's fetching could feel was that to the store, and so it was left out.
+One of those four runs stopped short, which is [I931](bugs/bug-a-long-history-stops-short-after-a-wipe.md). The one change here that the core's fetching could feel was that to the store, and so it was left out.
 
 ## A visit
 

@@ -23,6 +23,7 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [A schism or `stranded` can be feigned](bug-a-schism-or-stranded-can-be-feigned.md) |
 | wrong answer | [Words flip while a long split heals](bug-words-flip-while-a-long-split-heals.md) |
 | hang | [A later joiner is asked about an outsider whom all have let stay](bug-a-joiner-is-asked-about-an-outsider-who-stays.md) |
+| hang | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
 | hang | [A deleted group stays on the disk for an answer to someone who is out](bug-a-deleted-group-stays-for-an-answer-to-a-leaver.md) |
 | hang | [A member can hold up another's messages until a tap](bug-a-member-can-hold-up-anothers-messages-until-a-tap.md) |
 | hang | [A node can wait for a tap before it sends](bug-a-node-can-wait-for-a-tap-before-it-sends.md) |
@@ -1275,3 +1276,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I940 | fixed | [Clocks that disagreed outvoted a right one](bug-clocks-that-disagreed-outvoted-a-right-one.md) |
 | I943 | fixed | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |
 | I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
+| I931 | open | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
