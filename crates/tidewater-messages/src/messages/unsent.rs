@@ -7,7 +7,7 @@
 //! put back again finds it among what members hold, and does not offer the draft a second time. If it comes back
 //! unsent too, the next tag begins in the same way, so any later sending stands for all earlier ones.
 
-use super::{roll_call, sealed::RetryTag};
+use super::{log, roll_call, sealed::RetryTag};
 use crate::{
     api::Happening,
     codec,
@@ -69,6 +69,13 @@ pub fn find(records: &Records, group: GroupId, tag: RetryTag) -> Option<Row> {
 /// Whether the draft with this ID is one of those.
 pub fn is_offered(records: &Records, group: GroupId, id: MessageId) -> bool {
     find(records, group, tag(records, group, id)).is_some()
+}
+
+/// The clocks that the client has been given for it, if it is. A retry's are not those of its first sealing.
+pub fn clocks(records: &Records, group: GroupId, id: MessageId) -> Option<(u64, u64)> {
+    let (cursor, _) = find(records, group, tag(records, group, id))?;
+    let event = log::Reader::new(records).event(cursor)?;
+    event.what.message().map(|it| (it.steady_unix_s, it.clock))
 }
 
 /// Offers it no more, and tells the client so.
