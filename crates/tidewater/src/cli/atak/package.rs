@@ -68,6 +68,9 @@ pub fn prepare(
         keys.origin.is_none_or(|it| Origin::of(&path).is_ok_and(|file| it == file)),
         "the feed's keys are from a copy, and may have been shut out since; use --renew, and import the new package"
     );
+    if renew {
+        folder.shut_out_earlier_releases()?;
+    }
     if let Some(package) = package {
         write_private(package, &keys.package(address)?)?;
         write_knowing_origin(&path, |origin| {
