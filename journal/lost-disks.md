@@ -19,7 +19,7 @@ It withheld all old mail, removals too. [A mark in the salt](bugs/bug-a-restored
 
 The question stays for 0.3.0's copies, and for a removal that follows more lost updates than fit. It now covers guests too. So this is not shorter than what it replaced, as had been hoped.
 
-A group of two [waits for the keepsake](bugs/bug-a-restore-undid-a-lone-removal.md).
+Each group [waits for the keepsake](bugs/bug-a-restore-undid-a-lone-removal.md).
 
 ## Retries
 

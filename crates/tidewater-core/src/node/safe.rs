@@ -92,14 +92,16 @@ impl Safe {
     }
 
     /// An owner has its copy back.
-    pub fn on_taken(&mut self, records: &mut Records, owner: PersonId, life: Life) {
+    pub fn on_taken(&mut self, cx: &mut Context, owner: PersonId, life: Life) {
+        cx.backup_holders.owed_to.remove(&owner);
         if self.owed.remove(&owner).is_some() {
-            self.note(records, owner, life);
+            self.note(&mut cx.records, owner, life);
         }
     }
 
     /// Hands back what is due.
     pub fn poll(&mut self, cx: &mut Context) {
+        cx.backup_holders.owed_to = self.owed.keys().copied().collect();
         for (&owner, (due_at, wait)) in &mut self.owed {
             if *due_at <= cx.now && cx.view().reach(owner) != Reach::Down {
                 (*due_at, *wait) =

@@ -260,7 +260,7 @@ impl SettingsBackups {
                 enrolled::recall(&mut cx.records, people);
                 recall_past(cx, groups, past);
                 self.witnesses.insert(peer);
-                cx.backup_holders.on_copy(peer);
+                cx.backup_holders.on_copy(&mut cx.records, cx.own.profile().card, peer);
                 cx.backup_holders.take_news().then(|| groups.settle_all(cx));
                 return Some(Deposit::Taken);
             }
@@ -273,7 +273,7 @@ impl SettingsBackups {
                 }
                 cx.records.put(&key("trustees"), &self.backup_holders);
             }
-            Deposit::Taken => self.safe.on_taken(&mut cx.records, peer, life),
+            Deposit::Taken => self.safe.on_taken(cx, peer, life),
             Deposit::Kept(_) => {}
         }
         None

@@ -2,7 +2,10 @@
 
 use test_case::test_matrix;
 use tidewater_core::{GroupId, api::Error};
-use tidewater_drill::{scenario::NodeFault, sim::Script};
+use tidewater_drill::{
+    scenario::{LinkKeys, NodeFault},
+    sim::Script,
+};
 
 use crate::{has, secs, settled};
 
@@ -207,4 +210,65 @@ fn nobody_is_asked_about_a_lone_removal_whose_person_was_added_again() {
     mesh.release([1]);
     mesh.send(0, pair, "welcome back");
     mesh.wait_for(secs(30), |mesh| has(mesh, 1, pair, "welcome back"));
+}
+
+/// Node 0 removes both other members of a group while they are off. Nodes 3 and 4 share another with it.
+#[test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+fn the_removal_of_several_who_were_all_the_others_outlasts_the_disk(fault: NodeFault) {
+    let mut mesh = Script::start(5);
+    let (three, others) = (mesh.create_group(0..3), mesh.create_group([0, 3, 4]));
+    mesh.run_for(secs(10));
+    (3..5).for_each(|it| mesh.command(it, |node, now| node.accept(now, others)));
+    mesh.keep_papers(0);
+    mesh.inflict(0, NodeFault::Backup);
+    (1..3).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    (1..3).for_each(|it| _ = mesh.remove(0, three, it));
+    mesh.run_for(secs(20));
+    mesh.inflict(0, fault);
+    mesh.partition([0..3, 3..5]);
+    (1..3).for_each(|it| mesh.inflict(it, NodeFault::Start));
+    write_after_the_loss(&mut mesh, three);
+    mesh.heal();
+    mesh.wait_for(secs(120), |mesh| mesh.roster(0, three) == (0..1).into());
+    mesh.run_for(secs(30));
+    assert!(!has(&mesh, 1, three, "secret") && !has(&mesh, 2, three, "secret"));
+}
+
+/// The copy has many lost devices in it, and so comes long after its holder's answer.
+#[test]
+fn a_lone_removal_outlasts_the_disk_although_its_copy_is_slow() {
+    let (mut mesh, pair) = forget_a_lone_removal_after(NodeFault::Restore, |mesh, _| {
+        for number in 0..250 {
+            let person = tidewater_core::PersonId([number; 32]);
+            mesh.call(0, |node, _| node.note_lost(person));
+        }
+        mesh.run_for(secs(600));
+    });
+    mesh.set_link(LinkKeys { node_kbit_s: Some(9.6), ..crate::quick_link() });
+    mesh.inflict(0, NodeFault::Start);
+    mesh.send(0, pair, "secret");
+    mesh.wait_for(secs(120), |mesh| mesh.roster(0, pair) == (0..1).into());
+    assert!(!has(&mesh, 1, pair, "secret"), "the removed person has read it");
+}
+
+/// Node 0's old group stays in doubt, since node 2 is dead. Node 1 has handed back its copy, or has been passed over.
+#[test_matrix([false, true])]
+fn a_later_group_does_not_wait_again_for_a_copy_after_a_restart(is_passed_over: bool) {
+    let (mut mesh, old) = settled(5, 3);
+    (0..3).for_each(|it| mesh.command(it, |node, now| node.accept(now, old)));
+    mesh.run_for(secs(1200));
+    mesh.inflict(0, NodeFault::Backup);
+    mesh.inflict(2, NodeFault::Destroy);
+    is_passed_over.then(|| mesh.inflict(1, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Restore);
+    for is_first in [true, false] {
+        mesh.run_for(secs(60));
+        let new = mesh.command(3, |node, now| node.create_group(now, "New"));
+        [4, 0].into_iter().for_each(|it| _ = mesh.add(3, new, it));
+        mesh.run_for(secs(10));
+        mesh.send(0, new, "hello");
+        (is_first && is_passed_over).then(|| crate::pass_over(&mut mesh, 0, new, &[1, 2]));
+        mesh.wait_for(secs(30), |mesh| has(mesh, 3, new, "hello"));
+        mesh.restart(0, NodeFault::Kill);
+    }
 }

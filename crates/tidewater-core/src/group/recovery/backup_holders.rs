@@ -1,8 +1,8 @@
-//! After a lost disk, a group of two waits for the [settings backup](crate::settings_backup).
+//! After a lost disk, each group waits for the [settings backup](crate::settings_backup).
 //!
-//! Its only other member may be someone whom the user has [removed](super::replay), and then only a backup holder knows. The
-//! node does not know who those are. But they are members of its other groups, and hand back their copies when they are
-//! greeted. So it waits for a copy from someone else, or until those groups have heard all their members.
+//! The user may have [removed](super::replay) all of its other members, and then only a backup holder knows. The node
+//! does not know who those are. But they are members of its other groups, and say in their answers that a copy follows.
+//! So it waits for a copy from someone else, or until those groups have heard all their members, and none has one.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +25,6 @@ pub fn follow(cx: &mut Context, common: &Common) -> bool {
 /// Those for whom a group waits, since any of them may have a copy.
 pub fn awaited(cx: &Context, common: &Common) -> BTreeSet<PersonId> {
     let members = common.keys.book.seats().standing();
-    let is_pair = members.len() == 2 && common.seats(cx.me) && common.is_in_doubt();
-    if is_pair { cx.backup_holders.awaited(members) } else { BTreeSet::new() }
+    let may_be_out = members.len() > 1 && common.seats(cx.me) && common.is_in_doubt();
+    if may_be_out { cx.backup_holders.awaited(members) } else { BTreeSet::new() }
 }

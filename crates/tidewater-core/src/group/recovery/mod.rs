@@ -8,7 +8,7 @@
 //! | [`attestations`] | A member who has nothing to tell can say so without a session. |
 //! | [`reminders`] | What members hand back, so that a node can find out what it has lost. |
 //! | [`replay`] | A removal that left no other member comes back from the settings backup. |
-//! | [`trustees`] | A group of two waits for that. |
+//! | [`backup_holders`] | Each group waits for that. |
 //! | [`leavers`] | Former members may be the only holders of its last messages. |
 //! | [`giver`] | An empty disk has its ledger on one peer's word. |
 //! | [`past`] | It then fetches what came before that. |

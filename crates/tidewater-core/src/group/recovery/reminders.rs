@@ -14,7 +14,7 @@ use crate::{
     seam::{Class, Output, View},
     time::Instant,
     tuning,
-    wire::{Hello, Reminder, Talk},
+    wire::{Hello, Reminder, Talk, ToMember},
 };
 
 /// The reminder for a hello, which may be the answer to one that was `asked` by a listener.
@@ -36,6 +36,7 @@ pub fn draft(
     let lost_at = || if was_deleted(&cx.records, common.id) { cx.now } else { cx.lives.marked_at };
     let differs = is_listening
         || asked.is_some_and(|it| it.listening.is_some() && it.ledger != book.digest());
+    let ages = || common.setting_age.ages(cx.records.ran());
     Reminder {
         run: cx.lives.mark,
         descent: cx.lives.descent.clone(),
@@ -43,8 +44,11 @@ pub fn draft(
         lost_ms: common.is_in_doubt().then(|| (cx.now - lost_at()).as_millis() as u32),
         heads: if differs { heads_to_show(book) } else { Vec::new() },
         dropped: dropped.take(tuning::MOST_UNTOLD).collect(),
-        ages: (is_to_a_doubter && common.seats(peer))
-            .then(|| common.setting_age.ages(cx.records.ran())),
+        to_member: match is_to_a_doubter && common.seats(peer) {
+            true if cx.backup_holders.owed_to.contains(&peer) => ToMember::AgesAndCopy(ages()),
+            true => ToMember::Ages(ages()),
+            false => ToMember::Nothing,
+        },
     }
 }
 
@@ -61,8 +65,13 @@ pub fn take(cx: &mut Context, common: &mut Common, peer: PersonId, it: &Reminder
     }
     check_marks(cx, common, &it.yours);
     if is_answer {
-        if let Some(ages) = it.ages.filter(|_| common.seats(peer)) {
+        if let ToMember::Ages(ages) | ToMember::AgesAndCopy(ages) = it.to_member
+            && common.seats(peer)
+        {
             common.setting_age.on_ages(ages, cx.records.ran());
+            if matches!(it.to_member, ToMember::AgesAndCopy(_)) && common.is_in_doubt() {
+                cx.backup_holders.on_promise(peer);
+            }
         }
         common.ask_about(cx, peer, it.dropped.iter().copied().take(tuning::MOST_UNTOLD));
         if let Some((doubt, lost_ms)) = common.doubt.as_mut().zip(it.lost_ms) {
