@@ -58,7 +58,6 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 |---|---|
 | security | [A device that was reported lost under 0.1.0 got a seat by a tool](bug-a-loss-under-the-first-release-got-a-seat.md) |
 | security | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
-| security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | security | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | security | [An upgrade took an old removal for the report of a loss](bug-an-upgrade-took-an-old-removal-for-a-report.md) |
 | security | [A newcomer wrote to a member whose removal for cause was alleged](bug-a-newcomer-was-not-told-of-an-allegation.md) |
@@ -148,6 +147,8 @@ Those that are not wholly fixed are among [the known issues](../../docs/known-is
 | wrong answer | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
 | wrong answer | [An SOS did not count later joiners as reached](bug-an-sos-did-not-count-later-joiners.md) |
 | hang | [A replacement could not bring back its thief's victim](bug-a-replacement-could-not-bring-back-a-victim.md) |
+| security | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
+| wrong answer | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |
 | wrong answer | [A stranded starter called an overturned join applied](bug-a-stranded-starter-called-an-overturned-join-applied.md) |
 | wrong answer | [A removal that fell in two steps was not recalled](bug-a-removal-that-fell-in-two-steps-was-not-recalled.md) |
 | loss | [A second call for help was swallowed, and six more faults of SOS and alarms](bug-a-second-call-for-help-was-swallowed.md) |
@@ -1219,7 +1220,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I342 | fixed | [A thief's guest who was added together with a colleague was trusted](bug-a-thiefs-guest-came-in-with-a-colleague.md) |
 | I343 | partly fixed | [A restored member or box served a revoked device](bug-a-restored-node-served-a-revoked-device.md) |
 | I344 | fixed | [The first kit after an upgrade revoked a device that was in use](bug-a-kit-revoked-a-found-device.md) |
-| I345 | partly fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
+| I345 | fixed | [A feed of 0.2.0 outlived a renewal](bug-an-old-feed-outlived-a-renewal.md) |
 | I346 | fixed | [No step told of the question about a report of 0.1.0](bug-an-upgrade-step-for-old-reports-was-missing.md) |
 | I347 | partly fixed | [A restore undid the removal of the only other member](bug-a-restore-undid-a-lone-removal.md) |
 | I400 | fixed | [An onlooker who held a handover's files never erased its deleted group](bug-an-onlooker-never-erased-its-deleted-group.md) |
@@ -1277,3 +1278,4 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I943 | fixed | [A join was called applied once its inviter was let in again](bug-a-tap-for-an-inviter-had-its-join-called-applied.md) |
 | I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
 | I931 | open | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
+| I942 | fixed | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |

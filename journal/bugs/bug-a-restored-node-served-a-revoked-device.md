@@ -25,7 +25,8 @@ One colleague who had not heard either used to end the doubt. Only its signer is
 ## What is left
 
 An officer whom the node does not know, or who has lost a disk too. The node then hears the same from everyone whether or not there is a revocation.
-To wait for every colleague would narrow that. It was not built: a box has no user and no group in which to pass someone over, so one dead phone would keep all of its old mail until that expires.
+To wait for every colleague was built, by counting each as an officer. It ends the leak in `revocations::known_issue_a_restored_box_hands_nothing_to_a_device_that_an_unknown_officer_has_revoked`, where a colleague who is off holds the revocation.
+But four tests then fail, three of a box and one of a member: with one colleague off, an honest reader still had nothing after 30 to 900 s, though the officer had been heard. The two stories look alike to the node. A box has no user to pass anyone over, so one dead phone would keep all of its old mail until that expires.
 A node that knows no other colleague does not wait.
 
 ## Cost

@@ -21,6 +21,22 @@ The first fix asked two holders for each such ID, and sealed after 180 s. That l
 
 It is sealed again if the user passes over all holders, or all have left and are silent. [No node can tell](../lost-disks.md#what-no-design-tells-apart) that from a new key.
 
+## Built, and not merged: it goes back to the user
+
+When a node goes on without a holder, each keyed draft that is not known to be new is called `unsent`, if someone has joined since the backup and since the node's last message that is back. The first sealing takes its place if it comes. [The patch](../unproven-retries-go-back.patch) has it.
+
+| the retry waits when | without | with |
+|---|---|---|
+| its holders are passed over: a wipe or a restore, with and without a restart | the joiner reads it, 4 of 4 | `unsent`, and `saved` once a holder is back |
+| a silent leaver is given up | the joiner reads it, 2 of 2 | the same |
+| holders are passed over behind a backlog | the joiner reads it | the joiner does not |
+| it comes only after the tap | the joiner reads it | **the joiner reads it** |
+
+It fails in two ways. The last row stays, since a dead holder stays unheard for good, and to cover it would stop every later keyed message.
+And a *new* message of a program that follows 0.3.0's manual goes back too, with no tap at all where a leaver is off. That breaks [promise 13](../../outside/promises/PROMISES.md), that an accepted message is sent unless its sender loses its seat.
+
 ## Tests
 
 In `newest_first`: `a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner`, and `a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_is_in_reach`, which was the known issue. `forgetting_swarm`.
+
+`unproven_retries` has what is left, and is expected to fail.

@@ -46,3 +46,16 @@ A sender who gives up a single former holder now [says so in its envelopes](bug-
 
 To wait only for a single one who has *left* was built, and [undone too](bug-a-wiped-node-waited-for-one-leaver.md).
 The message is still not in the inbox: `former_holders::known_issue_a_message_that_only_a_former_holder_has_enters_the_inbox`.
+
+## Built, and not merged: a silent message names it
+
+When someone goes out while a message is unsaved, its sender writes a silent one. The members who stay hold that, and it names the first, so a wiped sender's next message follows both. [The patch](../two-trials-of-lost-disks.patch) has it, and needs no new format.
+
+| story | the reader has the old message |
+|---|---|
+| The holder leaves, or is removed, and the sender is then wiped | **in its inbox, in order** |
+| The sender is wiped, and the holder then leaves | late, as before |
+| The holder never comes back | not at all, and the next is in its inbox within the hour, as before |
+
+So it mends both expected failures, and not the bug: the sender has to run when its holder goes. Only a leave that names what its author holds would cover the second row, and a removal can't.
+It also wrote three silent messages in that short story, and would do so in any group where someone leaves amid talk. Three tests of `former_holders` failed on those.

@@ -20,6 +20,12 @@ If they come after the messages, as they do for a backup that has those, the del
 
 The messages are shown until a backup holder has answered. A wiped node does not know that it has any, and a backup's log is there before any peer is. Those that came back after a newer message stay. To show too much loses nothing.
 
+## Built, and not merged: fetch nothing meanwhile
+
+A node in doubt that has had an earlier seat fetched no messages until a copy had come, or every member had answered. [The patch](../two-trials-of-lost-disks.patch) has it.
+With only a member in reach who is no backup holder, the deleted order was no longer shown. But after 120 s neither was the new one, which it had never deleted. That befalls each wiped returner, also one who has deleted nothing, and a backup's log is not helped at all.
+
 ## Tests
 
 `settings_backups::what_a_returner_had_deleted_goes_from_a_backup_that_still_has_it`, `settings_backups::a_wiped_returner_is_not_shown_what_it_had_deleted_and_is_shown_the_rest`, and the case `restores/wiped_returner_is_shown_what_it_deleted`.
+What is left: `settings_backups::known_issue_a_wiped_returner_that_reaches_no_backup_holder_is_shown_only_the_rest`.

@@ -24,7 +24,18 @@ A bundle of 0.2.0 shows its readers only by prints, each a hash of the group's I
 | Only under labels that the revoked device has used | The same, for that device's own groups, where a removal matters most |
 | Only over a link to a colleague | A stick is the only way to the far camp, and the writer takes the mail for left |
 
-That is reasoning from the format. A member could tell the box the prints, but that is a new request for mail that lasts a fortnight, and helps only where a member calls before the stick is written.
+That is reasoning from the format.
+
+## Built, and not merged: members name the slots
+
+Each visitor tells the box its groups' IDs and their members' mail keys, and the box blanks a revoked device's slot by its print. [The patch](../groups-named-to-a-box.patch) has it, with writers that can leave the tabs out.
+
+| between the upgrade and the stick | the revoked device | the other reader |
+|---|---|---|
+| a member has visited | **opens nothing** | reads it |
+| none has | opens it | reads it |
+
+The second is the case that matters: a writer who has driven off. And every box would be told who is in each group, which it is built not to know.
 
 ## Tests
 

@@ -42,11 +42,9 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `allegations::known_issue_a_removal_that_only_its_removed_starter_holds_is_waited_for`.
 - **I50. A revoked device can open mail that was left for it under 0.2.0.** A box or courier still hands that out, though it holds the revocation. It ends when that mail expires, after a fortnight of running time. Guard the sticks until then.
   Case: `upgrades/upgraded_box_serves_lost_device`.
-- **I345. A feed for ATAK of 0.2.0 that is left running outlasts `--renew`.** The old package still reads it. Stop it when you upgrade.
-  Case: `upgrades/old_feed_outlives_a_renewal`.
 - **B1. A restored identity can miss a revocation.** That is one that only contacts hold which are in none of its groups, and which it first heard after the backup, unless a member in reach keeps word of that. Make a new backup once everyone has started.
   Test: `forgotten_notices::known_issue_a_wiped_node_waits_for_a_contact_whom_it_had_only_just_heard`.
-- **I347. A lost disk can undo the removal of all of a group's other members.** That takes writing there before a member of another of your groups has handed it back. A group of two waits for that, unless an empty disk with a bare secret has yet to hear of any other group, or the copy is still on its way when those have heard everyone. Look over the members after a restore.
+- **I347. A bare secret can undo the removal of all of a group's other members.** That takes an identity with no papers on an empty disk, and writing there before it has heard of any other group. Back it up once you are in your groups, and look over the members after a restore.
   Test: `reports_of_losses::known_issue_a_wiped_node_that_knows_of_no_other_group_waits_for_its_backup_holders`.
 - **K24. An image of a whole disk passes for a restart.** So does a snapshot, a kit that is used twice, or a phone's restored storage. Unless a member in reach gives it away, it writes to those whom it has since removed. Run `tidewater restored` before its first start, or put back a copy of the folder instead.
   Test: `images::known_issue_an_image_that_nothing_gives_away_seals_nothing_for_the_removed`.
@@ -56,10 +54,12 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `witnesses::known_issue_a_witness_of_whom_nobody_in_reach_has_heard_is_waited_for`.
 - **K29. Going on without the only witness forgets a removal.** After a lost disk, the removed person then reads what you write. Wait, if the witness may come back.
   Test: `witnesses::known_issue_a_user_who_passes_over_the_witness_gives_nothing_away`.
-- **I481. A restored box hides a removal that was left there under 0.3.0.** Such a bundle can't be told from one with messages, and goes within a fortnight of running time. Start the box in reach of an officer. No test.
-- **I343. A restored member or box can serve a revoked device.** That takes its not knowing the officer who signed, and hearing one colleague who lacks the revocation too. A box in doubt also gives it what has been left since the restore. Start it in reach of that officer. No test.
+- **I481. A restored box hides a removal that was left there under 0.3.0.** Such a bundle can't be told from one with messages, and goes within a fortnight of running time. Start the box in reach of an officer.
+  Case: `upgrades/restored_box_hides_an_old_removal`.
+- **I343. A restored member or box can serve a revoked device.** That takes its not knowing the officer who signed, and hearing one colleague who lacks the revocation too. A box in doubt also gives it what has been left since the restore. Start it in reach of that officer.
+  Test: `revocations::known_issue_a_restored_box_hands_nothing_to_a_device_that_an_unknown_officer_has_revoked`.
 - **I310. A retry after a lost disk can reach someone who joined later.** That takes all who hold the message being passed over, or having left the group. Let the history come back before you do.
-  Test: `outbox::a_retry_is_shown_once_although_all_who_held_its_message_were_passed_over`.
+  Tests: `unproven_retries::known_issue_a_retry_reaches_no_later_joiner_once_its_holders_are_passed_over`, `unproven_retries::known_issue_a_retry_reaches_no_later_joiner_once_its_holder_has_left`.
 - **K48. A removed member gets the position of a member who hears nobody else.** Stop sharing while you are cut off, if that matters.
   Test: `fixes::known_issue_a_removed_member_gets_no_fix_from_a_member_who_hears_nobody_else`.
 - **K45. One memory that is run twice gives two texts one number.** Members are told of such twins, which are under one key. Never resume a snapshot of a running node.
@@ -106,7 +106,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 - **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
 - **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.
-- **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered, but for any that came back after a newer message. Nothing is lost. Go by their dates. No test.
+- **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered, but for any that came back after a newer message. Nothing is lost. Go by their dates.
+  Test: `settings_backups::known_issue_a_wiped_returner_that_reaches_no_backup_holder_is_shown_only_the_rest`.
 - **I77. Saved messages can stay marked once their witnesses have gone.** That takes a remover who had not seen them. Only a member signs a cut, in its turn and once all is calm, so a witness who is removed or wiped before that never does. One who leaves signs first. A removed witness's word would be as good from two former members who lie, and a wiped one has the same copy as a member who got the message too late. Have a member say them again.
   By reading. No test, but `marks::messages_are_not_cleared_on_the_word_of_a_member_who_had_them_from_their_sender_too` shows the marks while the last witness is off.
 - **Z3. A true acknowledgement can be doubted.** That is if it reaches the order's sender, or comes back to a restored one, after its device's loss or removal for cause. Its author is then awaited. Ask them.
@@ -139,8 +140,6 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `out::known_issue_an_update_that_its_starters_remover_had_not_seen_is_not_refused_and_then_applied`, for the first.
 - **I200. A guest's tap can seat its own author.** That takes a guest whose inviter is removed across a split, and who taps for another just before it hears that its own join has fallen. It says `refused`, and not `out`, until a member taps.
   Test: `waiting::known_issue_a_guest_who_taps_just_before_its_own_join_falls_does_not_seat_itself`.
-- **I942. A retry that was called `unsent` keeps its own clocks when its first try comes back.** That takes a lost disk, and a removal of its sender before the history returns. No `dated` event follows, so the sender's app lists it after their later messages. Other members have the right order. [Found by the checked record](../checked-record.md).
-  Case: `restores/unsent_retry_keeps_its_later_place`.
 - **K65. A schism or `stranded` can be feigned.** A former member with a tampered device can have a node report either. Ask a member in person before you leave.
   Test: `limits::known_issue_a_removed_member_cannot_raise_a_false_schism`.
 

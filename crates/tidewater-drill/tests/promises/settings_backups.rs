@@ -388,8 +388,8 @@ fn what_a_returner_had_deleted_goes_from_a_backup_that_still_has_it() {
     assert_eq!(Vec::from_iter(texts), ["new order"]);
 }
 
-#[test]
-fn a_wiped_returner_is_not_shown_what_it_had_deleted_and_is_shown_the_rest() {
+/// Node 1 has deleted the group, and is back in it.
+fn returned_after_a_deletion() -> (Script, GroupId) {
     let (mut mesh, group) = accepted(1, 5);
     crate::save(&mut mesh, 0, group, "old order");
     mesh.remove(1, group, 1);
@@ -401,7 +401,29 @@ fn a_wiped_returner_is_not_shown_what_it_had_deleted_and_is_shown_the_rest() {
     mesh.command(1, |node, now| node.accept(now, group));
     crate::save(&mut mesh, 0, group, "new order");
     mesh.run_for(secs(60));
+    (mesh, group)
+}
+
+#[test]
+fn a_wiped_returner_is_not_shown_what_it_had_deleted_and_is_shown_the_rest() {
+    let (mut mesh, group) = returned_after_a_deletion();
     mesh.restart(1, NodeFault::Wipe);
     mesh.run_for(secs(120));
     assert_eq!(mesh.inbox(1, group), ["new order"]);
+}
+
+/// One of the four others is no backup holder.
+#[test]
+#[should_panic(expected = "what it had deleted is shown")]
+fn known_issue_a_wiped_returner_that_reaches_no_backup_holder_is_shown_only_the_rest() {
+    for member in [0, 2, 3, 4] {
+        let (mut mesh, group) = returned_after_a_deletion();
+        let others = (0..6).filter(|&it| it != 1 && it != member);
+        mesh.partition([[1, member].into(), tidewater_drill::scenario::NodeSet::from_iter(others)]);
+        mesh.restart(1, NodeFault::Wipe);
+        mesh.send(member, group, "anyone there?");
+        mesh.run_for(secs(120));
+        assert!(!crate::has(&mesh, 1, group, "old order"), "what it had deleted is shown");
+        assert!(crate::has(&mesh, 1, group, "new order"), "the rest is not shown");
+    }
 }

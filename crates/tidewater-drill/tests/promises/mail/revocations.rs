@@ -1,6 +1,8 @@
 //! What a carrier does with a revocation.
 
-use tidewater_core::{GroupId, forensics::bundles_in};
+use tidewater_core::{
+    GroupId, forensics::bundles_in, identity::Card, organisation::notice::Enrolment,
+};
 use tidewater_drill::{scenario::NodeFault, sim::Script};
 
 use super::{appoint, cross, load, start, write};
@@ -183,4 +185,32 @@ fn a_restored_box_carries_outsiders_mail_both_old_and_new() {
     mesh.inflict(1, NodeFault::Start);
     assert_eq!(super::mail(&mesh, 1).carriers.len(), 1);
     mesh.wait_for(secs(200), |mesh| ["old", "new"].iter().all(|it| has(mesh, 1, group, it)));
+}
+
+/// The officer is enrolled after the box's copy was made, and only node 0, who is off, still has its revocation.
+#[test]
+#[should_panic(expected = "the revoked device has read it")]
+fn known_issue_a_restored_box_hands_nothing_to_a_device_that_an_unknown_officer_has_revoked() {
+    let (mut mesh, carrier) = (start(5), 3);
+    mesh.enrol(0..4, 0..0);
+    let (mut mesh, group) = crate::settled_on(mesh, 3);
+    mesh.run_for(secs(60));
+    appoint(&mut mesh, carrier, 0..3);
+    [1, 2].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.send(0, group, "secret");
+    mesh.run_for(secs(90));
+    mesh.inflict(carrier, NodeFault::Backup);
+    let certificate = Script::organisation().certify(mesh.person(4), ("Officer", "lead"), true);
+    let colleagues = [0, 1].map(|it| Card::from_text(&mesh.card(it)).unwrap()).to_vec();
+    mesh.enrol_with(4, &Enrolment { certificate: certificate.unwrap(), colleagues }.to_text());
+    mesh.revoke(4, 1, 0);
+    mesh.wait_for(secs(60), |mesh| !mesh.roster(0, group).contains(1));
+    [0, 4].into_iter().for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(carrier, NodeFault::Restore);
+    mesh.inflict(2, NodeFault::Start);
+    mesh.run_for(secs(60));
+    mesh.inflict(2, NodeFault::Kill);
+    mesh.inflict(1, NodeFault::Start);
+    mesh.run_for(secs(600));
+    assert!(!has(&mesh, 1, group, "secret"), "the revoked device has read it");
 }

@@ -1,0 +1,71 @@
+//! A request that may be a retry, when a node that has lost its disk goes on without all who may hold its message.
+
+use test_case::test_matrix;
+use tidewater_core::{GroupId, api::Content};
+use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
+
+use crate::{has, pass_over, save, secs, settled};
+
+const JOINER: NodeIndex = 4;
+
+fn send(mesh: &mut Script, group: GroupId, text: &str, is_first: bool) {
+    let content = Content { text: text.to_owned(), ..Content::default() };
+    mesh.command(0, |node, now| {
+        node.trying(is_first, |it| it.send(now, group, content, Some(text)))
+    });
+}
+
+/// Only the `holders` get "once". Node 0 loses its disk, the holders do what they do `last`, and go off.
+fn lose_the_answer(
+    loss: NodeFault,
+    holders: &[NodeIndex],
+    last: impl FnOnce(&mut Script, GroupId),
+) -> (Script, GroupId) {
+    let (mut mesh, group) = settled(5, 4);
+    save(&mut mesh, 0, group, "zero");
+    mesh.run_for(secs(2));
+    mesh.inflict(0, NodeFault::Backup);
+    let absent = Vec::from_iter((1..JOINER).filter(|it| !holders.contains(it)));
+    absent.iter().for_each(|&it| mesh.inflict(it, NodeFault::Kill));
+    send(&mut mesh, group, "once", true);
+    mesh.run_for(secs(2));
+    mesh.inflict(0, loss);
+    last(&mut mesh, group);
+    mesh.run_for(secs(10));
+    holders.iter().for_each(|&it| mesh.inflict(it, NodeFault::Kill));
+    absent.iter().chain(&[0]).for_each(|&it| mesh.inflict(it, NodeFault::Start));
+    mesh.wait_for(secs(60), |mesh| mesh.group(0, group).is_some());
+    (mesh, group)
+}
+
+fn add_the_joiner(mesh: &mut Script, group: GroupId) {
+    mesh.add(1, group, JOINER);
+}
+
+#[track_caller]
+fn assert_the_joiner_lacks_it(mesh: &mut Script, group: GroupId) {
+    send(mesh, group, "new", true);
+    mesh.wait_for(secs(60), |mesh| has(mesh, JOINER, group, "new"));
+    assert!(!has(mesh, JOINER, group, "once"), "the joiner reads it");
+}
+
+#[test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+#[should_panic(expected = "the joiner reads it")]
+fn known_issue_a_retry_reaches_no_later_joiner_once_its_holders_are_passed_over(loss: NodeFault) {
+    let (mut mesh, group) = lose_the_answer(loss, &[1, 2], add_the_joiner);
+    send(&mut mesh, group, "once", false);
+    pass_over(&mut mesh, 0, group, &[1, 2]);
+    assert_the_joiner_lacks_it(&mut mesh, group);
+}
+
+#[test_matrix([NodeFault::Wipe, NodeFault::Restore])]
+#[should_panic(expected = "the joiner reads it")]
+fn known_issue_a_retry_reaches_no_later_joiner_once_its_holder_has_left(loss: NodeFault) {
+    let (mut mesh, group) = lose_the_answer(loss, &[1], |mesh, group| {
+        add_the_joiner(mesh, group);
+        mesh.run_for(secs(10));
+        mesh.remove(1, group, 1);
+    });
+    send(&mut mesh, group, "once", false);
+    assert_the_joiner_lacks_it(&mut mesh, group);
+}
