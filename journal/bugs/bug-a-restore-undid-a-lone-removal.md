@@ -19,7 +19,7 @@ They follow the rest of a copy, and only if there are any, so no other copy chan
 
 A wiped node's papers name its other groups, so it also waits for the acquaintances in those that are not back: `a_wiped_node_waits_for_the_members_of_the_groups_that_its_papers_name`.
 
-**Any group waits.** At first only a group of two did, for fear that one dead member anywhere would stop them all. But one copy from outside ends the wait. So it takes a group that has all three holders in it, or a node that has left no copy, and then one tap.
+**Any group waits.** At first only a group of two did, for fear that one dead member anywhere would stop them all. But one copy from outside ends the wait. So it takes a group that has all three holders in it, as a large one often does, or a node that has left no copy. That group then waits for a silent member of any other, until the tap that the other needs anyway.
 Who has handed back a copy, or was passed over, is now kept for that life. A holder does so only once, and a group that is joined after a restart would have waited again.
 
 **A slow copy.** A holder's answer is short, and its copy may be 24 KB. With 250 lost devices in it, the removed person read the message at 9.6 kbit/s, and not at 32 or 64.

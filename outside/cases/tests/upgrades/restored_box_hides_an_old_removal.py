@@ -1,6 +1,6 @@
-"""I481. Under 0.3.0 Ben removes Lou, leaves that in the box, and drives off. The box and Ana upgrade, and the box is put
-back from a copy while its officer is away. Ana exchanges mail, and must then have the removal. Control: the box is only
-restarted."""
+"""I481. Under 0.3.0 Ben removes Lou, leaves that in the box, and drives off. The box and Ana upgrade, and the box is
+put back from a copy while its officer is away. Ana exchanges mail, and must then have the removal. Control: the box is
+only restarted."""
 
 from harness.case import CONTROL, HOST, PROGRAM, ROOT, need, ok, released, run, show, unless, until, verdict
 from harness.node import Node, free_port
