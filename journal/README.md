@@ -83,6 +83,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [where the time goes](where-the-time-goes.md) | What does a message wait for at that size, and what is the limit? |
 | | [backlog after a heal](backlog-after-a-heal.md) | What does a backlog wait for, and why does a split make places? |
 | | [held back](held-back.md) | Which changes are built and not in the product, and what does each still need? |
+| | [agreeing after a heal](agreeing-after-a-heal.md) | What does the last member wait for, and why is the cure not merged? |
 | | [paths](paths.md) | Who is down, how are they found again, and through whom? |
 | | [addresses](addresses.md) | How do people stay found as their addresses change, and what may discovery cost? |
 | the program | [the shape of a group](shape-of-a-group.md) | How is the core's largest struct kept from knowing everything? |
