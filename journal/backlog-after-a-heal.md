@@ -97,7 +97,8 @@ The p99 of shown doubled in 71000004 (5.1 to 11.6 s), and fell by over half in 7
 ## Tests
 
 The patch adds `a_split_is_not_taken_for_a_cut_when_a_neighbour_is_missed_by_chance`, which asks for a median under 2 s on seeds 3 and 4 of `plain-split.toml`. With the switch off those took 3.5 and 3.7 s.
-With it, all of `places`, `catch_up`, `draining`, `heals`, `bridges`, `outposts`, `thin_links`, `ten_seconds` and `regressions` pass, and nine of the longest of `jams`. None has failed. The rest of the suite and the swarm have not run.
+With it, all of `places`, `catch_up`, `draining`, `heals`, `bridges`, `outposts`, `thin_links`, `ten_seconds` and `regressions` pass, as do the 309 of `first_swarm` and 14 of `jams`. None has failed.
+The other 16 of `jams`, with all 13 seeds of `harsh.toml`, were stopped for lack of time before any had ended. The rest of the suite and a new swarm have not run.
 
 ## Wrong guesses
 
