@@ -64,12 +64,13 @@ The sieve's 40 MB, its limit of a million, and the task that filled it are gone.
 ## After a wipe
 
 A call to the index promised all events that the node had when it was made, and read on until the log had no more. While a history comes back that may be never. It now stops where the log ended.
-On 200,000 messages the app's list and page took 0.8 to 6.6 s, with a median of 1.4 s. In four runs they took 0.9 to 1.3 s, and 3.6 to 10.4 at worst, so that machine shows no gain. What is left is up to 4,096 events that the index may be behind,
+On 200,000 messages the app's list and page took 0.8 to 6.6 s, with a median of 1.4 s. In four runs they took 0.9 to 1.3 s, and 3.6 to 10.4 at worst, so those runs show no gain.
+On a quieter machine, eight more runs each gave medians of 0.5 to 1.3 s before and 0.8 to 1.3 after, and worst waits of 1.3 to **29.9 s** before and 1.5 to 6.2 after. So only the long waits are gone. What is left is up to 4,096 events that the index may be behind,
 read 128 at a time from a node whose thread is full. Only this script shows the change: no test does.
 
 It also found [I930](bugs/bug-own-messages-were-unread-after-a-wipe.md).
 
-One of those four runs stopped short, which is [I931](bugs/bug-a-long-history-stops-short-after-a-wipe.md). The one change here that the core's fetching could feel was that to the store, and so it was left out.
+One of those four runs stopped short, which is [I931](bugs/bug-a-long-history-stops-short-after-a-wipe.md). The one change here that the core's fetching could feel was that to the store, and so it was left out. That did not end it.
 
 ## A visit
 

@@ -9,7 +9,11 @@ Each of the two groups had 64 messages offered ahead and `to_go` 0. The only oth
 
 ## Cause
 
-Not traced, and no fix was tried. Nor is it known whether the rest would have come later. Both runs had [a change to the store](../empty-scans.patch) that was then left out.
+Not traced, and no fix was tried. Nor is it known whether the rest would have come later. Both runs had [a change to the store](../empty-scans.patch), which was left out on suspicion.
+That was a wrong guess: without it, one run of nine stopped 1,386 short for a minute.
+
+**It may have come with [the changes to the index](../large-lists.md).** With them 3 runs of 16 stopped, and before them none of 12. Chance gives that about one time in six.
+They touch no code that fetches, but they change when the node's thread is busy. A guess is that a fetch is given up, and waits for its group's turn to check in.
 
 ## Test
 
