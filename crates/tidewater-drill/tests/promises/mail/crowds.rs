@@ -1,7 +1,9 @@
 //! What each of many sleepers has to fetch from their box.
 
+use std::collections::BTreeSet;
+
 use test_case::test_matrix;
-use tidewater_core::GroupId;
+use tidewater_core::{GroupId, api::Happening};
 use tidewater_drill::{
     NodeIndex,
     scenario::{NodeFault, NodeSet},
@@ -173,10 +175,12 @@ fn a_visit_does_not_pause_for_each_of_many_short_letters() {
     mesh.partition([0..1, 1..3]);
     let card = mesh.card(2);
     mesh.command(1, |node, now| node.use_carrier(now, &card));
-    let mut counts = std::collections::BTreeSet::new();
+    let mut counts = BTreeSet::new();
     for _ in 0..5000 {
         mesh.run_for(crate::ms(1));
-        counts.insert(groups.iter().filter(|&&it| !mesh.inbox(1, it).is_empty()).count() as u64);
+        let events = mesh.node(1).unwrap().0.events_after(0, usize::MAX).unwrap();
+        let shown = events.iter().filter(|it| matches!(it.what, Happening::Shown(_)));
+        counts.insert(BTreeSet::from_iter(shown.map(|it| it.group)).len() as u64);
     }
     assert_eq!(counts.last(), Some(&GROUPS));
     assert!(counts.len() < 40, "they came in {} turns", counts.len());
