@@ -62,7 +62,7 @@ impl Node {
         let stamp = Block::stamp_after(settings_backups.own.reports.get(&person), cx.unix_s);
         settings_backups.put_report(cx, person, Block { stamp, is_blocked: is_lost, name: None });
         settings_backups.reported.insert(person);
-        settings_backups.hasten(cx.now);
+        settings_backups.insist(cx.now);
     }
 
     /// After a lost disk: how far each group has been read, and a number to give next time. With
@@ -93,6 +93,8 @@ pub struct SettingsBackups {
     /// When copies next go out, unless all backup holders have the latest; and the wait after that.
     due_at: Option<Instant>,
     wait: Duration,
+    /// Whether the next copies go out even if the air is short.
+    is_pressing: bool,
     /// How long the last copies take at [`tuning::SETTINGS_BACKUP_BYTES_PER_S`].
     rest: Duration,
     /// Answers that a sync has yet to make true.
@@ -129,6 +131,7 @@ impl SettingsBackups {
             asked: Vec::new(),
             due_at: Some(now + tuning::SETTINGS_BACKUP_LEISURE),
             wait: tuning::SETTINGS_BACKUP_WAITS.0,
+            is_pressing: false,
             rest: Duration::ZERO,
             answers: BTreeMap::new(),
             decided: BTreeSet::new(),
@@ -139,7 +142,13 @@ impl SettingsBackups {
         }
     }
 
-    /// The user has decided something, which is rare, and is worth copies at once.
+    /// The user has shut someone or something out, or undone that. It is rare, and is on no other disk.
+    pub fn insist(&mut self, now: Instant) {
+        self.is_pressing = true;
+        self.hasten(now);
+    }
+
+    /// Something is worth copies as soon as there is air for them.
     pub fn hasten(&mut self, now: Instant) {
         (self.due_at, self.wait) = (Some(now), tuning::SETTINGS_BACKUP_WAITS.0);
     }
@@ -156,7 +165,7 @@ impl SettingsBackups {
         let name = cx.records.get(&consent::blocked_name_key(person));
         self.put_block(cx, person, Block { stamp, is_blocked, name });
         self.decided.insert(person);
-        self.hasten(cx.now);
+        self.insist(cx.now);
     }
 
     /// Takes what any frame has for it.
@@ -222,7 +231,8 @@ impl SettingsBackups {
         }
         self.safe.poll(cx);
         let has_air = || cx.view().has_room(Demand::Deferrable) && !cx.view().is_congested();
-        if self.due_at.is_some_and(|at| at <= cx.now) && has_air() {
+        if self.due_at.is_some_and(|at| at <= cx.now) && (self.is_pressing || has_air()) {
+            self.is_pressing = false;
             self.send(cx, groups);
         }
     }

@@ -44,7 +44,9 @@ fn read_all(mesh: &mut Script) {
 
 #[test]
 fn what_was_accepted_blocked_and_deleted_outlasts_a_wipe_and_a_restore() {
-    for (seed, fault) in (1..=12).zip([NodeFault::Wipe, NodeFault::Restore].into_iter().cycle()) {
+    let seeds = (1..=12).zip([NodeFault::Wipe, NodeFault::Restore].into_iter().cycle());
+    // On these, the air passes for congested while the user decides.
+    for (seed, fault) in seeds.chain([160, 166].map(|it| (it, NodeFault::Wipe))) {
         let (mut mesh, group) = accepted(seed, 5);
         let left = invite_node_1(&mut mesh, 2);
         mesh.send(2, left, "old");
