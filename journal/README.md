@@ -1,5 +1,7 @@
 # The journal
 
+The commits between release 0.3.0 (6abe8525) and "Prepare 0.4.0" were joined into that one, so the hashes that these pages give for them no longer exist.
+
 One file for each key decision: the problem and how we knew, the options with their numbers, what failed, and why we
 chose. Its figures are those of the code at the time. [docs/performance.md](../docs/performance.md) has later
 ones, and [the specification](../docs/spec/README.md) the present rules. The developers, testers, reviewers and second readers that it names were language models.

@@ -62,6 +62,30 @@ With the second row alone, K94's three seeds drained as well. That is chance: wi
 
 The patch has one new test of its own, of the air that hellos and requests take. Its scenario gives 2.5 MB without the patch, where 2.2 are allowed. The other four mends have no test yet.
 
+## A second try at merging it
+
+**The settings were a true loss, and older than the patch.** [It is fixed](bugs/bug-a-block-waited-for-calm-air.md).
+
+**Seed 148 was not mended.** Each of the five mends was taken out by itself, in one run of that seed:
+
+| without | nothing | the second request | the bound on hellos | the updates first | the head's wait | the rule for first leaves | all five |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| readings unshown | 26 | 25 | 26 | 26 | 26 | 0 | 0 |
+| the longest wait, s | 74 | 74 | 74 | 74 | 74 | 63 | 74 |
+
+So the patch was tried without the rule for first leaves, which is `is_unsettled` in `asking::request`. That had the whole of `.ci/run`, with the thin pipe's known issue as a plain test.
+**One test was red:** `slowness::a_large_scenario_of_the_first_swarm_holds_on_other_seeds_than_its_own`, whose seeds 2 and 7 took 16.8 and 15.6 s. They were not traced. On other seeds its scenario is no worse:
+
+| `large-5`, seeds 9 to 40 | as it is | the patch | without the rule for first leaves |
+|---|--:|--:|--:|
+| late, of 32 | 3 | 1 | 2 |
+| mean time to agree, s | 5.2 | 4.1 | 4.3 |
+
+So both tests pass by their course. One of the many subsets of the mends would probably pass everything, but to look for it would be to choose code by its seeds, and none was merged.
+The cure for splits by itself passed all but seed 7 of `harsh.toml`, with two slow tests and the longest unfinished.
+
+**To merge it,** mend I153, or trace those two seeds of `large-5`. Until then the four narrowings stay.
+
 ## Wrong guesses
 
 - **That the bound on hellos, the second request and the leaves would do.** On seven seeds of a smaller file they changed nothing: the median went from 9.1 s to 10.0. With fewer hellos, the spelled-out rosters grew to as much air as all messages. That run's build may also have been unsound.

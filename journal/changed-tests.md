@@ -1758,3 +1758,17 @@ These four call less broken than before, and none applies to `quick`. Each has a
 | `untrue_unsent` | A message that waited in a backup, and was never sealed, may be `unsent`. That is counted | Promise 5 of the manual |
 | `never_saved` | A member who ends with a handover marked is no holder of it | Nobody fetches the file of a marked message |
 | `withdrawn_words_shared` | Where there are admins, a pin is known only once the ledger names it. A call-off is not replaced by a correction that names it | The API says the first. A correction replaces only the original and other corrections |
+
+## With the last fixes of 0.4.0
+
+| test | change | why it is as strict |
+|---|---|---|
+| `settings_backups::what_was_accepted_…` | It has two more seeds | Stricter |
+| `mail::crowds::a_visit_does_not_pause_…` | It reads the log once a step, and not once for each group | It counts the same groups, in 8 s where it took minutes |
+| `leaving.test.js`; `orders.test.js`, the jump | Each waits for one more thing before it goes on | Nothing is demanded less |
+| `alarms.test.js` | The title has 45 s, not 180 | Stricter |
+| K10's known issue for joins; the outside judge's `outvoted_clock` and `draft_refused` | The first is a plain test, and the two excuses are gone | Stricter |
+
+A second reader found all of these as strict, but for the first two, which came later. It found a document behind each of the outside judge's four changes above.
+It also found three allowances there that had no row: `wrong_quote` takes any text for an SOS, forwards draw no orders, and `inquiries` ignores `dated` for messages that are not logged.
+With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, nor that deleting a group drops the secrets that mask its traces.

@@ -123,3 +123,16 @@ verdict(unless(ana.lists(g, gus) or words != ["applied"], "her join of Gus is ap
 ```
 
 If Ben's side does not remove Ana, her join is `pending` and she is asked about Gus, as the API says.
+
+## The repeat
+
+Another checker ran ten profiles on seed 9520 after the last fixes. The program also had [the mends of a heal](agreeing-after-a-heal.md), which were then not merged. Nothing was late: the slowest agreement took 9.4 s, in `command-thin`.
+**Eight held, and two broke.** No saved message was lost.
+
+| profile | breach | |
+|---|---|---|
+| `command` | 114: a plain member's removal of someone who is already out is answered 200, and ends `already_done` | The judge's error, since nobody is removed. It is not mended |
+| `shift` | 93: a guest who is let in again keeps a marker that was taken off | [I874](bugs/bug-three-gaps-in-passing-on.md) |
+| `shift` | 93: a member lacks two handed-over markers, whose author was removed for cause about a second later | I876, unsettled. `sources::has_fallen` is suspected, and nine scripts did not show it again |
+
+By hand, a block outlasted a disk that was lost two seconds later (4 of 4). A search found the same after a restart, and nothing that was deleted or had expired (3 of 3, two of them in folders of 0.3.0).

@@ -72,6 +72,8 @@ Its new `Brief` keeps only the rivals whose messages it holds (`pins::hashes`), 
 
 ## What is left
 
+[Three gaps](bugs/bug-three-gaps-in-passing-on.md) were found after the last fixes.
+
 - What is said with the join is said once, and is in memory until the joiner's turn. If it is lost, or the joiner restarts in those seconds, it takes a former member in reach, as before.
 - A former member's word needs a link: [I760](bugs/bug-a-hasty-shift-misses-an-sos.md).
 - A remover for cause whose clock is slower than the brief is old makes its copies fall, unless a member has the original. That is I76's limit, and before it took no copy.

@@ -1270,7 +1270,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I760 | partly fixed | [A shift that removes the old one at once misses an open SOS](bug-a-hasty-shift-misses-an-sos.md) |
 | I761 | fixed | [Word of a thief's cancellation stays with a returner](bug-word-of-a-thiefs-end-stays.md) |
 | I762 | fixed | [An unconfirmed brief falls with a later theft](bug-an-unconfirmed-brief-falls-with-a-later-theft.md) |
-| I870 | fixed | [A new shift lacked the brief if the old one switched off](bug-the-brief-came-later-than-the-join.md) |
+| I870 | partly fixed | [A new shift lacked the brief if the old one switched off](bug-the-brief-came-later-than-the-join.md) |
 | I871 | fixed | [An SOS did not count later joiners as reached](bug-an-sos-did-not-count-later-joiners.md) |
 | I872 | fixed | [A conversation stopped following its end](bug-a-conversation-stopped-following.md) |
 | I873 | fixed | [A call for help that the node took early stopped the page](bug-an-early-sos-stopped-the-page.md) |
@@ -1279,3 +1279,7 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I930 | fixed | [The user's own messages were unread after a wipe](bug-own-messages-were-unread-after-a-wipe.md) |
 | I931 | open | [A long history stops short after a wipe](bug-a-long-history-stops-short-after-a-wipe.md) |
 | I942 | fixed | [A retry that was called unsent kept its later place](bug-an-unsent-retry-kept-its-later-place.md) |
+| I874 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
+| I875 | open | [Three gaps in what is passed on](bug-three-gaps-in-passing-on.md) |
+| I876 | open | [A member lacked two handed-over markers](../checked-record.md#the-repeat) |
+| I877 | fixed | [A block waited for calm air, and went with the disk](bug-a-block-waited-for-calm-air.md) |

@@ -1,6 +1,6 @@
 # A new shift lacked the brief if the old one switched off
 
-**Fixed.** I870. Loss. Found by [a trial](../trying-orders.md).
+**Partly fixed:** see [what is left](bug-three-gaps-in-passing-on.md). I870. Loss. Found by [a trial](../trying-orders.md).
 
 ## How it showed
 

@@ -12,6 +12,8 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `replacements::known_issue_a_replacement_opens_a_handover_although_all_who_were_sent_its_messages_are_gone`.
 - **I760. A new shift lacks the brief or an open SOS if only mail reaches those who had it.** That takes an inviter who lacks it, and the removal of all holders before mail has told them of the join.
   Test: `passed_briefs::known_issue_a_new_shift_gets_the_brief_by_mail_from_someone_whom_it_has_removed`.
+- **I870. A new shift lacks the brief or an open SOS if the old one is off at once,** until it removes them, and [for good if it restarts first](bug-three-gaps-in-passing-on.md) and they stay off.
+  Test: `passed_briefs::known_issue_a_new_shift_keeps_what_came_with_its_join_across_a_restart`.
 - **K9. A damaged store takes with it what no member has.** On a phone as on any device it is set aside, which is announced: repeat that.
   Test: the last in `web/tests/own-damage.test.js`.
 - **K10. Some records are on one disk only.** Retry keys of refreshes and replacements, the list of people from an officer's kit, and up to 3 h of read marks go with a lost disk. So do decisions that had reached no backup holder, ICS 214 marks on notices, and marks and enrolments beyond some 200. Print the log at the end of each shift, and keep the charter's `register.csv`.
@@ -103,6 +105,11 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
 
 ## Wrong answers
 
+- **I875. An SOS that is closed during a join can stay open at the joiner.** [That takes](bug-three-gaps-in-passing-on.md) an inviter who leaves at once, and a caller who is off.
+  Test: `passed_briefs::known_issue_a_call_that_is_closed_during_a_join_stays_closed`.
+- **I874. A guest who is let in again keeps a marker that was taken off meanwhile.**
+  Test: `present::known_issue_a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off`.
+- **I876. A member lacked two handed-over markers,** in [one record](../checked-record.md#the-repeat). No test.
 - **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
 - **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.

@@ -331,3 +331,42 @@ fn known_issue_a_new_shift_gets_the_brief_by_mail_from_someone_whom_it_has_remov
     }
     assert_eq!(brief(&mesh, 3, group), ["school"], "the new shift has no brief");
 }
+
+#[test]
+#[should_panic(expected = "the new shift has no brief")]
+fn known_issue_a_new_shift_keeps_what_came_with_its_join_across_a_restart() {
+    let (mut mesh, group) = accepted(3, 2);
+    pin(&mut mesh, 0, group, "bridge closed");
+    mesh.add(0, group, 2);
+    while !mesh.roster(2, group).contains(2) {
+        mesh.run_for(ms(1));
+    }
+    (0..2).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.command(2, |node, now| node.accept(now, group));
+    mesh.run_for(secs(30));
+    mesh.restart(2, NodeFault::Kill);
+    (0..2).for_each(|it| _ = mesh.remove(2, group, it));
+    mesh.run_for(secs(120));
+    assert_eq!(brief(&mesh, 2, group), ["bridge closed"], "the new shift has no brief");
+}
+
+#[test]
+#[should_panic(expected = "a closed call is open")]
+fn known_issue_a_call_that_is_closed_during_a_join_stays_closed() {
+    for leave_ms in (0..=1000).step_by(100) {
+        let (mut mesh, group) = accepted(3, 2);
+        let id = mesh.command(1, |node, now| node.raise_sos(now, &[group], None));
+        mesh.run_for(secs(5));
+        mesh.add(0, group, 2);
+        mesh.command(1, |node, now| node.close_sos(now, id));
+        while !mesh.roster(2, group).contains(2) || !sos::open(&mesh, 0, group).is_empty() {
+            mesh.run_for(ms(1));
+        }
+        mesh.command(2, |node, now| node.accept(now, group));
+        mesh.run_for(ms(leave_ms));
+        mesh.inflict(1, NodeFault::Kill);
+        mesh.remove(0, group, 0);
+        mesh.run_for(secs(120));
+        assert_eq!(sos::open(&mesh, 2, group), [], "a closed call is open");
+    }
+}

@@ -923,3 +923,22 @@ fn a_thiefs_brief_is_not_passed_on_while_its_removal_is_being_dated() {
         (1..4).for_each(|at| assert_eq!(brief(&mesh, at, group), ["true"], "at {at}, seed {seed}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is still on the map")]
+fn known_issue_a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off() {
+    let (mut mesh, group) = crate::handovers::accepted(6, 5);
+    mesh.partition([0..3, 3..6]);
+    mesh.remove(0, group, 3);
+    crate::handovers::join(&mut mesh, 3, group, 5);
+    let of = send(&mut mesh, 4, group, somewhere("bridge"), &[HAZARD]);
+    mesh.heal();
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(5, group), Some(Standing::Out));
+    say(&mut mesh, 4, group, "", &[Extension::Unmark(Unmark { of })]);
+    let guest = [mesh.person(5)];
+    mesh.command(4, |node, now| node.let_in(now, group, &guest));
+    mesh.run_for(secs(120));
+    assert!(mesh.agree(group, [4, 5]) && markers(&mesh, 4, group).is_empty());
+    assert_eq!(markers(&mesh, 5, group), [""; 0], "it is still on the map");
+}
