@@ -84,6 +84,8 @@ So the patch was tried without the rule for first leaves, which is `is_unsettled
 So both tests pass by their course. One of the many subsets of the mends would probably pass everything, but to look for it would be to choose code by its seeds, and none was merged.
 The cure for splits by itself passed all but seed 7 of `harsh.toml`, with two slow tests and the longest unfinished.
 
+[On new seeds](figures.md#with-and-without-the-mends-of-a-heal) that variant takes `harsh.toml` from 5 late of 24 to 1.
+
 **To merge it,** mend I153, or trace those two seeds of `large-5`. Until then the four narrowings stay.
 
 ## Wrong guesses

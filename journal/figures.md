@@ -185,3 +185,35 @@ Of 96 fields, 82 → 87 held, and of 36 sites, 33 → 36. Every failure broke on
 **39081122 and 39081214 fail only now,** with a p99 of 15 and 6.1 s. Of the seven that fail either way, four have a longer p99: 39081104 (18 → 25 s), 39081208 (6.5 → 9.3), 39081211 (22 → 25) and 39081328 (25 → 29). None is traced.
 
 Four small changes to the network came after 03ab081f, and are not measured so: [three that were narrowed](held-back.md#three-mends-were-then-narrowed), and [a file's pace](stalls.md).
+
+## With and without the mends of a heal
+
+c514e78b → the same with [those mends](agreeing-after-a-heal.md#a-second-try-at-merging-it), less the rule for first leaves. **The left-hand figures are of merged code,** less the last fixes of lost disks. The mends are not merged.
+The method is that of the last section, on new seeds, but the simulations of one run went side by side. Nothing timed out.
+
+| `main.toml`, 1,000 real processes | p50, ms | p99 | max | air ÷ floor | `rss_mb` p99 | waited for the host, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 4100111 | 89 → 87 | 218 → 206 | 1,569 → 1,584 | 1.49 → 1.49 | 45.1 → 44.8 | 10 → 68 |
+| 4100112 | 87 → 88 | 189 → **207** | 1,856 → **2,035** | 1.48 → 1.47 | 43.9 → 44.0 | 5 → 5 |
+| 4100113 | 87 → 86 | 202 → 200 | 2,115 → 1,432 | 1.48 → 1.48 | 44.5 → 44.4 | 10 → 10 |
+
+Every promise held in all six.
+
+| simulated, from | held | with readings unshown | p99: median, s | ninth of ten | failing seeds |
+|---|---|---|---|---|---|
+| 32 fields, 41011100 | 29 → 29 | 0 → 0 | 2.3 → 1.9 | 13 → **17** | 07, 11, 30 → the same |
+| 32 fields, 41011200 | 26 → 28 | 1 → 0 | 2.2 → **2.4** | 47 → 19 | 01, 03, 16, 21, 26, 31 → 01, 03, 26, 31 |
+| 32 fields, 41011300 | 28 → **27** | 0 → 0 | 1.3 → 1.1 | 12 → **13** | 15, 18, 19, 20 → those and **30** |
+| 8 sites, 41012100 | 8 → 8 | 0 → 0 | 0.35 → **0.40** | 1.4 → **1.8** | none |
+| 8 sites, 41012200 | 7 → 8 | 0 → 0 | 0.41 → 0.33 | 15 → 1.2 | 03 → none |
+| 8 sites, 41012300 | 7 → 7 | 0 → 0 | 0.61 → 0.49 | 21 → 8.4 | 04 → the same |
+
+The merged code holds 83 of these 96 fields, where it held 87 of the last 96. So its gain over 0.3.0 on fields is not shown. **41011203 leaves 468 readings unshown,** and is not traced.
+
+| 8 seeds of `harsh.toml`, from | broke a promise | mean p99, s |
+|---|---|---|
+| 41013100 | 0 → 0 | 7.0 → 6.0 |
+| 41013200 | 2 → 1 | 15.2 → 9.3 |
+| 41013300 | 3 → 0 | 7.8 → 6.3 |
+
+With the mends its p99 is lower on 23 of the 24 seeds. Elsewhere they change nothing clearly.
