@@ -54,6 +54,9 @@ test("a draft outlives the page and the node, and is not left in the browser's s
   await base.message("Which way?").locator(".text").click();
   await base.confirm("Reply");
   await base.sees("Replying to Medic 2");
+  // The list shows what is unread in place of a draft.
+  const conversation = async () => (await nodes[0].api("GET", "/app/conversations"))[0];
+  await until("the question is read", async () => (await conversation()).unread === 0);
   await mesh.kill(nodes[0]);
   await base.press("Urgent");
   await base.type("Urgent message", "Go by the");
@@ -67,6 +70,5 @@ test("a draft outlives the page and the node, and is not left in the browser's s
   await again.sees("Replying to Medic 2");
   assert.equal(await again.page.getByLabel("Urgent message").inputValue(), "Go by the");
   await again.say("Go by the ford");
-  const draft = async () => (await nodes[0].api("GET", "/app/conversations"))[0].draft;
-  await until("it is no draft any more", async () => (await draft()) === null);
+  await until("it is no draft any more", async () => (await conversation()).draft === null);
 });
