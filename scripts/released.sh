@@ -2,11 +2,11 @@
 # Prints the path of an earlier release's program, for the tests of upgrades. It is built from the git
 # history, once.
 #
-#     scripts/released.sh 0.1.0|0.2.0|0.3.0
+#     scripts/released.sh 0.1.0|0.2.0|0.3.0|0.4.0
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.1.0]=eba72e7f [0.2.0]=eaf4b825 [0.3.0]=6abe8525)
+declare -A commits=([0.1.0]=eba72e7f [0.2.0]=eaf4b825 [0.3.0]=6abe8525 [0.4.0]=2a51115f)
 commit=${commits[${1:?name a release}]:?there is no such release}
 cache=$(realpath -m "${CARGO_TARGET_DIR:-target}/released")
 program=$cache/tidewater-$commit source=$cache/source-$commit

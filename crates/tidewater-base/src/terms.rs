@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{EpochHash, PersonId};
 
 /// The version of the wire format.
-pub const WIRE_VERSION: u8 = 17;
+pub const WIRE_VERSION: u8 = 18;
 /// The largest datagram.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
 

@@ -71,6 +71,8 @@ const STEPS: &[Step] = &[
         marks::list_by_run(records);
         questions::share(records);
     },
+    // To 18.
+    |_| {},
 ];
 
 /// An epoch's height and tag, a sender's position, and a number.
