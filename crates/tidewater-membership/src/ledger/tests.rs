@@ -3,6 +3,7 @@ mod cuts;
 mod holder;
 mod model;
 mod summaries;
+mod vouching;
 
 use std::collections::BTreeMap;
 
