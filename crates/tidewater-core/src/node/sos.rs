@@ -173,8 +173,9 @@ impl Node {
     /// Only the caller is in all the groups of an SOS. So its node tells the others of a closing in one, and calls new ones.
     pub(super) fn tend_own_sos(&mut self, now: Now) {
         let open = self.own_sos(now);
+        let mut closed = std::collections::BTreeMap::new();
         for (group, sos) in &open {
-            if self.is_closed_anywhere(sos) {
+            if *closed.entry(sos.id).or_insert_with(|| self.is_closed_anywhere(sos)) {
                 _ = self.send_sos(now, *group, sos.next(SosStep::CloseElsewhere));
             }
         }

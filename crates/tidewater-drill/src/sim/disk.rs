@@ -23,6 +23,7 @@ struct Platter {
     rows: BTreeSet<Stored>,
     open: Undo,
     flushing: Undo,
+    reads: u64,
 }
 
 /// A row, which is compared by its key: the key's length, the key and the value.
@@ -96,6 +97,11 @@ impl SimDisk {
         self.0.lock().rows.iter().map(Stored::to_row).collect()
     }
 
+    /// How often it has been asked for a row, or for a range of them.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
+    }
+
     /// The size of all keys and values.
     pub fn bytes(&self) -> usize {
         self.0
@@ -130,7 +136,7 @@ impl SimDisk {
     }
 
     fn undo_rows(&self) {
-        let Platter { rows, open, flushing } = &mut *self.0.lock();
+        let Platter { rows, open, flushing, .. } = &mut *self.0.lock();
         for (written, replaced) in flushing.drain(..).chain(open.drain(..)).rev() {
             match replaced {
                 Some(row) => rows.replace(row),
@@ -146,11 +152,14 @@ impl Disk for SimDisk {
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.lock().rows.get(key).map(|row| row.split().1.to_vec())
+        let mut platter = self.0.lock();
+        platter.reads += 1;
+        platter.rows.get(key).map(|row| row.split().1.to_vec())
     }
 
     fn scan(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<Row> {
-        let platter = self.0.lock();
+        let mut platter = self.0.lock();
+        platter.reads += 1;
         let rows = platter.rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         rows.take_while(|row| row.key() < to).take(limit).map(Stored::to_row).collect()
     }

@@ -59,3 +59,25 @@ fn a_thousand_unopened_groups_give_a_warning_and_the_next_comes_once_one_is_acce
     mesh.run_for(secs(30));
     assert_eq!((count(&mesh, 0), is_warned(&mesh, 0)), (1002, false));
 }
+
+/// The reads of the caller's disk and of a reader's, from a call for help until a minute after its closing.
+fn reads_of_an_sos(groups: usize) -> [u64; 2] {
+    let (mut mesh, _) = accepted(2, 2);
+    found(&mut mesh, 0, 1, groups - 1);
+    let before = [0, 1].map(|it| mesh.disk(it).reads());
+    let id = mesh.command(0, |node, now| node.raise_sos(now, &node.sos_audience(now), None));
+    let open = |mesh: &Script| mesh.node(1).map(|(node, now)| node.open_sos(now).len());
+    mesh.run_for(secs(60));
+    assert_eq!(open(&mesh), Some(groups));
+    mesh.command(1, |node, now| node.close_sos(now, id));
+    mesh.run_for(secs(60));
+    assert_eq!(open(&mesh), Some(0));
+    [0, 1].map(|it| mesh.disk(it).reads() - before[it as usize])
+}
+
+#[test]
+fn the_work_of_an_sos_grows_no_faster_than_its_groups() {
+    let (few, many) = (reads_of_an_sos(50), reads_of_an_sos(200));
+    println!("{few:?} reads in 50 groups, and {many:?} in 200");
+    assert!((0..2).all(|it| many[it] < 5 * few[it]), "{few:?} have become {many:?}");
+}
