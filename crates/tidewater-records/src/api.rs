@@ -873,7 +873,11 @@ pub struct Group {
     /// Those whose answer messages have long waited for. They wait until each has answered, or the user
     /// has passed them over. Unless the node is in doubt, that is a jam, and it ends by itself.
     pub unheard: Vec<PersonId>,
-    /// The names of those among them who are colleagues from other groups, and not listed in this one.
+    /// How many more they wait for, at least. Only the first 12 colleagues from other groups are listed, and
+    /// `DELETE …/unheard` passes over the rest too.
+    #[serde(default)]
+    pub more_unheard: usize,
+    /// The names of those among `unheard` who are colleagues from other groups, and not listed in this one.
     #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
     pub unheard_names: std::collections::BTreeMap<PersonId, String>,
     /// Whether an answer of the user's to an order is held back for the reason in `waiting`.

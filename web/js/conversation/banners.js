@@ -224,7 +224,7 @@ function* questions(group) {
 }
 
 function unheard(group) {
-  const names = listOf(group, group.unheard);
+  const names = listOf(group, group.unheard, undefined, group.more_unheard);
   if (!group.is_in_doubt && !group.is_alone) return { icon: "warning", text: t.unheard(names) };
   const choices = [[t.passOver, () => api.delete(`/groups/${group.id}/unheard`)]];
   const others = group.members.map(({ id }) => id).filter((id) => !isMe(id));

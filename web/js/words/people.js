@@ -74,10 +74,11 @@ export const whom = (group, id) =>
   isMe(id) ? t.youAsObject(nameOf(group, id)) : nameOf(group, id);
 
 /** "A, B and C", or "A, B, C and 12 more". The user comes first, and so is never among the more. */
-export function listOf(group, ids, most = 3) {
+export function listOf(group, ids, most = 3, unlisted = 0) {
   const ordered = [...ids].sort((a, b) => isMe(b) - isMe(a));
   const names = ordered.slice(0, most).map((id) => whom(group, id));
-  if (ids.length > most) names.push(t.others(ids.length - most));
+  const others = ids.length - names.length + unlisted;
+  if (others > 0) names.push(t.others(others));
   return lists.format(names);
 }
 

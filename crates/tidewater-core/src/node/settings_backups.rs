@@ -271,7 +271,7 @@ impl SettingsBackups {
                 recall_past(cx, groups, past);
                 self.witnesses.insert(peer);
                 cx.backup_holders.on_copy(&mut cx.records, cx.own.profile().card, peer);
-                cx.backup_holders.take_news().then(|| groups.settle_all(cx));
+                groups.settle_woken(cx);
                 return Some(Deposit::Taken);
             }
             Deposit::Kept(id) if self.asked.contains(&peer) => {

@@ -23,6 +23,9 @@ pub const MOST_FORMERS_AWAITED: usize = 500;
 pub const LEAVERS_STRETCHES: usize = 4;
 /// Those whom it names by their IDs alone, while a summary hides them. Its user could not go through more.
 pub const MOST_HIDDEN_NAMED: usize = 64;
+/// The colleagues from other groups whom a group names among those for whom it waits. The rest are counted, or each of
+/// a box's groups would list the whole organisation.
+pub const MOST_NAMED_FROM_ELSEWHERE: usize = 12;
 /// The first that a listener asks of someone whom it does not clear: two seconds at 8 kbit/s.
 pub const SAMPLE_PAGE_BYTES: usize = 2000;
 /// The first member whose turn it is to extend a cut waits this long, for the removal's commit and for other removals.

@@ -3,7 +3,7 @@
 use test_case::test_matrix;
 use tidewater_core::{GroupId, api::Error};
 use tidewater_drill::{
-    scenario::{LinkKeys, NodeFault},
+    scenario::{LinkKeys, NodeFault, NodeSet},
     sim::Script,
 };
 
@@ -194,6 +194,29 @@ fn a_wiped_node_waits_for_the_members_of_the_groups_that_its_papers_name(is_tapp
     mesh.run_for(secs(120));
     assert_eq!(has(&mesh, 1, pair, "secret"), is_tapped);
     assert_eq!(mesh.roster(0, pair).contains(1), is_tapped);
+}
+
+#[test_matrix([false, true])]
+fn a_wiped_base_names_a_few_of_the_absent_and_one_tap_passes_over_all(is_organised: bool) {
+    let mut mesh = Script::start(42);
+    is_organised.then(|| mesh.enrol(0..42, [1]));
+    let teams =
+        [2, 12, 22, 32].map(|at| mesh.create_group(NodeSet::from_iter((0..2).chain(at..at + 10))));
+    mesh.run_for(secs(20));
+    (2..42).for_each(|it| mesh.inflict(it, NodeFault::Kill));
+    mesh.restart(0, NodeFault::Wipe);
+    mesh.wait_for(secs(120), |mesh| teams.iter().all(|&it| mesh.epoch(0, it).is_some()));
+    mesh.run_for(secs(30));
+    for team in teams {
+        let view = mesh.group(0, team).unwrap();
+        assert_eq!((view.unheard.len(), view.unheard_names.len()), (10 + 12, 12));
+        assert_eq!(view.more_unheard, 30 - 12);
+    }
+    assert_eq!(mesh.command(0, |node, now| node.pass_over_all(now, teams[0])).len(), 40);
+    mesh.send(0, teams[0], "back");
+    mesh.wait_for(secs(30), |mesh| has(mesh, 1, teams[0], "back"));
+    let other = mesh.group(0, teams[1]).unwrap();
+    assert_eq!((other.unheard.len(), other.more_unheard), (10, 0));
 }
 
 #[test]

@@ -147,9 +147,8 @@ impl Recall {
     }
 
     /// The same, once they have had their time.
-    pub fn holdouts(&self, now: Instant) -> impl Iterator<Item = PersonId> {
-        let is_overdue = now >= self.since + tuning::LISTEN_LIMITS.0;
-        self.owed.iter().copied().filter(move |_| is_overdue)
+    pub fn holdouts(&self, now: Instant) -> Option<&BTreeSet<PersonId>> {
+        (now >= self.since + tuning::LISTEN_LIMITS.0).then_some(&self.owed)
     }
 
     /// Ends it if it has long waited for nobody.

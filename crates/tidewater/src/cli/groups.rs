@@ -248,7 +248,10 @@ fn pass_over(group: Option<String>, people: &[String], client: &Client, out: Out
 
 /// Whom a group's messages wait for, and what the user can do about it, if that is anyone.
 pub fn describe_unheard(group: &Group) -> Option<String> {
-    let names = names(group, &group.unheard);
+    let mut names = names(group, &group.unheard);
+    if group.more_unheard > 0 {
+        names += &format!(" and {} more", group.more_unheard);
+    }
     let members = Vec::from_iter(group.members.iter().map(|it| &*it.name)).join(", ");
     let way_on = format!(
         "`tidewater group pass-over {}` sends without them, and whoever was removed may then read \

@@ -106,3 +106,10 @@ def enrol_later(desk, roster, *names):
     ok(provision(roster, "late"))
     desk.do("group", "admit", "late/joins.csv")
     return [enrol(desk, it, "--roster", "late/phones.csv") for it in names]
+
+
+def made_up_name(number):
+    """One that looks like no other number's."""
+    syllables = [a + b for a in "bdfgklmnprstvz" for b in "aeiou"]
+    words = ["".join(syllables[it // 70**at % 70] for at in range(3)) for it in (number, 7919 * number + 5)]
+    return " ".join(words).title()

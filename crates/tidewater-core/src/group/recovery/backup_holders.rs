@@ -4,8 +4,6 @@
 //! does not know who those are. But they are members of its other groups, and say in their answers that a copy follows.
 //! So it waits for a copy from someone else, or until those groups have heard all their members, and none has one.
 
-use std::collections::BTreeSet;
-
 use crate::{context::Context, group::common::Common, ids::PersonId};
 
 /// Notes whom a group has yet to hear, and says whether it has to wait for those of the others.
@@ -17,14 +15,21 @@ pub fn follow(cx: &mut Context, common: &Common) -> bool {
     } else {
         cx.backup_holders.note_unheard(common.id, members);
     }
-    let waits = !awaited(cx, common).is_empty();
-    waits.then(|| cx.backup_holders.note_waiter());
-    waits
+    members_at_risk(cx, common).is_some_and(|it| cx.backup_holders.holds_up(common.id, it))
 }
 
 /// Those for whom a group waits, since any of them may have a copy.
-pub fn awaited(cx: &Context, common: &Common) -> BTreeSet<PersonId> {
+pub fn awaited(cx: &Context, common: &Common) -> impl Iterator<Item = PersonId> {
+    members_at_risk(cx, common).into_iter().flat_map(|it| cx.backup_holders.awaited(it))
+}
+
+/// How many they are.
+pub fn count_awaited(cx: &Context, common: &Common) -> usize {
+    members_at_risk(cx, common).map_or(0, |it| cx.backup_holders.count_awaited(it))
+}
+
+/// A group's members, if the user may have removed all the others and forgotten it.
+fn members_at_risk<'a>(cx: &Context, common: &'a Common) -> Option<&'a [PersonId]> {
     let members = common.keys.book.seats().standing();
-    let may_be_out = members.len() > 1 && common.seats(cx.me) && common.is_in_doubt();
-    if may_be_out { cx.backup_holders.awaited(members) } else { BTreeSet::new() }
+    (members.len() > 1 && common.seats(cx.me) && common.is_in_doubt()).then_some(members)
 }
