@@ -15,7 +15,7 @@ function cutTo(then, now) {
   return Object.fromEntries(Object.keys(then).map((key) => [key, cutTo(then[key], now[key])]));
 }
 
-for (const release of ["0.2.0", "0.3.0"])
+for (const release of ["0.2.0", "0.3.0", "0.4.0"])
   test(`a phone of release ${release} keeps its history, file and draft, and sends what was waiting`, (t) =>
     upgradeFrom(release, t));
 

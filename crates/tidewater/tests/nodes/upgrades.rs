@@ -60,6 +60,10 @@ fn release_0_3(name: &str) -> String {
     written_by("0.3.0", name)
 }
 
+fn release_0_4(name: &str) -> String {
+    written_by("0.4.0", name)
+}
+
 fn earliest(name: &str) -> String {
     name.to_owned()
 }
@@ -203,7 +207,7 @@ fn start_together(folders: &[TempDir]) -> Vec<Node> {
     nodes
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn each_folder_of_a_release_shows_what_it_did_and_has_no_row_that_cannot_be_read(by: Writer) {
     let sets = [TEAM, ORGANISATION, GUESTS, SHIFT, CAMP];
     for name in sets.as_flattened().iter().chain(&["0.1.0/team/dee", BOX]) {
@@ -237,7 +241,7 @@ fn the_folders_of_the_release_have_a_folded_ledger_a_doubt_a_draft_and_a_revocat
     }
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn the_team_of_a_release_gets_what_was_waiting_and_chats_on(by: Writer) {
     let folders = TEAM.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
@@ -245,7 +249,7 @@ fn the_team_of_a_release_gets_what_was_waiting_and_chats_on(by: Writer) {
     assert_they_chat_on(&nodes);
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn a_guest_who_waits_in_old_folders_is_let_in_and_the_guest_of_the_distrusted_is_not(by: Writer) {
     let folders = GUESTS.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
@@ -259,7 +263,7 @@ fn a_guest_who_waits_in_old_folders_is_let_in_and_the_guest_of_the_distrusted_is
     assert_eq!(groups(&nodes[0])[0]["members"].as_array().unwrap().len(), 3);
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn old_folders_keep_their_files_their_settings_backups_and_an_unsent_draft(by: Writer) {
     let has_settings_backup =
         |name| rows_after(copy_of(&kept(&by(name))).path(), |_| {}).iter().any(|it| it.0[0] == 71);
@@ -283,7 +287,7 @@ fn old_folders_keep_their_files_their_settings_backups_and_an_unsent_draft(by: W
     assert_they_chat_on(&nodes);
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn a_letter_in_an_old_box_reaches_its_reader_while_its_writer_is_off(by: Writer) {
     let folders = [CAMP[1], BOX].map(|it| as_written(&by(it)));
     assert!(!shown(folders[0].path()).to_string().contains("Left in the box"));
@@ -292,7 +296,7 @@ fn a_letter_in_an_old_box_reaches_its_reader_while_its_writer_is_off(by: Writer)
     await_texts(&nodes[0], &["Left in the box"]);
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn old_folders_keep_their_marker_and_chat_on(by: Writer) {
     let folders = CAMP.map(|it| as_written(&by(it)));
     let nodes = start_together(&folders);
@@ -301,7 +305,7 @@ fn old_folders_keep_their_marker_and_chat_on(by: Writer) {
     assert_they_chat_on(&nodes);
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn an_organisation_that_is_put_back_from_a_releases_backups_chats_on_and_keeps_its_revocation(
     by: Writer,
 ) {
@@ -346,7 +350,7 @@ fn open(data: &Path) -> (Vec<Value>, bool) {
     (events.iter().map(|it| json!(it)).collect(), node.is_copy())
 }
 
-#[test_matrix([earliest, release_0_2, release_0_3])]
+#[test_matrix([earliest, release_0_2, release_0_3, release_0_4])]
 fn a_power_cut_at_any_point_of_an_upgrade_leaves_the_old_rows_or_the_new_and_loses_nothing(
     by: Writer,
 ) {
@@ -475,23 +479,23 @@ fn upgrade_one_after_another(release: &str, kind: &str, names: [&str; 3], waitin
         tidewater::identity::keep_papers(&file, &[]).unwrap();
         refuses("this program reads format 8");
     } else {
-        refuses(if release == "0.2.0" {
-            "this program reads format 13"
-        } else {
-            "this program reads format 16"
+        refuses(match release {
+            "0.2.0" => "this program reads format 13",
+            "0.3.0" => "this program reads format 16",
+            _ => "this program reads format 17",
         });
     }
     assert!(rows_after(data, |_| {}) == before);
 }
 
-#[test_matrix(["0.1.0", "0.2.0", "0.3.0"])]
+#[test_matrix(["0.1.0", "0.2.0", "0.3.0", "0.4.0"])]
 fn a_team_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile(
     release: &str,
 ) {
     upgrade_one_after_another(release, "team", ["ana", "ben", "cruz"], &WAITING);
 }
 
-#[test_matrix(["0.1.0", "0.2.0", "0.3.0"])]
+#[test_matrix(["0.1.0", "0.2.0", "0.3.0", "0.4.0"])]
 fn an_organisation_upgrades_in_place_one_device_after_another_and_gets_what_was_sent_meanwhile(
     release: &str,
 ) {
