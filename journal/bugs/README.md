@@ -1286,3 +1286,5 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1070 | fixed | [A whole side of a split signed a `Vouch` at once](bug-a-whole-side-vouched-at-once.md) |
 | I1130 | fixed | [An SOS from a node in many groups hung that node](bug-an-sos-in-many-groups-hung-its-caller.md) |
 | I1040 | fixed | [A wiped base choked on its absent members](bug-a-wiped-base-choked-on-absent-members.md) |
+| I950 | fixed | [A stick that was loaded before an upgrade lost its messages](bug-a-stick-loaded-before-an-upgrade-lost-its-messages.md) |
+| I951 | fixed | [The same stick's SOS and call-off never took effect](bug-a-stick-loaded-before-an-upgrade-lost-its-messages.md) |

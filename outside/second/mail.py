@@ -17,7 +17,7 @@ COVER = record(label=array(16), salt=array(16), prints=listof(array(4)))
 BUNDLE = record(cover=COVER, slots=listof(SEALED_KEY), sealed=BYTES)
 LETTERHEAD = record(group=GROUP, writer=PERSON, seat=optional(UPDATE_ID), card=array(8), mark=array(13), serial=U64)
 SIGNED_HEAD = sequence(LETTERHEAD, BYTES)
-HEADER, END = b"Tidewater mail 1\n", b"\xff" * 20
+HEADER, END = b"Tidewater mail 2\n", b"\xff" * 20
 
 Addressee = tuple[str, bytes]
 Record = dict[str, Any]

@@ -27,6 +27,7 @@ mod unowed;
 
 use crate::{
     ids::PersonId,
+    messages::rereading,
     records::{Key, Records, Table},
 };
 
@@ -95,6 +96,9 @@ pub const DISK_VERSION: u32 = OLDEST_VERSION + STEPS.len() as u32;
 /// Runs the steps that rows of version `found` lack, and stamps them.
 pub fn upgrade(records: &mut Records, found: u32, owner: PersonId) {
     STEPS[(found - OLDEST_VERSION) as usize..].iter().for_each(|step| step(records));
+    if found < DISK_VERSION {
+        rereading::after_upgrade(records);
+    }
     records.put(&Key::own(Table::Stamp), &(DISK_VERSION, owner));
 }
 

@@ -1,4 +1,4 @@
-//! To 17: every pin is listed, where only the current ones were. That takes the messages, so it is left to each group's loading.
+//! To 17: every pin is listed, where only the current ones were. That takes the messages, so it is left to [the rereading](crate::messages::rereading).
 
 use crate::records::{Key, Records, Table};
 

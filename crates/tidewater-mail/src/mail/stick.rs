@@ -5,10 +5,13 @@
 
 use super::bundle::{MAX_BUNDLE_BYTES, id_of};
 use crate::{api::Error, codec};
+use tidewater_base::terms::WIRE_VERSION;
 
 const NAME: &[u8] = b"Tidewater mail ";
-/// What a file begins with, and what follows each bundle.
-pub const HEADER: &[u8] = b"Tidewater mail 1\n";
+/// What a file begins with, and what follows each bundle. A release refuses a file with a later digit than its own,
+/// since it would count messages as read that it can't understand.
+pub const HEADER: &[u8] = b"Tidewater mail 2\n";
+const _: () = assert!(WIRE_VERSION == 18, "each wire format has the next digit in HEADER");
 /// An age and a check come before each bundle.
 const LEAD_BYTES: usize = 4 + 16;
 /// What it ends with.
@@ -28,7 +31,12 @@ fn check(bundle: &[u8], age_s: u32) -> [u8; 16] {
 }
 
 fn header_in(bytes: &[u8]) -> Option<usize> {
-    bytes.windows(HEADER.len()).position(|it| it[0] == HEADER[0] && it == HEADER)
+    bytes.windows(HEADER.len()).position(|it| it[0] == HEADER[0] && is_header(it))
+}
+
+/// Whether it is that of this release, or of an earlier one.
+fn is_header(line: &[u8]) -> bool {
+    matches!(line.strip_prefix(NAME), Some([digit, b'\n']) if (b'1'..=HEADER[NAME.len()]).contains(digit))
 }
 
 /// What a file has next.
@@ -67,7 +75,9 @@ impl Unpacker {
         self.bytes.extend_from_slice(more);
         if !self.has_begun && self.bytes.len() >= HEADER.len() {
             self.refusal = match self.bytes.starts_with(NAME) {
-                true => (!self.bytes.starts_with(HEADER)).then_some(Error::OtherMailVersion),
+                true => {
+                    (!is_header(&self.bytes[..HEADER.len()])).then_some(Error::OtherMailVersion)
+                }
                 false => Some(Error::NotMail),
             };
             (self.has_begun, self.used, self.searched) = (true, HEADER.len(), HEADER.len());

@@ -181,14 +181,25 @@ impl Archive {
                 .map_or_else(Default::default, |(it, &sender)| it.id(self.group, sender, number))
         );
         records.put(&key, &held);
-        records
-            .put(&self.message_key(sealed.envelope.place()), &Shelved::new(sealed, body.is_some()));
         let place = sealed.envelope.place();
+        self.shelve(records, &self.message_key(place), letter);
+        self.count(records, keyring, now, known, (place, Tally::of(sealed)));
+    }
+
+    /// Keeps the message that came first to its place as one that opens.
+    pub(super) fn shelve_again(&self, records: &mut Records, letter: &Letter) {
+        let place = letter.sealed.envelope.place();
+        let table = if self.has_twins(records, place) { Table::FirstTwin } else { Table::Message };
+        self.shelve(records, &key_of(table, self.group, place), letter);
+    }
+
+    fn shelve(&self, records: &mut Records, row: &Key, Letter { sealed, body, .. }: &Letter) {
+        records.put(row, &Shelved::new(sealed, body.is_some()));
+        let place @ (epoch, sender, number) = sealed.envelope.place();
         if let Some(body) = body.as_ref().filter(|_| sealed.envelope.urgent) {
-            let dated = self.urgent_key(place.0).and((!body.clock).to_be_bytes());
+            let dated = self.urgent_key(epoch).and((!body.clock).to_be_bytes());
             records.put(&dated.and(codec::encode(&(sender, number))), &place);
         }
-        self.count(records, keyring, now, known, (place, Tally::of(sealed)));
     }
 
     /// The urgent messages on the shelves that are meant, the latest first.

@@ -79,7 +79,7 @@ fn note_since(
 }
 
 /// Lists the pins of the log, once after an upgrade. Releases up to 0.3.0 kept only which were current or replaced.
-pub fn list_after_upgrade(records: &mut Records, group: GroupId) {
+pub(super) fn list_after_upgrade(records: &mut Records, group: GroupId) {
     if !records.has(&key(group, "unlisted")) {
         return;
     }

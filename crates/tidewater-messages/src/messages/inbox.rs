@@ -808,6 +808,21 @@ impl Inbox {
         }
     }
 
+    /// Tells the client of a message that was given while it could not be opened. Any other still has its turn to come.
+    pub(super) fn give_again(&mut self, desk: &mut Desk, letter: &Letter) {
+        let (sender, number) = (letter.sender(), letter.sealed.envelope.number);
+        let Progress { shown, given, .. } = self.progress(desk.records, sender, number.run);
+        let told = match shown.contains(number.count) {
+            false => Told::Ahead,
+            true if sender == self.me => Told::Returned,
+            true => Told::Late,
+        };
+        if given.contains(number.count) {
+            self.tell(desk, letter, (told, (0, 0)), false);
+            self.save(desk.records);
+        }
+    }
+
     /// Says whether this is the first message under its number. Any other may be its twin.
     fn give(&mut self, desk: &mut Desk, letter: &Letter, progress: &mut Progress) -> bool {
         let (sender, envelope) = (letter.sender(), &letter.sealed.envelope);

@@ -482,9 +482,14 @@ impl Shelved {
         }
     }
 
+    /// Whether it did not open when it was shelved.
+    pub(super) fn is_unopened(&self) -> bool {
+        self.unusual.as_ref().is_some_and(|it| it.is_tagged)
+    }
+
     /// Its body. A tag that had to be made from these very bytes would vouch for nothing, so none is.
     pub fn open(self, place: Place, key: &ReadKey) -> Option<Body> {
-        if self.unusual.as_ref().is_some_and(|it| it.is_tagged) {
+        if self.is_unopened() {
             return self.at(place, None).open(key);
         }
         Body::from_plaintext(&decrypt_untagged(&message_key(key, place), &self.ciphertext))

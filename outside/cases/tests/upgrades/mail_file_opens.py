@@ -32,4 +32,4 @@ def faults_after(release):
     )
 
 
-verdict(faults_after("0.2.0") + faults_after("0.3.0"))
+verdict(faults_after("0.2.0") + faults_after("0.3.0") + faults_after("0.4.0"))

@@ -139,7 +139,7 @@ fn a_file_that_is_replayed_foreign_damaged_cut_short_or_oversized_is_called_so()
     for (bytes, error) in [
         (&b""[..], Error::NotMail),
         (&[0xff; 500], Error::NotMail),
-        (b"Tidewater mail 2\n", Error::OtherMailVersion),
+        (b"Tidewater mail 3\n", Error::OtherMailVersion),
     ] {
         assert_eq!(try_load(&mut mesh, 3, bytes), Err(error));
     }
