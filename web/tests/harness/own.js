@@ -36,7 +36,13 @@ export async function camp(t) {
   scene.signalTabs = async (signal) => {
     const session = await context.browser().newBrowserCDPSession();
     const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-    for (const { type, id } of processInfo) if (type === "renderer") process.kill(id, signal);
+    for (const { id } of processInfo.filter((it) => it.type === "renderer"))
+      try {
+        process.kill(id, signal);
+      } catch (error) {
+        // It lists spare ones too, which may end at any time.
+        if (error.code !== "ESRCH") throw error;
+      }
   };
 
   const { page } = await openTab();

@@ -1,7 +1,10 @@
 """A phone: a node of its own in Chromium, with the calls of `Node`. Needs `scripts/build-phone.sh`."""
 
 import base64
+import contextlib
 import json
+import os
+import signal
 import time
 
 from .browser import App
@@ -37,6 +40,21 @@ class Phone(App, Node):
             return super().ask(method, **params)
         body = [None, base64.b64encode(body).decode()] if isinstance(body, bytes) else [json.dumps(body)]
         return self.value(f"({CALL})(...{json.dumps([method, path.removeprefix('/v1'), *body])})") or [0, None]
+
+    def sleep(self, seconds):
+        """Stops the processes of its tabs. The browser lists spare ones too, which may end at any time."""
+        session, self.session = self.session, None
+        listed = self.ask("SystemInfo.getProcessInfo")["processInfo"]
+        self.session, stopped = session, []
+        for tab in (it["id"] for it in listed if it["type"] == "renderer"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(tab, signal.SIGSTOP)
+                stopped.append(tab)
+        assert stopped, "no tab was stopped"
+        time.sleep(seconds)
+        for tab in stopped:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(tab, signal.SIGCONT)
 
     def close_page(self):
         self.ask("Page.navigate", url="about:blank")

@@ -3,7 +3,6 @@ phone is awake at the box for 8 s and locked for 14 s, eight times: twice what a
 the box. Control: it is awake for those 64 s in one piece."""
 
 import os
-import signal
 import time
 
 from harness.case import CONTROL, need, ok, say, show, unless, verdict
@@ -16,9 +15,6 @@ photos, river = sorted([ben.found("One", pia), ben.found("Two", pia)])  # Groups
 ben.do("mail", "use", box.card())
 time.sleep(3)
 ben.stop()
-session, pia.session = pia.session, None
-tabs = [it["id"] for it in pia.ask("SystemInfo.getProcessInfo")["processInfo"] if it["type"] == "renderer"]
-pia.session = session
 box.stop()  # She is out in the field.
 sent = [pia.send_file(photos, "photo", os.urandom(200_000)) for _ in range(40)]
 call = pia.send(river, "Two trapped at the mill", urgent=True)
@@ -28,9 +24,7 @@ for wake in range(8):
     time.sleep(8)
     say("wake", wake, "the box has", box.get("/v1/mail")["bag"])
     if not CONTROL:
-        [os.kill(it, signal.SIGSTOP) for it in tabs]
-        time.sleep(14)
-        [os.kill(it, signal.SIGCONT) for it in tabs]
+        pia.sleep(14)
 pia.close_page()
 ben.start()
 ok(show(ben.cli("mail", "exchange")))
