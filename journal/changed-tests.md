@@ -1772,3 +1772,9 @@ These four call less broken than before, and none applies to `quick`. Each has a
 A second reader found all of these as strict, but for the first two, which came later. It found a document behind each of the outside judge's four changes above.
 It also found three allowances there that had no row: `wrong_quote` takes any text for an SOS, forwards draw no orders, and `inquiries` ignores `dated` for messages that are not logged.
 With the search's filter in the index, nothing tests the bound `MOST_SIFTED`, nor that deleting a group drops the secrets that mask its traces.
+
+## After 0.4.0
+
+- `copies::unpair_and_put_back_an_image` stands a hard link in for an image's `phones.json`. The node now dates such a link back when it replaces the file, which no true image would see, so the helper restores the date. Without that its three tests would pass for the wrong reason.
+- The Android test in `backup.test.js` makes its second backup with a longer passphrase, and demands that the short one is refused.
+- `sleeps_restart_the_hand_in` and `signalTabs` list the browser's processes at each sleep, and pass over one that has ended. A spare renderer ended between being listed and being stopped, which failed a whole run.

@@ -1288,3 +1288,9 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1040 | fixed | [A wiped base choked on its absent members](bug-a-wiped-base-choked-on-absent-members.md) |
 | I950 | fixed | [A stick that was loaded before an upgrade lost its messages](bug-a-stick-loaded-before-an-upgrade-lost-its-messages.md) |
 | I951 | fixed | [The same stick's SOS and call-off never took effect](bug-a-stick-loaded-before-an-upgrade-lost-its-messages.md) |
+| I952 | fixed | [`tidewater restored` did nothing for a kit](bug-restored-did-nothing-for-a-kit.md) |
+| I953 | fixed | [A camp's only box came back without its gate](bug-an-only-box-came-back-without-its-gate.md) |
+| I954 | fixed | [A swapped box file opened with any passphrase](bug-a-box-file-opened-with-any-passphrase.md) |
+| I955 | fixed | [The key's file had the roster in the clear](bug-the-keys-file-had-the-roster-in-the-clear.md) |
+| I956 | fixed | [A box with a passphrase file wrote its identity unlocked](bug-a-locked-box-wrote-its-identity-unlocked.md) |
+| I957 | fixed | [One letter was a passphrase](bug-one-letter-was-a-passphrase.md) |

@@ -41,3 +41,10 @@ It got in where the very same file came back: the original folder after a time o
 `daemon.rs` dropped the phones and the token whenever the store was a copy, also where files have a time of birth. That kept the phone out of a hard-linked backup.
 But `disks::a_restored_folder_with_no_spare_file_starts_on_a_full_disk_and_keeps_its_new_token` then failed: the node did not start. The likely cause, not traced, is that a second token has to be written.
 The next attempt should leave alone a token that this very start has made.
+
+## Two more attempts
+
+The same, with a token that this process has drawn left alone, passed the test of a full disk, and missed the bug. A backup by `cp -al` shares the database and lacks the later journal, so its store is set aside as damaged, and is no copy at all. To unpair after any damage would cut a pocket node off from its only screen.
+
+What worked goes by the file itself. When one that names its origin is replaced and still has a link, it is dated 1970, and such a file passes for a copy. That covers the pairings, the token's note, the desk's key and the feed's. It costs the date of those files in the backup. What is left is the limit of an image.
+Test: `copies::a_backup_of_hard_links_brings_back_no_phone_and_no_token`.

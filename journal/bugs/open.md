@@ -50,7 +50,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `reports_of_losses::known_issue_a_wiped_node_that_knows_of_no_other_group_waits_for_its_backup_holders`.
 - **K24. An image of a whole disk passes for a restart.** So does a snapshot, a kit that is used twice, or a phone's restored storage. Unless a member in reach gives it away, it writes to those whom it has since removed. Run `tidewater restored` before its first start, or put back a copy of the folder instead.
   Test: `images::known_issue_an_image_that_nothing_gives_away_seals_nothing_for_the_removed`.
-- **K25. An image lets in unpaired phones and revoked tokens.** So can a hard-linked backup, or the original folder after a time on its copy. Run `tidewater restored` before its first start.
+- **K25. An image lets in unpaired phones and revoked tokens.** So can the original folder after a time on its copy. Run `tidewater restored` before its first start.
   Test: `copies::known_issue_an_image_that_nothing_gives_away_brings_back_no_phone`.
 - **K28. A restored node does not wait for a witness whom it never knew.** If all who hold a removal joined after the backup, and nobody in reach has heard of them, the removed person reads what it writes. Look over the members.
   Test: `witnesses::known_issue_a_witness_of_whom_nobody_in_reach_has_heard_is_waited_for`.

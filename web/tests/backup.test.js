@@ -115,9 +115,10 @@ test("in the Android app it is the same, and no other node gives its identity to
   await before.press("Save the backup");
   await before.sees("Your backup is made");
   const file = await before.page.evaluate("saved");
-  const another = await fresh.api("POST", "/me/backup", { passphrase: "x" });
+  await assert.rejects(fresh.api("POST", "/me/backup", { passphrase: "x" }), /bad_passphrase/);
+  const another = await fresh.api("POST", "/me/backup", { passphrase: "low water" });
   await assert.rejects(
-    old.api("POST", "/me/restore", { file: another.file, passphrase: "x" }),
+    old.api("POST", "/me/restore", { file: another.file, passphrase: "low water" }),
     /identity_in_use/,
   );
   old.cli("stop");

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Api, Json, Problem, Reply, Routes,
-    identity_file::{Parts, SALT_BYTES, Unusable},
+    identity_file::{self, Parts, SALT_BYTES, Unusable},
 };
 
 pub(super) fn routes() -> Routes {
@@ -59,10 +59,7 @@ async fn back_up(api: Api, Json(Lock { passphrase }): Json<Lock>) -> Reply<Backu
     let (secret, kept, salt) =
         own_identity(&api).map(|it| (it.secret(), it.papers(), it.salt()))?;
     let passphrase = Zeroizing::new(passphrase);
-    if passphrase.trim().is_empty() {
-        let advice = "the passphrase is empty; choose a few words";
-        return Err(Problem::new(StatusCode::BAD_REQUEST, "bad_passphrase", advice));
-    }
+    identity_file::check_new_passphrase(&passphrase)?;
     let papers = api.node.read(|node, _| Ok(node.papers())).await?.unwrap_or(kept);
     let locked = api.aside(move || Parts::new(&secret, Some((&passphrase, salt)))).await?;
     let has_papers = !papers.is_empty();

@@ -8,13 +8,17 @@
 //! ```
 //!
 //! Format 2 adds a line, `papers BASE64URL`, which the node [seals](tidewater_core::Node::papers) and keeps
-//! up to date. It may be left out, and if it is damaged the secret still counts.
+//! up to date. It may be left out, and if it is damaged the secret still counts. A box's backup ends with
+//! a line `gate BASE64URL`, of which the same holds.
 
 use argon2::{Algorithm, Argon2, Block, Params, Version};
+use axum::http::StatusCode;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use data_encoding::BASE64URL_NOPAD as BASE64;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
+
+use crate::Problem;
 
 const MAGIC: &str = "tidewater-identity";
 /// The format's version. It fixes the cost of the passphrase hash too.
@@ -27,6 +31,9 @@ pub const SALT_BYTES: usize = 16;
 const CHECK_BYTES: usize = 4;
 /// RFC 9106's choice for small machines: Argon2id with 64 MiB, three passes and four lanes.
 const HASH_COST: (u32, u32, u32) = (64 * 1024, 3, 4);
+
+/// The least for a file that leaves the device, where anyone who finds it can guess at leisure.
+const LEAST_PASSPHRASE_CHARACTERS: usize = 8;
 
 /// The length of a plain secret in a file, and of a locked one.
 const PLAIN_CHARACTERS: usize = 48;
@@ -54,6 +61,8 @@ pub struct Parts {
     pub secret: Zeroizing<String>,
     /// Empty if there are none, or they are damaged.
     pub papers: Vec<u8>,
+    /// A box's file with the names that its phones know, as it is sealed. Likewise.
+    pub gate: Vec<u8>,
 }
 
 impl Parts {
@@ -68,10 +77,12 @@ impl Parts {
             }
             _ => return Err(Unusable::Damaged),
         };
-        let mut rest = words.flat_map(str::chars);
+        let mut rest = words.by_ref().take_while(|&it| it != "gate").flat_map(str::chars);
         let secret = Zeroizing::new(String::from_iter(rest.by_ref().take(length)));
         let papers = String::from_iter(rest.skip("papers".len()));
-        Ok(Parts { kind, secret, papers: BASE64.decode(papers.as_bytes()).unwrap_or_default() })
+        let [papers, gate] = [papers, String::from_iter(words)]
+            .map(|it| BASE64.decode(it.as_bytes()).unwrap_or_default());
+        Ok(Parts { kind, secret, papers, gate })
     }
 
     /// Those of a secret, with no papers. To lock it, give a passphrase and a new random salt.
@@ -87,17 +98,18 @@ impl Parts {
             }
         };
         let secret = Zeroizing::new(BASE64.encode(&Zeroizing::new(payload)));
-        Parts { kind, secret, papers: Vec::new() }
+        Parts { kind, secret, papers: Vec::new(), gate: Vec::new() }
     }
 
     /// The whole file.
     pub fn to_text(&self) -> Zeroizing<String> {
-        let (version, papers) = match &self.papers[..] {
-            [] => (VERSION, String::new()),
-            papers => (WITH_PAPERS, format!("papers {}\n", BASE64.encode(papers))),
-        };
+        let lines = [("papers", &self.papers), ("gate", &self.gate)].into_iter();
+        let lines = lines.filter(|it| !it.1.is_empty());
+        let more =
+            String::from_iter(lines.map(|(name, it)| format!("{name} {}\n", BASE64.encode(it))));
+        let version = if more.is_empty() { VERSION } else { WITH_PAPERS };
         Zeroizing::new(
-            [MAGIC, " ", version, " ", self.kind, " ", &self.secret, "\n", &papers].concat(),
+            [MAGIC, " ", version, " ", self.kind, " ", &self.secret, "\n", &more].concat(),
         )
     }
 
@@ -119,6 +131,14 @@ impl Parts {
         let opened = Zeroizing::new(opened.map_err(|_| Unusable::Passphrase)?);
         opened[..].try_into().map(Zeroizing::new).map_err(|_| Unusable::Damaged)
     }
+}
+
+/// Refuses one that is too short to lock a file which leaves the device.
+pub fn check_new_passphrase(passphrase: &str) -> Result<(), Problem> {
+    let least = LEAST_PASSPHRASE_CHARACTERS;
+    let advice = format!("a passphrase needs {least} characters or more; choose a few words");
+    let refusal = Problem::new(StatusCode::BAD_REQUEST, "bad_passphrase", advice);
+    (passphrase.trim().chars().count() >= least).then_some(()).ok_or(refusal)
 }
 
 fn check(secret: &[u8; 32]) -> [u8; CHECK_BYTES] {

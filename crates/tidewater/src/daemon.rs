@@ -113,6 +113,7 @@ async fn serve(
     let config = settings.for_core(on_card.clone());
     let papers = identity::papers(file.present());
     let config = Config { is_identity_old: !file.is_new(), surroundings, papers, ..config };
+    let config = Config { is_restored: folder.is_restored(), ..config };
     let recipe = Recipe { folder: folder.path().to_owned(), identity: identity.clone(), config };
     let (mut driver, started) = Driver::open(recipe, socket, settings.reserve_bytes())?;
     file.put_in_place()?;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_api::identity_file::{Parts, Unusable};
+use tidewater_api::identity_file::{Parts, Unusable, check_new_passphrase};
 use tidewater_core::Identity;
 use zeroize::Zeroizing;
 
@@ -124,6 +124,24 @@ impl Secret {
         write(path, &self.encode(passphrase), papers)
     }
 
+    /// Writes a backup, with these papers and a box's file of its gate, and reads it back.
+    pub fn back_up(
+        &self,
+        path: &Path,
+        passphrase: &str,
+        papers: Vec<u8>,
+        gate: Vec<u8>,
+    ) -> Result<()> {
+        let text = Parts { papers, gate, ..Parts::of(&self.encode(Some(passphrase)))? }.to_text();
+        write_private(path, text.as_bytes())?;
+        ensure!(
+            read_text(path).is_ok_and(|it| it == text),
+            "{} does not read as it was written; try another disk",
+            path.display()
+        );
+        Ok(())
+    }
+
     /// The line that a file has for it.
     pub(crate) fn encode(&self, passphrase: Option<&str>) -> Zeroizing<String> {
         Parts::new(&self.0, passphrase.map(|it| (it, *random_bytes()))).to_text()
@@ -189,6 +207,11 @@ pub fn papers(path: &Path) -> Vec<u8> {
     read_parts(path).map(|it| it.papers).unwrap_or_default()
 }
 
+/// The gate's file in a backup, or nothing.
+pub fn gate(path: &Path) -> Vec<u8> {
+    read_parts(path).map(|it| it.gate).unwrap_or_default()
+}
+
 /// Puts these papers in an identity file. That takes no passphrase.
 pub fn keep_papers(path: &Path, papers: &[u8]) -> Result<()> {
     let _turn = take_turn(path);
@@ -222,14 +245,14 @@ pub fn is_locked(path: &Path) -> bool {
 pub struct Passphrase<'a>(pub Option<&'a Path>);
 
 impl Passphrase<'_> {
-    /// Gets a new passphrase. At a terminal it is typed twice.
+    /// Gets a new passphrase. At a terminal it is typed twice, and must not be short. A file's may be in use already.
     pub fn choose(self) -> Result<Zeroizing<String>> {
         let chosen = self.read("New passphrase")?;
         ensure!(!chosen.is_empty(), "the passphrase is empty; choose a few words");
-        ensure!(
-            self.0.is_some() || chosen == self.read("The same again")?,
-            "the two differ; try again"
-        );
+        if self.0.is_none() {
+            check_new_passphrase(&chosen)?;
+            ensure!(chosen == self.read("The same again")?, "the two differ; try again");
+        }
         Ok(chosen)
     }
 

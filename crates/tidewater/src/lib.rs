@@ -34,3 +34,4 @@ mod tiles;
 mod wifi;
 
 pub use tidewater_api::{self as api, logbook, names};
+mod zips;

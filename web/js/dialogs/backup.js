@@ -24,6 +24,7 @@ const Passphrase = ({ name, label, isNew }) =>
       name=${name}
       type="password"
       autocomplete=${isNew ? "new-password" : "current-password"}
+      minlength=${isNew ? 8 : 0}
       required
     />
   </label>`;

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_core::{
-    PersonId,
+    Identity, PersonId,
     api::{Error, check_name, check_title},
     identity::Card,
     organisation::notice::{Notice, Order, Signatory},
@@ -37,6 +37,7 @@ use crate::{
 /// An organisation's folder, unlocked. No other command can open it meanwhile.
 pub struct Charter {
     _turn: File,
+    key: Identity,
     pub signatory: Signatory,
     pub register: Register,
 }
@@ -66,6 +67,12 @@ impl Charter {
     }
 
     fn read_register(&mut self, folder: &Path) -> Result<()> {
+        if charter::unseal_lists(folder, &self.key)? {
+            eprintln!(
+                "{} now has the lists of people and the desks' key, which are not locked. Keep it offline.",
+                folder.display()
+            );
+        }
         Register::settle(folder).context("can't clear away a kit that was not finished")?;
         Register::read(folder).map(|it| self.register = it)
     }
@@ -83,7 +90,8 @@ impl Charter {
         }
         Ok(Charter {
             _turn: turn,
-            signatory: Signatory::organisation(key, name.trim()),
+            signatory: Signatory::organisation(key.clone(), name.trim()),
+            key,
             register: Register::default(),
         })
     }

@@ -15,7 +15,8 @@ use crate::{
     client::Client,
     config::Settings,
     folder::{Folder, rename_durably},
-    identity::{Passphrase, Secret, is_damage, is_locked, papers},
+    gate,
+    identity::{self, Passphrase, Secret, is_damage, is_locked, papers},
 };
 
 /// How long a backup waits for a node, which may be paused. Its file's papers are at most seconds older.
@@ -40,7 +41,10 @@ pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
             );
             let secret = load()?;
             let papers = latest_papers(&secret, folder).unwrap_or_else(|| papers(own));
-            back_up(&secret, &papers, file, Passphrase(new.or(given)))?;
+            let passphrase = Passphrase(new.or(given)).choose().context(
+                "the backup needs a passphrase of its own, which --new-passphrase-file can give",
+            )?;
+            secret.back_up(file, &passphrase, papers.clone(), gate::backup::of(folder)?)?;
             if papers.is_empty() {
                 out.note("It has no colleague's card. Make another once you are in your groups.");
             }
@@ -54,6 +58,9 @@ pub fn run(args: IdentityArgs, folder: &Folder, out: Output) -> Result<()> {
             folder.create().with_context(|| format!("can't create {}", folder.path().display()))?;
             if own.exists() {
                 set_aside(own, Passphrase(usual), &secret, folder, out)?;
+            }
+            if gate::backup::put_back(folder, &secret.identity(), &identity::gate(file))? {
+                out.note("Its phones are served again from its next start. See `tidewater desk`.");
             }
             secret.save_with(own, None, &papers(file))?;
             (secret, own, None)
@@ -83,19 +90,6 @@ fn latest_papers(secret: &Secret, folder: &Folder) -> Option<Vec<u8>> {
     let Papers { id, sealed } =
         Client::of(folder).ok()?.get_within("/v1/me/papers", PATIENCE).ok()?;
     sealed.filter(|_| id == secret.identity().id())
-}
-
-fn back_up(secret: &Secret, cards: &[u8], file: &Path, passphrase: Passphrase) -> Result<()> {
-    let passphrase = passphrase.choose().context(
-        "the backup needs a passphrase of its own, which --new-passphrase-file can give",
-    )?;
-    secret.save_with(file, Some(&passphrase), cards)?;
-    ensure!(
-        secret.is_in(file, &passphrase) && papers(file) == cards,
-        "{} does not read as it was written; try another disk",
-        file.display()
-    );
-    Ok(())
 }
 
 /// Moves an identity file out of a backup's way, if it is of no use. A new folder would leave the store behind.

@@ -11,6 +11,7 @@ pub fn run(folder: &Folder, out: Output) -> Result<()> {
     ensure!(folder.has_store(), "no node has run in {}", path.display());
     let claim = folder.claim()?;
     tidewater_store::mark_as_restored(path)?;
+    folder.remember_restored()?;
     Phones::unpair_all_in(folder)?;
     claim.distrust_token(&claim.token()?);
     let words = "From its next start this node waits for every member before it sends. Pair phones \

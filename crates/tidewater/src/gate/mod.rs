@@ -6,6 +6,7 @@
 //! | part | its one job |
 //! |---|---|
 //! | `keys`, `names` | The names that phones trust, and the answers by which they find them |
+//! | `backup` | Those in a backup of the identity |
 //! | `site` | What is served at those |
 //! | `guests`, `line`, `camp` | Who has which port; one guest's traffic; and what guests are told of the box |
 //! | `destinations` | Where that traffic may go |
@@ -13,6 +14,7 @@
 //! | `poster`, `requests`, `matching` | One code for all; the phones that wait for an officer; and which rows they may be |
 
 mod allowance;
+pub mod backup;
 mod camp;
 pub mod desk;
 mod destinations;
@@ -106,6 +108,8 @@ pub struct OpenDesk {
 enum Role {
     Closed,
     Gate,
+    /// A desk from a copy. Its phones get the app, and no new one is given an authority that may have been retired.
+    App,
     Desk,
 }
 
@@ -242,8 +246,7 @@ impl Gate {
                 }
                 (Some(given), _) => Saved::new(everywhere(given.port), Some(given)),
             };
-            let is_desk = saved.role == Role::Desk && saved.can_be_desk();
-            let role = if is_desk { Role::Desk } else { Role::Gate };
+            let role = if saved.can_be_desk() { saved.role.max(Role::Gate) } else { Role::Gate };
             Ok(Saved { role, address: saved.address_or(address)?, ..saved })
         })?;
         self.hold_mail().await
@@ -301,7 +304,7 @@ impl Gate {
         })
     }
 
-    /// The node's disk has turned out to be an old one. A desk goes on as a gate.
+    /// The node's disk has turned out to be an old one. A desk enrols no more.
     pub fn distrust(self: &Arc<Gate>) -> Result<(), Problem> {
         let mut saved = self.saved();
         let Some(next) = saved.take().map(Saved::distrusted) else { return Ok(()) };
@@ -309,7 +312,7 @@ impl Gate {
         if next.is_from_copy {
             tracing::warn!("the desk is closed: {}", Refusal::FromCopy);
             // In this order, it closes on a full disk too.
-            self.serve(next, None)?;
+            self.serve(next, next.app().unwrap_or_default())?;
             self.keep(next)?;
         }
         Ok(())
@@ -453,7 +456,7 @@ impl Saved {
 
     fn distrusted(self) -> Saved {
         match self.keys.as_ref().is_some_and(|it| it.app.is_some()) {
-            true => Saved { role: self.role.min(Role::Gate), is_from_copy: true, ..self },
+            true => Saved { role: self.role.min(Role::App), is_from_copy: true, ..self },
             false => self,
         }
     }
@@ -482,7 +485,7 @@ impl Saved {
     }
 
     fn names(&self) -> Vec<String> {
-        let all = self.keys.iter().flat_map(|it| it.names(self.role == Role::Desk));
+        let all = self.keys.iter().flat_map(|it| it.names(self.role >= Role::App));
         all.map(|it| it.0.to_owned()).collect()
     }
 
@@ -498,7 +501,7 @@ impl Saved {
             Some(Keys { gates, port, .. }) => format!("wss://{}:{port}", gates[0].0),
             None => format!("ws://{}", self.address),
         };
-        let app = (self.role == Role::Desk).then(|| page::Site::with_node(&url)).transpose();
+        let app = (self.role >= Role::App).then(|| page::Site::with_node(&url)).transpose();
         Ok(app.map_err(Refusal::NoApp)?.map(Arc::new).map(|app| {
             Router::new().fallback(async move |method, uri| app.serve(method, uri).await)
         }))

@@ -80,5 +80,6 @@ async fn enrol(
     Extension(air): Extension<OverTheAir>,
     Json(body): Json<Application>,
 ) -> Reply<Answer> {
+    gate.open_desk_or_refuse()?;
     Ok(Json(gate.on_application(body, air.from).await?))
 }

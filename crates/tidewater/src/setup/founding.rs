@@ -9,15 +9,13 @@ use axum::http::StatusCode;
 use data_encoding::{BASE64, HEXLOWER};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tidewater_api::identity_file::check_new_passphrase;
 use tidewater_core::{
     api::{MAX_MEMBERS, check_name},
     organisation::notice::Signatory,
 };
 
-use super::{
-    opening::Opening,
-    parcel::{Parcel, zip},
-};
+use super::{opening::Opening, parcel::Parcel};
 use crate::{
     api::Problem,
     folder::{Folder, create_private_dir},
@@ -31,6 +29,7 @@ use crate::{
         Person, Roster, key, sheet,
         untidy::{Choices, Reading},
     },
+    zips::zip,
 };
 
 /// The role in a box's certificate.
@@ -104,7 +103,7 @@ impl Founding {
     ) -> Result<(Parcel, Vec<Download>)> {
         let (name, passphrase) = (self.name.trim(), &*self.passphrase);
         check_name(name)?;
-        ensure!(!passphrase.is_empty(), "the passphrase is empty; choose a few words");
+        check_new_passphrase(passphrase)?;
         let plan = Plan::of(self.roster()?, &Register::default(), &Answers::default())?;
         let (secret, kit, papers) =
             (Secret::generate(), scratch.join("kit"), scratch.join(CHARTER));
@@ -126,12 +125,14 @@ impl Founding {
 
         // The tag tells the files of two tries apart.
         let tag = format!("{:.4}", secret.identity().id().to_string());
-        let mut entries = vec![(lists::PHONES.to_owned(), opening.phones.clone().into_bytes())];
-        let locked = charter::files(name, &secret, passphrase);
-        entries.extend(locked.map(|(name, text)| (name.to_owned(), text.as_bytes().to_vec())));
+        let lists = [(lists::PHONES, &*opening.phones), (charter::DESK_KEY, team_key)];
+        let mut lists = Vec::from_iter(lists.map(|(name, text)| (name.to_owned(), text.into())));
         for name in provision::register::FILES {
-            entries.push((name.to_owned(), fs::read(papers.join(name))?));
+            lists.push((name.to_owned(), fs::read(papers.join(name))?));
         }
+        let entries = charter::files(name, &secret, passphrase);
+        let mut entries = Vec::from(entries.map(|(name, text)| (name, text.as_bytes().to_vec())));
+        entries.push(charter::seal_lists(&secret.identity(), lists)?);
         let entries = entries.into_iter().map(|(name, bytes)| (format!("{CHARTER}/{name}"), bytes));
         let mut files = vec![Download::new(&format!("{name} key {tag}"), "zip", &zip(entries)?)];
         for (parcel, Person { name, .. }) in parcels.iter().zip(&plan.newcomers[1..]) {

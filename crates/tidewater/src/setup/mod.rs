@@ -18,8 +18,11 @@ use anyhow::{Result, ensure};
 use axum::http::StatusCode;
 pub use founding::{Download, Founding, Spreadsheet};
 use parcel::Parcel;
+use zeroize::Zeroizing;
 
-use crate::{api::Problem, config::Settings, draft::Draft, folder::Folder, gate::team};
+use crate::{
+    api::Problem, config::Settings, draft::Draft, folder::Folder, gate::team, identity::Passphrase,
+};
 
 /// A box that has no identity yet. Its folder is claimed.
 pub struct NewBox {
@@ -30,6 +33,8 @@ pub struct NewBox {
     desk: Option<SocketAddr>,
     /// That port, held until the desk opens.
     held: TcpListener,
+    /// What its passphrase file has.
+    lock: Option<Zeroizing<String>>,
     stage: Stage,
 }
 
@@ -58,7 +63,9 @@ impl NewBox {
             _ => it.into(),
         })?;
         Draft::begin_among(folder.path())?.discard()?;
-        Ok(NewBox { folder: folder.clone(), addresses, desk, held, stage: Stage::Blank })
+        let lock = settings.passphrase_file.as_deref().map(|it| Passphrase(Some(it)).choose());
+        let lock = lock.transpose()?;
+        Ok(NewBox { folder: folder.clone(), addresses, desk, held, lock, stage: Stage::Blank })
     }
 
     pub fn is_done(&self) -> bool {
@@ -82,7 +89,7 @@ impl NewBox {
         self.require_new()?;
         match &self.stage {
             Stage::Founded(own, files) if files == saved => {
-                own.unpack(&self.folder, Some(self.held.local_addr()?))?;
+                own.unpack(&self.folder, Some(self.held.local_addr()?), self.lock())?;
             }
             _ => {
                 let advice = "these are not the files that this box made last; begin again";
@@ -96,9 +103,13 @@ impl NewBox {
     /// Becomes the box that this file was made for.
     pub fn join(&mut self, file: &[u8], passphrase: &str) -> Result<()> {
         self.require_new()?;
-        Parcel::unlock(file, passphrase)?.unpack(&self.folder, self.desk)?;
+        Parcel::unlock(file, passphrase)?.unpack(&self.folder, self.desk, self.lock())?;
         self.stage = Stage::Done;
         Ok(())
+    }
+
+    fn lock(&self) -> Option<&str> {
+        self.lock.as_deref().map(String::as_str)
     }
 
     /// A try that failed after its rename has made the box all the same.

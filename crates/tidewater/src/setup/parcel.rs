@@ -3,16 +3,10 @@
 //! The file's first line is the box's identity, locked with a passphrase. The rest is a zip of its folder, sealed
 //! under that identity. So it shows nothing without the passphrase, and nothing in it can be changed.
 
-use std::{
-    fs,
-    io::{Cursor, Write},
-    net::SocketAddr,
-    path::Path,
-};
+use std::{fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
-use zip::{ZipArchive, ZipWriter, write::SimpleFileOptions};
 
 use super::opening::Opening;
 use crate::{
@@ -23,6 +17,7 @@ use crate::{
     identity::Secret,
     provision::Keyless,
     sealed,
+    zips::{unzip, zip},
 };
 
 const PURPOSE: &str = "box";
@@ -56,26 +51,36 @@ impl Parcel {
             Ok(passphrase.to_owned().into())
         });
         let wrong = || refusal("wrong_passphrase", "the passphrase is wrong");
-        let secret = secret.map_err(|_| if was_asked { wrong() } else { other() })?;
+        // A line that is not locked would open with any passphrase, so anyone could have made the file.
+        let secret = was_asked.then_some(secret).ok_or_else(other)?.map_err(|_| wrong())?;
         let zip = sealed::open(&secret.identity(), PURPOSE, &file[end + 1..]).ok_or_else(other)?;
         Ok(Parcel { secret, zip })
     }
 
-    /// Makes it the content of a claimed folder, wholly or not at all. Its desk is to open at `address`.
-    pub fn unpack(&self, into: &Folder, address: Option<SocketAddr>) -> Result<()> {
+    /// Makes it the content of a claimed folder, wholly or not at all. Its desk is to open at `address`,
+    /// and its identity is written under `lock`.
+    pub fn unpack(
+        &self,
+        into: &Folder,
+        address: Option<SocketAddr>,
+        lock: Option<&str>,
+    ) -> Result<()> {
         let draft = Draft::begin_among(into.path())?;
-        match self.fill(&Folder::at(draft.path()), into, address) {
+        match self.fill(&Folder::at(draft.path()), into, address, lock) {
             Ok(()) => draft.finish(),
             Err(error) => draft.discard().and(Err(error)),
         }
     }
 
-    fn fill(&self, draft: &Folder, target: &Folder, address: Option<SocketAddr>) -> Result<()> {
-        let (mut zip, mut papers) = (ZipArchive::new(Cursor::new(&self.zip))?, Vec::new());
-        for at in 0..zip.len() {
-            let (mut entry, mut bytes) = (zip.by_index(at)?, Vec::new());
-            let name = entry.enclosed_name().context("the file has a path that leads elsewhere")?;
-            std::io::copy(&mut entry, &mut bytes)?;
+    fn fill(
+        &self,
+        draft: &Folder,
+        target: &Folder,
+        address: Option<SocketAddr>,
+        lock: Option<&str>,
+    ) -> Result<()> {
+        let mut papers = Vec::new();
+        for (name, bytes) in unzip(&self.zip)? {
             let path = draft.path().join(&name);
             if name == Path::new(PAPERS) {
                 papers = bytes;
@@ -88,7 +93,7 @@ impl Parcel {
         let opening = Opening::load(draft, &identity)?.context("the file has no desk")?;
         team::check_address(&opening.team_key, address)?;
         Opening { address, ..opening }.save(draft, &identity)?;
-        self.secret.save_with(&draft.identity(), None, &papers)
+        self.secret.save_with(&draft.identity(), lock, &papers)
     }
 }
 
@@ -103,13 +108,4 @@ fn gather(folder: &Path, above: &str, entries: &mut Vec<(String, Vec<u8>)>) -> R
         }
     }
     Ok(())
-}
-
-pub fn zip(entries: impl IntoIterator<Item = (String, Vec<u8>)>) -> Result<Vec<u8>> {
-    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-    for (name, bytes) in entries {
-        zip.start_file(name, SimpleFileOptions::default().unix_permissions(0o600))?;
-        zip.write_all(&bytes)?;
-    }
-    Ok(zip.finish()?.into_inner())
 }

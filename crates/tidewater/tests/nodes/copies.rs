@@ -99,6 +99,27 @@ fn a_backup_brings_back_no_phone_that_was_unpaired_and_no_token_that_was_revoked
 }
 
 #[test]
+fn a_backup_of_hard_links_brings_back_no_phone_and_no_token() {
+    let mut it = Shimmed::start();
+    let (data, revoked) = (it.node.data.clone(), it.node.api.endpoint().token.clone());
+    pair(&mut it);
+    it.start_again();
+    it.node.stop();
+    let backup = data.with_file_name("backup");
+    succeeds(Command::new("cp").arg("-al").args([&data, &backup]));
+    it.start_again();
+    it.node.cli(&["unpair", "stolen"]);
+    fs::remove_file(data.join("api-token")).unwrap();
+    it.restart();
+    it.node.stop();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(backup, data).unwrap();
+    it.start_again();
+    let is_token_back = it.node.api.endpoint().token == revoked;
+    assert_eq!((is_paired(&it.node), is_token_back), (false, false), "the phone, the token");
+}
+
+#[test]
 fn a_phone_stays_paired_when_only_the_store_is_lost() {
     let mut it = Shimmed::start();
     pair(&mut it);
@@ -113,6 +134,7 @@ fn unpair_and_put_back_an_image(it: &mut Shimmed, meanwhile: impl FnOnce(&Node))
     let data = it.node.data.clone();
     let (file, kept) = (data.join("phones.json"), data.with_file_name("kept"));
     fs::hard_link(&file, &kept).unwrap();
+    let written_at = file.metadata().unwrap().modified().unwrap();
     it.start_again();
     let store = data.join("store");
     let rest = names_in(&store).into_iter().filter(|it| it != "header");
@@ -120,6 +142,7 @@ fn unpair_and_put_back_an_image(it: &mut Shimmed, meanwhile: impl FnOnce(&Node))
     it.node.cli(&["unpair", "stolen"]);
     meanwhile(&it.node);
     it.node.kill();
+    fs::File::open(&kept).unwrap().set_modified(written_at).unwrap();
     fs::rename(kept, file).unwrap();
     image.iter().for_each(|(bytes, name)| fs::write(store.join(name), bytes).unwrap());
     it.start_again();

@@ -13,6 +13,7 @@ use data_encoding::BASE64;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater::{client::Client, folder::Folder, gate::GateStatus};
+use tidewater_api::identity_file::Parts;
 use tidewater_core::api::Group;
 
 use crate::{
@@ -184,6 +185,61 @@ fn two_boxes_are_one_team_and_the_organisations_key_is_only_in_its_file() {
         Vec::from_iter(north.files().into_iter().filter(is_key)),
         [north.data().join("identity")]
     );
+}
+
+#[test]
+fn a_boxs_file_whose_first_line_is_not_locked_is_refused() {
+    let (forger, south) = (Machine::new(), Machine::new());
+    let file = bytes_of(&forger.start().found(&["North", "South"]).unwrap()[1]);
+    let end = file.iter().position(|&it| it == b'\n').unwrap();
+    let secret = Parts::of(str::from_utf8(&file[..end]).unwrap()).unwrap().open(WORDS).unwrap();
+    let forged = [Parts::new(&secret, None).to_text().as_bytes(), &file[end + 1..]].concat();
+    assert_eq!(refusal(south.start().join(&forged, "other words")), "400 no_box_file");
+}
+
+#[test]
+fn the_keys_file_shows_no_name_and_no_desks_key_without_the_passphrase() {
+    let machine = Machine::new();
+    let file = bytes_of(&machine.start().found(&["North"]).unwrap()[0]);
+    let laptop = TempDir::new().unwrap();
+    zip::ZipArchive::new(Cursor::new(file)).unwrap().extract(&laptop).unwrap();
+    let all = files_in(laptop.path()).into_iter().flat_map(|it| fs::read(it).unwrap());
+    let all = String::from_utf8_lossy(&Vec::from_iter(all)).into_owned();
+    assert!(all.contains("Relief"));
+    for words in ["Ana Ruiz", "Boats", "tidewater-gate"] {
+        assert!(!all.contains(words), "it has {words}");
+    }
+}
+
+#[test]
+fn a_short_passphrase_makes_no_organisation() {
+    let machine = Machine::new();
+    let body = json!({
+        "spreadsheet": { "file": BASE64.encode(SHEET.as_bytes()) },
+        "name": "Relief",
+        "passphrase": "x       ",
+        "boxes": [{ "name": "Box" }],
+    });
+    let answer = machine.start().api.post::<Value>("/v1/setup/organisation", body);
+    assert_eq!(refusal(answer), "400 bad_passphrase");
+}
+
+/// With the passphrase file gone, the node fails just where it would have locked a plain identity.
+#[test]
+fn a_box_with_a_passphrase_file_never_writes_its_identity_unlocked() {
+    let machine = Machine::new();
+    let words = machine.0.path().join("words");
+    fs::write(&words, "low water").unwrap();
+    let mut command = machine.command();
+    let mut running =
+        machine.try_start(command.args(ANY_PORT).arg("--passphrase-file").arg(&words)).unwrap();
+    let files = running.found(&["North"]).unwrap();
+    fs::remove_file(words).unwrap();
+    _ = running.finish(&files);
+    running.process.0.wait().unwrap();
+    let identity = fs::read_to_string(machine.data().join("identity")).unwrap();
+    let parts = Parts::of(&identity).unwrap();
+    assert!(parts.is_locked() && parts.open("low water").is_ok());
 }
 
 #[test]

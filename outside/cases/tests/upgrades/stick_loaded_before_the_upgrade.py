@@ -1,6 +1,7 @@
-"""I950, I951. North upgrades to 0.4.0 first, and South loads its stick on 0.3.0, which can't open the texts and knows no SOS or
-call-off. Cy upgrades straight to this program, and Dee by way of 0.4.0. With no link, both must then show and heed it all, once.
-And 0.3.0 must refuse this program's stick. Control: South loads North's stick after its upgrade."""
+"""I950, I951. North upgrades to 0.4.0 first, and South loads its stick on 0.3.0, which can't open the texts and knows
+no SOS or call-off. Cy upgrades straight to this program, and Dee by way of 0.4.0. With no link, both must then show
+and heed it all, once. And 0.3.0 must refuse this program's stick. Control: South loads North's stick after its
+upgrade."""
 
 import os
 
@@ -58,6 +59,6 @@ if not faults:
     air.heal()
     cy.do("acknowledge", g, order)
     roll_call = f"/v1/groups/{g}/messages/{order}/roll-call"
-    faults += unless(until(lambda: cy.id in ana.get(roll_call)["acknowledged"], 120), "Cy's acknowledgement has not come")
+    faults += unless(until(lambda: cy.id in ana.get(roll_call)["acknowledged"], 120), "Cy's answer has not come")
     faults += unless(dee.fetch(g, file, 120) == photo, "the file has not come")
 verdict(faults)

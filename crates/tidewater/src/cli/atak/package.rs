@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    io::{Cursor, Write},
     net::{IpAddr, SocketAddr},
     path::Path,
     sync::Arc,
@@ -18,7 +17,6 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
-use zip::{ZipWriter, write::SimpleFileOptions};
 
 use crate::{
     folder::{Folder, Origin, write_knowing_origin, write_private},
@@ -104,12 +102,7 @@ impl Keys {
             ),
             ("MANIFEST/manifest.xml", include_bytes!("manifest.xml").into()),
         ];
-        let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-        for (name, bytes) in files {
-            zip.start_file(name, SimpleFileOptions::default())?;
-            zip.write_all(&bytes)?;
-        }
-        Ok(zip.finish()?.into_inner())
+        crate::zips::zip(files.map(|(name, bytes)| (name.to_owned(), bytes)))
     }
 }
 
