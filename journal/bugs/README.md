@@ -1294,3 +1294,5 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I955 | fixed | [The key's file had the roster in the clear](bug-the-keys-file-had-the-roster-in-the-clear.md) |
 | I956 | fixed | [A box with a passphrase file wrote its identity unlocked](bug-a-locked-box-wrote-its-identity-unlocked.md) |
 | I957 | fixed | [One letter was a passphrase](bug-one-letter-was-a-passphrase.md) |
+| I958 | fixed | [A lost phone was not recognised, and read on](bug-a-lost-phone-was-not-recognised.md) |
+| I959 | fixed | [A stranger at the poster saw the volunteers](bug-a-stranger-at-the-poster-saw-the-volunteers.md) |

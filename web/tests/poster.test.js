@@ -162,6 +162,60 @@ test("someone who is on no list is seen to wait, and gets the group of everyone"
   await zed.openGroup("Everyone");
 });
 
+test("a phone that nobody has approved is shown no volunteer nearby, unless one asks to be found", async (t) => {
+  const { box, newPhone } = await camp(t);
+  const [ana, ben] = [
+    await joinByPoster(newPhone(), box, "Ana"),
+    await joinByPoster(newPhone(), box, "Ben Ode"),
+  ];
+  const call = (app, ...words) =>
+    app.page.evaluate(
+      async ([verb, ...rest]) => (await import("/js/node/api.js")).api[verb](...rest),
+      words,
+    );
+  assert.equal((await call(ana, "get", "/discovery")).enabled, false);
+  await call(ben, "put", "/discovery", { enabled: true });
+  const { app: stranger } = await askByPoster(newPhone(), box, "Marta");
+  const nearby = async () => (await call(stranger, "get", "/nearby")).map(({ name }) => name);
+  await until("Ben is found", async () => (await nearby()).includes("Benedict Ode"));
+  assert.deepEqual(await nearby(), ["Benedict Ode", "North box"]);
+});
+
+test("someone who was entered by hand is suggested for a name like theirs", async (t) => {
+  const { box, officer, newPhone } = await camp(t);
+  const first = await askByPoster(newPhone(), box, "Kofi Mensah");
+  await box.api("POST", `/desk/requests/${first.code}`, {
+    name: "Kofi Mensah",
+    groups: ["Everyone"],
+  });
+  await first.app.confirm("Start");
+  const { code } = await askByPoster(newPhone(), box, "Kofi Mensa");
+  await officer.press(spaced(code), "Approve as Kofi Mensah");
+  await officer.sees("A device has this name already");
+});
+
+test("the officer is told that one row has two phones, and reports the lost one", async (t) => {
+  const { box, officer, newPhone } = await camp(t);
+  await officer.press("Close");
+  await joinByPoster(newPhone(), box, "Ben Ode");
+  const [{ id: lost }] = await box.api("GET", "/desk/enrolments");
+  // As another box would, which has not heard of the first.
+  const { app, code } = await askByPoster(newPhone(), box, "Ben Ode");
+  const [{ matches }] = await box.api("GET", "/desk/requests");
+  await box.api("POST", `/desk/requests/${code}`, { ...matches[0], again: true });
+  await app.confirm("Start");
+
+  await officer.sees("Benedict Ode has more than one device");
+  await officer.press("See which");
+  await inspect(officer, "shared-name");
+  await officer.press(`Report ${lost.slice(0, 8)} lost`);
+  await officer.dialog.locator("button.danger").click();
+  const shared = () => box.api("GET", "/desk/shared-names");
+  await until("one device is left", async () => (await shared()).length === 0);
+  assert.equal((await box.api("GET", "/organisation")).organisation.lost[0].person, lost);
+  await officer.stopsSeeing("has more than one device");
+});
+
 test("a browser that can't keep the app names the certificate, and goes on once it can", async (t) => {
   const { box, newPhone } = await camp(t);
   const app = await newPhone().switchOn((await box.api("GET", "/desk/poster")).poster.link);

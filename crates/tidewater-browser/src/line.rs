@@ -1,6 +1,11 @@
 //! This end of the line to a gate: what comes over it, and what is known from that.
 
-use std::{cell::RefCell, collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    net::SocketAddr,
+    time::Duration,
+};
 
 use tidewater_api::{
     gate::{Datagram, Heard, Lease, ToGate, ToGuest},
@@ -17,6 +22,8 @@ const MOST_NEARBY: usize = 1000;
 thread_local! {
     static PLACE: RefCell<Place> = RefCell::default();
     /// Those who have been heard, and until when to list each.
+    /// Whether the node was in an organisation when its card was last given out. Until then it may be.
+    static IS_ENROLLED: Cell<bool> = const { Cell::new(true) };
     static CROWD: RefCell<BTreeMap<PersonId, (Nearby, Instant)>> = RefCell::default();
 }
 
@@ -106,8 +113,9 @@ pub fn nearby() -> Vec<Nearby> {
     all
 }
 
+/// Anyone on the Wi-Fi can be a gate's guest. So an organisation's phone is shown to them only if its user has asked.
 pub fn is_findable() -> bool {
-    files::kept("is findable").is_ok_and(|it| it.unwrap_or(true))
+    files::kept("is findable").is_ok_and(|it| it.unwrap_or(!IS_ENROLLED.get()))
 }
 
 /// Gives the gate this node's card.
@@ -115,7 +123,9 @@ pub fn announce() {
     wasm_bindgen_futures::spawn_local(async {
         // A command waits for the disk, before which a new card may not be given out.
         let node = driver::with(|driver| driver.callers.handle());
-        if let Ok(card) = node.command(|node, _| Ok(node.card())).await {
+        let read = node.command(|node, _| Ok((node.card(), node.organisation().is_some())));
+        if let Ok((card, is_enrolled)) = read.await {
+            IS_ENROLLED.set(is_enrolled);
             let said = ToGate::Card { card, is_findable: is_findable() };
             browser::send_text(&serde_json::json!(said).to_string());
         }

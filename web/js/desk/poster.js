@@ -15,6 +15,7 @@ import { Switch } from "../widgets/switch.js";
 import { isolated, number } from "../words/text.js";
 import { ShortCode, spaced } from "./placings.js";
 import { ByHand, RosterRow, asPerson, askingAboutNamesakes, listed } from "./recruit.js";
+import { SharedNameStrip } from "./shared-names.js";
 
 /**
  * @typedef {import("./recruit.js").Recruit} Recruit
@@ -44,7 +45,8 @@ export const WaitingStrip = () =>
   !state.dialog &&
   html`<${AtOpenDesk} />`;
 
-const AtOpenDesk = () => useAnswer("/gate", state.revision)?.desk && html`<${WaitingCount} />`;
+const AtOpenDesk = () =>
+  useAnswer("/gate", state.revision)?.desk && html`<${WaitingCount} /><${SharedNameStrip} />`;
 
 function WaitingCount() {
   const count = useAnswer("/desk/requests", useLooks())?.length;

@@ -33,6 +33,7 @@ function MyCard() {
         note=${t.cardNote}
         fileName=${state.me.name}
       />
+      <p class="hint">ID <code>${state.me.id.slice(0, 8)}</code></p>
       <div>
         <${OrganisationRow} />
         <${DiscoverySwitch} />

@@ -1309,6 +1309,12 @@ export default {
     nameTaken:
       "A device has this name already. If it is lost, report that, and then pick them again. For another person, choose another name.",
     reportLost: "Report that device lost",
+    hasSeveral: (name) => `${name} has more than one device.`,
+    seeWhich: "See which",
+    severalNote:
+      "A lost one reads on until you report it. Have them open My card on the one in their hand, and compare the start of its ID.",
+    reportOne: (id) => `Report ${id} lost`,
+    allInUse: "They are all in use",
     isLost: (name) =>
       `The device of ${name} is lost. As its replacement, this phone gets its groups and their history, once a member of each confirms it.`,
     ranOut: "The ten minutes are over, and that code works no more.",

@@ -1331,6 +1331,12 @@ export default {
     nameTaken:
       "Ya hay un equipo con este nombre. Si se ha perdido, avisa de ello y vuelve a elegir a esa persona. Para otra persona, elige otro nombre.",
     reportLost: "Dar ese equipo por perdido",
+    hasSeveral: (name) => `${name} tiene más de un equipo.`,
+    seeWhich: "Ver cuáles",
+    severalNote:
+      "Uno perdido sigue leyendo hasta que avises. Pide que abra Mi tarjeta en el que tiene en la mano, y compara el principio de su ID.",
+    reportOne: (id) => `Dar ${id} por perdido`,
+    allInUse: "Todos están en uso",
     isLost: (name) =>
       `El equipo de ${name} se ha perdido. Como sustituto, este teléfono recibe sus grupos y su historial, cuando un miembro de cada uno lo confirme.`,
     ranOut: "Han pasado los diez minutos, y ese código ya no sirve.",

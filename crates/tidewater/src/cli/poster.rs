@@ -6,12 +6,13 @@ use anyhow::{Context, Result};
 
 use super::{
     gate::{find, groups, read_roster, with_flags, write_new},
-    output::Output,
+    output::{Output, short},
 };
 use crate::{
     client::Client,
     gate::{
         desk::{Placing, Recruit},
+        devices::SharedName,
         poster::WaitingPhone,
     },
     names::one_line,
@@ -81,6 +82,13 @@ pub fn poster(args: PosterArgs, client: &Client, out: Output) -> Result<()> {
 }
 
 pub fn requests(client: &Client, out: Output) -> Result<()> {
+    for SharedName { name, devices } in client.get::<Vec<_>>("/v1/desk/shared-names")? {
+        let (name, devices) = (one_line(&name), Vec::from_iter(devices.into_iter().map(short)));
+        out.note(&format!(
+            "{name} has several devices: {}. If one is lost, it reads on until `tidewater lost`.",
+            devices.join(", ")
+        ));
+    }
     list(client.get("/v1/desk/requests")?, out)
 }
 

@@ -20,7 +20,9 @@ use tidewater_core::{
 use utoipa::ToSchema;
 
 use super::{
-    Gate, OpenDesk, poster,
+    Gate, OpenDesk,
+    devices::{Namesake, namesakes},
+    poster,
     requests::Requests,
     seating::{open_groups, own_groups, seat},
 };
@@ -70,15 +72,6 @@ pub struct Recruit {
     /// Whether to go on although a device has that name already.
     #[serde(default)]
     pub again: bool,
-}
-
-/// A device that has a recruit's name, and that no other has replaced.
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub struct Namesake {
-    /// Its key.
-    pub id: PersonId,
-    /// Whether the organisation has revoked it, so that a phone can replace it.
-    pub is_revoked: bool,
 }
 
 /// One of a recruit's groups.
@@ -285,12 +278,6 @@ impl Gate {
         people.iter().try_for_each(Recruit::check_ids)
     }
 
-    /// The devices that have this name, those in use first.
-    pub async fn namesakes(&self, name: String) -> Result<Vec<Namesake>, Problem> {
-        let enrolled = self.enrolled()?;
-        Ok(self.camp.node.read(move |node, now| Ok(namesakes(node, now, &name, &enrolled))).await?)
-    }
-
     /// Makes the code for one person's phone.
     pub async fn offer(&self, recruit: Recruit) -> Result<Offered, Problem> {
         let (desk, code) = (self.open_desk_or_refuse()?, secret() + &self.directions());
@@ -473,28 +460,6 @@ fn check(node: &Node, recruit: &Recruit, namesakes: &[Namesake]) -> Result<(), P
         _ if recruit.replaces.is_some() => Ok(()),
         _ => recruit.check_ids(),
     }
-}
-
-/// Outside an organisation nothing replaces a lost device, so that is left out.
-fn namesakes(node: &Node, now: Now, name: &str, enrolled: &[Enrolled]) -> Vec<Namesake> {
-    let (colleagues, name) = (node.colleagues(), key(name));
-    let lost = node.organisation().map(|it| it.lost).unwrap_or_default();
-    // Another desk may have enrolled them.
-    let members = own_groups(node, now).into_iter().flat_map(|it| it.members);
-    let members = Vec::from_iter(members.filter(|it| it.verified.is_some() && it.id != node.id()));
-    let known = colleagues.iter().map(|it| (it.id, &it.name));
-    let known = known.chain(members.iter().map(|it| (it.id, &it.name)));
-    let known = known.chain(enrolled.iter().map(|it| (it.id, &it.name)));
-    let known = known.chain(lost.iter().filter_map(|it| Some((it.person, it.name.as_ref()?))));
-    let describe = |(id, _)| match lost.iter().find(|it| it.person == id) {
-        Some(lost) => lost.replacements.is_empty().then_some(Namesake { id, is_revoked: true }),
-        None => (node.may_seat(id) != Err(Error::ReportedLost))
-            .then_some(Namesake { id, is_revoked: false }),
-    };
-    let mut all = Vec::from_iter(known.filter(|it| key(it.1) == name).filter_map(describe));
-    all.sort_by_key(|it| (it.is_revoked, it.id));
-    all.dedup_by_key(|it| it.id);
-    all
 }
 
 /// Says which of a recruit's groups the desk can add to.

@@ -10,7 +10,7 @@
 //! | `site` | What is served at those |
 //! | `guests`, `line`, `camp` | Who has which port; one guest's traffic; and what guests are told of the box |
 //! | `destinations` | Where that traffic may go |
-//! | `desk`, `seating` | Enrolment, and the seats that follow |
+//! | `desk`, `seating`, `devices` | Enrolment, the seats that follow, and who has a device already |
 //! | `poster`, `requests`, `matching` | One code for all; the phones that wait for an officer; and which rows they may be |
 
 mod allowance;
@@ -18,6 +18,7 @@ pub mod backup;
 mod camp;
 pub mod desk;
 mod destinations;
+pub mod devices;
 mod guests;
 mod keys;
 mod line;

@@ -46,7 +46,7 @@ pub struct Poster {
     pub fingerprint: Option<String>,
     /// The name of the desk's organisation.
     pub organisation: Option<String>,
-    /// The roster.
+    /// The roster, and then whoever else has been enrolled in the desk's groups.
     pub people: Vec<Recruit>,
     /// Its groups that this desk can't add to. Whoever is approved gets those once it can.
     pub closed_groups: Vec<String>,
@@ -88,7 +88,7 @@ impl Gate {
             trust_link: desk.trust_link,
             fingerprint: desk.fingerprint,
             organisation,
-            people,
+            people: self.with_others(people).await?,
             closed_groups,
         }))
     }
@@ -127,7 +127,7 @@ impl Gate {
         let mut waiting = Vec::from_iter(queue.requests.waiting(unsleeping_now()));
         let new = Vec::from_iter(waiting.iter_mut().filter(|it| it.matches.is_none()));
         if !new.is_empty() {
-            let people = self.roster()?;
+            let people = self.with_others(self.roster()?).await?;
             let typed = Vec::from_iter(new.iter().map(|it| Words::of(&it.name)));
             let find = move || {
                 let names = Vec::from_iter(people.iter().map(|it| Words::of(&it.name)));

@@ -22,7 +22,8 @@ use crate::{
     driver::CallError,
     gate::{
         Gate, GateStatus,
-        desk::{Enrolled, Namesake, Offered, Recruit},
+        desk::{Enrolled, Offered, Recruit},
+        devices::{Namesake, SharedName},
     },
     roster::{Roster, sheet},
     tables::from_csv,
@@ -43,6 +44,7 @@ pub(super) fn routes() -> Routes {
         .with(route!(renew_desk))
         .with(route!(list_enrolled, offer_enrolment))
         .with(route!(namesakes))
+        .with(route!(shared_names))
         .with(route!(left_joins))
         .map(|handlers| handlers.route_layer(middleware::from_fn(refuse_phones)))
 }
@@ -176,6 +178,12 @@ async fn offer_enrolment(own: Own, Json(recruit): Json<Recruit>) -> Reply<Offere
     responses((status = OK, body = [Namesake])))]
 async fn namesakes(own: Own, Query(Named { name }): Query<Named>) -> Reply<Vec<Namesake>> {
     Ok(Json(own.namesakes(name).await?))
+}
+
+/// The names that several devices in use have. If one of those is lost, it reads on until it is revoked.
+#[utoipa::path(get, path = "/v1/desk/shared-names", tag = "gate", responses((status = OK, body = [SharedName])))]
+async fn shared_names(own: Own) -> Reply<Vec<SharedName>> {
+    Ok(Json(own.shared_names().await?))
 }
 
 /// The seats that the desk could not give, as a file for `tidewater group admit`.

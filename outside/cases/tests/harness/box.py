@@ -85,7 +85,8 @@ class Box(Node):
         context = ssl.create_default_context(cadata=base64.b64decode(gate["desk"]["certificate"]))
         ip, port = gate["gate"]["address"].split(":")
         link = http.client.HTTPConnection(host, timeout=30)
-        link.sock = context.wrap_socket(socket.create_connection((ip, int(port)), 30), server_hostname=host.split(":")[0])
+        plain = socket.create_connection((ip, int(port)), 30)
+        link.sock = context.wrap_socket(plain, server_hostname=host.split(":")[0])
         link.request("POST", "/enrol", json.dumps(body), {"Content-Type": "application/json"})
         return json.loads(link.getresponse().read())
 
@@ -105,7 +106,7 @@ def camp(camps=("North", "South"), air=None, sheet=SHEET):
     boxes = [Box(air) for _ in camps]
     key, *files = boxes[0].make(camps, sheet)
     boxes[0].finish()
-    for box, file in zip(boxes[1:], files):
+    for box, file in zip(boxes[1:], files, strict=True):
         box.join(file)
     groups = [it["id"] for it in boxes[0].groups()]
     need(lambda: all(box.is_in(it) for box in boxes for it in groups))
