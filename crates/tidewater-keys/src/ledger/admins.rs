@@ -41,6 +41,15 @@ impl Rule {
         Rule { senior: seats.first().map(|seat| seat.0), admins, takes_claims, claimant }
     }
 
+    /// The same without those admins, other than the `author`, who have been unmade beside the list that holds.
+    /// Nobody who is senior to them need be left to say so again.
+    fn without_unmade(mut self, ledger: &Ledger, author: PersonId) -> Rule {
+        if self.admins.iter().any(|it| it.0 == author) {
+            self.admins.retain(|it| it.0 == author || !ledger.has_unmaking_in_sight(it.0));
+        }
+        self
+    }
+
     /// Two members who took away each other's right would refuse each other for good. So only one
     /// can choose the first admins, and no admin can unmake itself or one who is senior to it.
     fn permits(&self, author: PersonId, action: &Action) -> bool {
@@ -71,6 +80,10 @@ impl Rule {
     }
 }
 
+fn is_choice(update: &Update) -> bool {
+    matches!(update.action, Action::Set(Setting::Admins(_)))
+}
+
 impl Ledger {
     /// The admins, and who claims to be one.
     pub fn authority(&self) -> Authority {
@@ -88,7 +101,17 @@ impl Ledger {
     /// Whether its author may make this update now.
     pub fn permits(&self, update: &Update) -> bool {
         !self.is_restricted(update)
-            || !self.is_unmade(update.author) && self.rule().permits(update.author, &update.action)
+            || !self.is_unmade(update.author) && self.permits_by(self.rule(), update)
+    }
+
+    /// Whether this member may make this choice now.
+    pub fn may_choose(&self, member: PersonId, action: &Action) -> bool {
+        self.draft(member, action.clone()).is_some_and(|it| self.permits(&it))
+    }
+
+    fn permits_by(&self, rule: Rule, update: &Update) -> bool {
+        let rule = if is_choice(update) { rule.without_unmade(self, update.author) } else { rule };
+        rule.permits(update.author, &update.action)
     }
 
     /// Whether they might in this past.
@@ -107,7 +130,11 @@ impl Ledger {
         self.graph.meter.add(4 * self.len());
         let seats = self.seats.seniority_in(&past, &self.graph.meter);
         // Revocations are not worked out for each past.
-        Rule::new(&settings, &seats, true).permits(update.author, &update.action)
+        let rule = Rule::new(&settings, &seats, true);
+        rule.permits(update.author, &update.action)
+            || is_choice(update)
+                && rule.admins.iter().any(|it| it.0 == update.author)
+                && self.part(|at| past.has(at)).permits_by(rule, update)
     }
 
     /// Whether a new update takes a right that its author lacks now. Someone else has to vouch for
@@ -139,7 +166,6 @@ impl Ledger {
 
     /// Whether admins had been chosen in this past.
     pub(super) fn had_admins(&self, past: &Past) -> bool {
-        let is_choice = |it: &Update| matches!(it.action, Action::Set(Setting::Admins(_)));
         self.graph.meter.add(self.len());
         past.has(0) && self.base.as_ref().is_some_and(|base| base.settings.admins().is_some())
             || self.updates().enumerate().any(|(at, it)| past.has(at) && is_choice(it))
@@ -211,7 +237,16 @@ impl Ledger {
     pub fn amendment(&self, me: PersonId) -> Option<Action> {
         self.settings.offices().iter().find(|it| it.0 == me)?;
         let action = Action::Set(Setting::Admins(self.amended(&self.rule().admins)?));
-        self.permits(&self.draft(me, action.clone())?).then_some(action)
+        self.may_choose(me, &action).then_some(action)
+    }
+
+    /// Whether some admin has yet to make such a choice.
+    pub fn awaits_amendment(&self) -> bool {
+        let admins = self.settings.admins().map(|_| self.authority().admins).unwrap_or_default();
+        admins
+            .into_iter()
+            .find(|&it| !self.is_unmade(it))
+            .is_some_and(|it| self.amendment(it).is_some())
     }
 
     fn rule(&self) -> Rule {

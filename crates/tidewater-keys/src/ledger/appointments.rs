@@ -2,12 +2,15 @@
 //!
 //! Each carries a whole list, and only the latest holds. So what the others changed is made again by an admin who has
 //! the right, and until then whoever was unmade is refused. An unmaking beats a making that has not seen it.
+//!
+//! A summary has only the list that holds, so no member signs one while that [waits for its amendment](Ledger::awaits_amendment).
 
 use std::collections::BTreeMap;
 
 use super::{
     Ledger,
     graph::{Graph, Past},
+    keeps::Ousted,
     settings::{SeatId, Settings},
     update::Action,
 };
@@ -31,14 +34,15 @@ struct Change {
 }
 
 impl Appointments {
-    /// The next update of the graph has this past, and this list. The `base` is what the ledger began with.
+    /// The next update of the graph has this past, and this author and list. The `base` is what the ledger began with.
+    /// Returns those who lose their rights by it.
     pub fn on_choice(
         &mut self,
         graph: &Graph,
         base: Option<&Settings>,
         past: &Past,
-        list: &[SeatId],
-    ) {
+        (author, list): (PersonId, &[SeatId]),
+    ) -> Option<Ousted> {
         let seen = |&at: &usize| past.has(at).then(|| &graph.entries[at]);
         let latest = self.choices.iter().filter_map(seen).max_by_key(|it| (it.depth, it.id));
         let mut settings = base.cloned().unwrap_or_default();
@@ -64,6 +68,10 @@ impl Appointments {
             latest.retain(|it| !past.has(it.at));
             latest.push(Change { at, makes: list.contains(seat) });
         }
+        (!list.is_empty()).then(|| match before.iter().any(|it| it.0 == author) {
+            true => Ousted::Unmade(before.difference(&list).map(|it| it.0).collect()),
+            false => Ousted::AllBut(list.iter().map(|it| it.0).collect()),
+        })
     }
 }
 
@@ -75,11 +83,20 @@ impl Ledger {
     }
 
     fn has_unmaking(&self, member: PersonId) -> bool {
+        self.has_unmaking_after(0, member)
+    }
+
+    /// Whether they have an unmaking that every ledger with these updates knows of, wherever it begins.
+    pub(super) fn has_unmaking_in_sight(&self, member: PersonId) -> bool {
+        self.has_unmaking_after(self.graph.last_checkpoint(), member)
+    }
+
+    fn has_unmaking_after(&self, at: usize, member: PersonId) -> bool {
         let seat = self.seats.standing_seat(member).map(|it| (member, it.generation));
         let listed = seat.filter(|it| self.settings.offices().contains(it));
         let mut changes =
             listed.and_then(|it| self.appointments.latest.get(&it)).into_iter().flatten();
-        changes.any(|it| !it.makes && !self.is_revoked(self.author_of(it)))
+        changes.any(|it| it.at > at && !it.makes && !self.is_revoked(self.author_of(it)))
     }
 
     /// These `admins` with the changes that their list has missed, if there are any.

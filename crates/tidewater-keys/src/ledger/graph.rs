@@ -108,6 +108,11 @@ impl Graph {
         &self.checkpoints
     }
 
+    /// The position of the last of those, or of the first entry.
+    pub fn last_checkpoint(&self) -> usize {
+        self.checkpoints.last().copied().unwrap_or(0)
+    }
+
     /// The latest entry that leads up to this one or is it, and behind which nothing later reaches.
     pub fn cut_at(&self, at: usize) -> &Entry {
         &self.entries[self.cuts[self.cuts.partition_point(|&cut| cut <= at) - 1]]

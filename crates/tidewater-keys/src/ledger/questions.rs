@@ -68,8 +68,7 @@ impl Ledger {
 
     /// Those of them that a joiner is sure to get, since no summary hides them.
     pub fn questions_in_sight(&self) -> BTreeSet<Question> {
-        let first = self.graph.checkpoints().last().copied().unwrap_or(0);
-        self.questions_from(first).map(|it| it.1).collect()
+        self.questions_from(self.graph.last_checkpoint()).map(|it| it.1).collect()
     }
 
     /// The questions that have an answer which counts, while these people are `asked_about`.

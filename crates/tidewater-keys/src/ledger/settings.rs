@@ -80,8 +80,8 @@ impl Setting {
 pub struct Settings(BTreeMap<u8, ((u32, UpdateId), Setting)>);
 
 impl Settings {
-    /// For how many seconds messages are kept, if not for good.
-    pub fn keep_s(&self) -> Option<u32> {
+    /// The latest time to keep messages, which may have been [overruled](super::Ledger::keep_s).
+    pub(super) fn keep_s(&self) -> Option<u32> {
         let Some((_, Setting::Keep(seconds))) = self.0.get(&KEEP) else { return None };
         *seconds
     }

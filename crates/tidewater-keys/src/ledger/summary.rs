@@ -191,6 +191,7 @@ impl Ledger {
             && !self.seats.standing().is_empty()
             && self.seats.doubts_none_but(self.roots.viewer)
             && !latest.any(|it| matches!(it.update.action, Action::Summary(_)))
+            && !self.awaits_amendment()
     }
 
     /// Whether the past of these heads has the latest checkpoint. If not, some members may be unable to

@@ -378,7 +378,7 @@ impl TheftAnalysis {
     /// Asks about the choices that only a record makes a thief's. A replacement has no diary of the theft, and may be the
     /// only one who can answer.
     fn ask_on_a_records_word(&mut self, ledger: &Ledger, own: &Blame, alleged: &Blame) {
-        let (admins, keep_s) = (ledger.authority().admins, ledger.settings().keep_s());
+        let (admins, keep_s) = (ledger.authority().admins, ledger.keep_s());
         let is_unmade = |&(person, generation): &SeatId| {
             ledger.seats.standing_seat(person).is_some_and(|it| it.generation == generation)
                 && !admins.contains(&person)
@@ -407,7 +407,7 @@ impl TheftAnalysis {
         own: &Blame,
         due: impl Iterator<Item = Undoing>,
     ) {
-        let (admins, keep_s) = (ledger.authority().admins, ledger.settings().keep_s());
+        let (admins, keep_s) = (ledger.authority().admins, ledger.keep_s());
         let is_enemy = |it: &PersonId| case.lost.contains_key(it) || self.puppets.contains_key(it);
         let stands = |&(person, generation): &SeatId| {
             ledger.seats.standing_seat(person).is_some_and(|it| it.generation == generation)

@@ -555,7 +555,7 @@ impl Keys {
 
     /// For how long they should be.
     fn wanted_keep_s(&self) -> Option<u32> {
-        self.written_keep_s.unwrap_or(self.book.settings().keep_s())
+        self.written_keep_s.unwrap_or(self.book.keep_s())
     }
 
     fn check(&mut self, local: &Local, proof: &Proof) -> Result<Known, Missing> {

@@ -73,9 +73,7 @@ impl LedgerStore {
         let authors = authors.filter(|&it| !self.seats().clears(it) || !is_under_admins(it));
         let authors = Vec::from_iter(BTreeSet::from_iter(authors));
         let keep_s = new.iter().filter_map(|it| match it.1.action {
-            Action::Set(ref it @ Setting::Keep(time)) if it.shortens(self.settings().keep_s()) => {
-                time
-            }
+            Action::Set(ref it @ Setting::Keep(time)) if it.shortens(self.keep_s()) => time,
             _ => None,
         });
         let keep_s = keep_s.min();

@@ -159,7 +159,7 @@ impl Expiry {
             Action::Set(Setting::Keep(keep_s)) => Some((keep_s, update.author)),
             _ => None,
         };
-        let keep_s = book.settings().keep_s();
+        let keep_s = book.keep_s();
         let times = [book.settings().shortest_keep_s(), keep_s, self.row.shortest_s];
         let (was, shortest_s) = (self.row.told, times.into_iter().flatten().min());
         if (keep_s, shortest_s) != (was, self.row.shortest_s) {

@@ -4,6 +4,9 @@
 //! behind signs shallow ones. So until the listening ends, one that is beaten by an earlier one of this
 //! node's own is made again. After a lost disk it is also made again over another member's that
 //! is [known to be earlier](crate::group::setting_age). So is a longer time to keep messages, which erases nothing.
+//!
+//! A list of admins mostly repeats what the disk had, and only its changes are the user's. The ledger's
+//! [amendments](crate::ledger::Ledger::amendment) make those again, so a list is renewed only where it [is whole](is_whole).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -76,7 +79,10 @@ impl Choices {
             let is_later = common.setting_age.held_for(action).is_some_and(is_later);
             let is_safe = has_lost_disk && (is_later || keeps_longer(book, action));
             let yields = |author| author == cx.me || is_safe;
-            if holds(book, action) || !has_lost(book, *id, action, yields) {
+            if holds(book, action)
+                || !is_whole(book, action)
+                || !has_lost(book, *id, action, yields)
+            {
                 continue;
             }
             match commands::choose(cx, common, action.clone()) {
@@ -121,6 +127,12 @@ impl Choices {
     }
 }
 
+/// Whether this choice owes nothing to the one that holds, as a list of admins does unless it opens or closes the group.
+pub fn is_whole(book: &LedgerStore, action: &Action) -> bool {
+    let Action::Set(Setting::Admins(list)) = action else { return true };
+    list.is_empty() || book.authority().admins.is_empty()
+}
+
 fn holds(book: &LedgerStore, action: &Action) -> bool {
     match action {
         Action::Rename(name) => book.name() == name,
@@ -132,7 +144,7 @@ fn holds(book: &LedgerStore, action: &Action) -> bool {
 
 fn keeps_longer(book: &LedgerStore, action: &Action) -> bool {
     let Action::Set(Setting::Keep(keep_s)) = action else { return false };
-    book.settings().keep_s().is_some_and(|now| keep_s.is_none_or(|it| it > now))
+    book.keep_s().is_some_and(|now| keep_s.is_none_or(|it| it > now))
 }
 
 /// Whether what holds instead is a choice that this one had not seen, by an author who `yields`, and

@@ -604,9 +604,20 @@ pub(super) fn start(
     let is_asking = common.keys.book.open_questions().next().is_some()
         || common.losses.suspects().next().is_some();
     if !is_asking && common.keys.book.is_summary_due(summary_period(cx, common)) {
-        sign(cx, common, Action::Summary(common.keys.book.summary().hash()))?;
+        summarise(cx, common)?;
     }
     sign(cx, common, action)
+}
+
+/// Signs a summary, unless that would bring back an overruled time to keep which this node may not choose away.
+fn summarise(cx: &mut Context, common: &mut Common) -> Result<(), Error> {
+    if let Some(keep) = common.keys.book.restated_keep() {
+        if !common.keys.book.may_choose(cx.me, &keep) {
+            return Ok(());
+        }
+        sign(cx, common, keep)?;
+    }
+    sign(cx, common, Action::Summary(common.keys.book.summary().hash())).map(drop)
 }
 
 fn sign(cx: &mut Context, common: &mut Common, action: Action) -> Result<UpdateId, Error> {
@@ -626,6 +637,11 @@ fn take(cx: &mut Context, common: &mut Common, update: Update) -> UpdateId {
         !matches!(update.action, Action::Summary(_))
             || common.keys.book.open_questions().next().is_none(),
         "no summary hides an open question"
+    );
+    debug_assert!(
+        !matches!(update.action, Action::Summary(_))
+            || common.keys.book.restated_keep().is_none() && !common.keys.book.awaits_amendment(),
+        "no summary gives back what a removal or an unmaking has taken"
     );
     let (id, update) = (update.id(), signed(cx, update));
     reminders::note_signed(&mut cx.records, common.id, id, cx.own.profile().card);
