@@ -2,7 +2,7 @@
 
 use test_case::test_case;
 use tidewater_core::{
-    GroupId,
+    GroupId, MessageId,
     api::{Content, Error, Extension, Happening, Pin},
 };
 use tidewater_drill::{NodeIndex, scenario::NodeFault, sim::Script};
@@ -155,4 +155,41 @@ fn the_brief_is_put_back_after_a_thief(had_admins: bool) {
     mesh.revoke(4, 0, 30);
     mesh.run_for(secs(30));
     check(&mesh, group, 1..4, &["ours"]);
+}
+
+fn pin_by_key(mesh: &mut Script, group: GroupId) -> Result<MessageId, Error> {
+    let content = Content { text: "north road".into(), ..Content::default() };
+    let pin = [Extension::Pin(Pin::default())];
+    mesh.call(1, |node, now| node.send_with(now, group, content, &pin, Some("pin-1"))).unwrap()
+}
+
+#[test_case(&[0, 1], Some(&[0]); "unmade")]
+#[test_case(&[], Some(&[0, 1]); "one of the first admins")]
+#[test_case(&[], Some(&[0]); "none of the first admins")]
+#[test_case(&[0, 1], None; "removed")]
+fn a_pin_that_is_retried_after_a_lost_disk_has_the_same_id(
+    before: &[NodeIndex],
+    after: Option<&[NodeIndex]>,
+) {
+    let (mut mesh, group) = accepted(3, 3);
+    (!before.is_empty()).then(|| choose(&mut mesh, 0, group, before));
+    mesh.run_for(secs(5));
+    let id = pin_by_key(&mut mesh, group).unwrap();
+    mesh.run_for(secs(5));
+    match after {
+        Some(admins) => choose(&mut mesh, 0, group, admins),
+        None => _ = mesh.remove(0, group, 1),
+    }
+    mesh.run_for(secs(5));
+    mesh.restart(1, NodeFault::Wipe);
+    // From the moment at which the group is back, no answer may say that the pin is new or was never sent.
+    while mesh.group(1, group).is_none() {
+        mesh.run_for(secs(1) / 500);
+    }
+    for _ in 0..2000 {
+        let answer = pin_by_key(&mut mesh, group);
+        assert!(answer == Ok(id) || answer == Err(Error::Busy), "{answer:?}");
+        mesh.run_for(secs(1) / 100);
+    }
+    assert_eq!(pin_by_key(&mut mesh, group), Ok(id));
 }

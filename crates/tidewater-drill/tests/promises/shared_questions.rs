@@ -176,6 +176,52 @@ fn a_guest_who_is_let_in_after_the_other_sides_removal_of_their_host_is_handed_n
 }
 
 /// Node 8 is invited during the split, and node 9 once the question is open.
+/// Node 5 answers out of reach of node 4, whose message has the accused held.
+#[test_matrix([false, true], [4, 5])]
+fn an_answer_beside_a_hold_brings_them_back_with_all_that_was_said(is_no: bool, off: NodeIndex) {
+    let (mut mesh, group) = settled(7, 7);
+    split(&mut mesh, group, &[ACCUSED], false);
+    let other_side = mesh.group(5, group).unwrap().other_side.unwrap().id;
+    (1..3).for_each(|it| mesh.inflict(it, NodeFault::Destroy));
+    mesh.partition([NodeSet::from_iter([1, 2, 3, 4, 6]), [0, 5].into()]);
+    mesh.send(4, group, "meanwhile");
+    match is_no {
+        true => _ = mesh.command(5, |node, now| node.shut_out(now, group, other_side)),
+        false => let_stay(&mut mesh, 5, group, ACCUSED),
+    }
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(ACCUSED, group), Some(Standing::Out));
+    mesh.inflict(off, NodeFault::Kill);
+    mesh.heal();
+    mesh.send(0, group, "at the heal");
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(ACCUSED, group), Some(Standing::Member));
+    mesh.inflict(off, NodeFault::Start);
+    mesh.run_for(secs(30));
+    let handed = handed(&mut mesh, ACCUSED, group);
+    for text in ["meanwhile", "at the heal"] {
+        assert!(has(&mesh, ACCUSED, group, text) || handed.contains(&text.into()), "{text}");
+    }
+}
+
+#[test_matrix([false, true])]
+fn an_answer_brings_them_back_also_once_a_summary_hides_the_hold(is_no: bool) {
+    let (mut mesh, group) = settled_on(Script::start_summarising(7, 2), 7);
+    split(&mut mesh, group, &[ACCUSED], false);
+    save(&mut mesh, 4, group, "meanwhile");
+    rename_often(&mut mesh, 0, group);
+    mesh.restart(5, NodeFault::Kill);
+    mesh.run_for(secs(30));
+    let other_side = mesh.group(5, group).unwrap().other_side.unwrap().id;
+    match is_no {
+        true => _ = mesh.command(5, |node, now| node.shut_out(now, group, other_side)),
+        false => let_stay(&mut mesh, 5, group, ACCUSED),
+    }
+    mesh.run_for(secs(30));
+    assert_eq!(mesh.standing(ACCUSED, group), Some(Standing::Member));
+    assert_eq!(handed(&mut mesh, ACCUSED, group), ["meanwhile"]);
+}
+
 #[test]
 fn the_guests_of_someone_in_question_read_nothing() {
     for for_cause in [false, true] {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Ledger,
     graph::Entry,
-    update::{Action, SignedUpdate},
+    update::{Action, Cause, SignedUpdate},
     waiting::reach,
 };
 use crate::ids::{PersonId, UpdateId};
@@ -124,6 +124,30 @@ impl Ledger {
                 && !self.seats.has_ended(person, it.generation)
                 && self.seats.unanswered(person).next().is_none()
         })
+    }
+
+    /// Whether this question has an answer, of which a hold has seen none, and nobody has invited its person since.
+    ///
+    /// A removal for cause of the former member behind it is an answer too, if it lies beside the hold. A user who
+    /// refuses that member's side after the hold lets its people back with that.
+    pub fn has_missed_answer(&self, hold: UpdateId, question: &Question) -> bool {
+        let is_answer = |&(id, it): &(UpdateId, &SignedUpdate)| {
+            let is_refusal = || {
+                it.cause() == Some(Cause::Distrust)
+                    && question.grounds.former().is_some_and(|former| it.removes(former))
+                    && !self.follows(id, hold)
+            };
+            it.author != question.person
+                && (it.lets_stay().contains(question) || is_refusal())
+                && self.is_believed(it)
+        };
+        let (seen, person) = (self.graph.past_of(&[hold]), question.person);
+        let invites = |it: &SignedUpdate| it.invites().iter().any(|it| it.profile.person == person);
+        let mut answers = self.listed().enumerate().filter(|it| is_answer(&it.1)).peekable();
+        self.holds(hold)
+            && answers.peek().is_some()
+            && answers.all(|it| !seen.has(it.0))
+            && !self.beyond(&[hold]).any(invites)
     }
 
     fn questions_from(&self, first: usize) -> impl Iterator<Item = (&Entry, Question)> {

@@ -203,6 +203,11 @@ impl Outbox {
         self.drafts.iter().filter_map(|&it| self.draft(records, it)?.0.retry_tag.and(Some(it.id)))
     }
 
+    /// Whether this message is a draft.
+    pub fn is_draft(&self, id: MessageId) -> bool {
+        self.drafts.iter().any(|it| it.id == id)
+    }
+
     /// The setting that the next draft was written under, if there is a draft.
     pub fn next_keep_s(&self, records: &Records) -> Option<Option<u32>> {
         self.next_draft(records).map(|(_, keep_s)| keep_s)

@@ -9,7 +9,7 @@ use super::{
     doubt::Doubt,
     leavers::Leavers,
     listening::{Facts, Listening, Voice},
-    newest, reminders,
+    newest, old_requests, reminders,
 };
 use crate::{
     context::Context,
@@ -348,14 +348,20 @@ impl Hearing {
         for (holder, number) in unproven {
             cx.emit(Output::Say(holder, Class::Keys, *id, Talk::Prove(number)));
         }
-        self.conclude(cx, common, ended.is_some());
+        self.conclude(cx, common, ended.as_ref());
         follow_up(cx, common, &asked, is_turn_to_pool);
         ended.is_some()
     }
 
-    /// Puts away what the listening has needed, if it `has_ended`.
-    fn conclude(&mut self, cx: &mut Context, common: &mut Common, has_ended: bool) {
-        let is_seated = common.seats(cx.me);
+    /// Puts away what the listening has needed, if it has `ended`.
+    fn conclude(&mut self, cx: &mut Context, common: &mut Common, ended: Option<&Listening>) {
+        let (is_seated, has_ended) = (common.seats(cx.me), ended.is_some());
+        if let Some((listening, doubt)) = ended.zip(common.doubt.as_ref())
+            && doubt.is_real()
+            && !(listening.leavers.is_empty() && doubt.passed_over().is_empty())
+        {
+            old_requests::note_going_on(cx, common);
+        }
         let is_young = |it: &Listening| it.waited() < tuning::LISTEN_LIMITS.0;
         common.sync.is_starting = self.listening.as_ref().is_some_and(is_young);
         self.has_yet_to_listen = has_ended && !is_seated;

@@ -15,6 +15,7 @@
 //! | [`advance`] | The head does not wait for a long ledger. |
 //! | [`newest`] | Urgent messages, the last screen and its own last do not wait for a long backlog. |
 //! | [`retries`] | What may repeat a lost message does. |
+//! | [`old_requests`] | If it can't be proved new, it reaches no later joiner. |
 
 pub(crate) mod advance;
 pub(super) mod attestations;
@@ -25,6 +26,7 @@ pub(super) mod hearing;
 mod leavers;
 pub(super) mod listening;
 pub(super) mod newest;
+pub(crate) mod old_requests;
 pub(super) mod past;
 pub(super) mod reminders;
 pub(crate) mod replay;

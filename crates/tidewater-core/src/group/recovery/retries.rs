@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::old_requests;
 use crate::{
     api::{Error, Pick},
     context::Context,
@@ -26,13 +27,25 @@ pub fn poll(cx: &mut Context, common: &mut Common) {
     let is_spent = common.sync.retries.has_gap()
         && !is_fetching(cx, common)
         && awaited(cx, common).next().is_none();
-    let (Common { mail, sync, .. }, me) = (common, cx.me);
-    sync.retries
-        .close(&mut cx.records, |records, end| is_spent || mail.inbox.has_shown(records, me, end));
+    let (Common { mail, sync, .. }, me) = (&mut *common, cx.me);
+    sync.retries.close(&mut cx.records, |records, end| mail.inbox.has_shown(records, me, end));
+    if is_spent && sync.retries.has_gap() {
+        sync.retries.close(&mut cx.records, |_, _| true);
+        old_requests::note_going_on(cx, common);
+    }
+    let Common { mail, sync, .. } = common;
     if !mail.outbox.is_waiting() {
         sync.retries.new.clear();
         sync.retries.ask_about(Vec::new());
     }
+}
+
+/// The user will not wait for what this person may still have to give.
+pub fn pass_over(cx: &mut Context, common: &mut Common, person: PersonId) {
+    if common.sync.retries.has_gap() && common.sync.retries.awaits(person) {
+        old_requests::note_going_on(cx, common);
+    }
+    common.sync.retries.account_for(person);
 }
 
 /// If the next draft waits, asks about it and those behind it, until one who holds all has answered, or everyone has.
@@ -122,6 +135,11 @@ pub fn holdouts(cx: &Context, common: &Common) -> Vec<PersonId> {
     let may_hold = |&it: &PersonId| next.is_none_or(|id| !common.sync.retries.denies(it, id));
     let is_silent = |&it: &PersonId| !is_coming || cx.view().reach(it) == Reach::Down;
     awaited(cx, common).filter(may_hold).filter(is_silent).collect()
+}
+
+/// Whether a request with a retry key may be for a message that has yet to come back.
+pub fn may_repeat(cx: &Context, common: &Common) -> bool {
+    !cx.is_first_try && (common.is_in_doubt() || common.sync.retries.has_gap())
 }
 
 /// What a node that is out says to a send. A refusal says that nothing was sent, and a lost life's message may yet come back.

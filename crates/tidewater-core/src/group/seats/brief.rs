@@ -5,10 +5,10 @@
 
 use super::{commands, vacancy};
 use crate::{
-    api::{Error, Extension, MAX_REPLACED, Part},
+    api::{Content, Error, Extension, MAX_REPLACED, Part},
     codec,
     context::Context,
-    group::common::Common,
+    group::{common::Common, recovery::retries},
     ids::MessageId,
     ledger::{
         settings::{PinHash, Setting},
@@ -22,26 +22,47 @@ use crate::{
 ///
 /// A ledger outlasts texts and is shown to joiners, so its hash must not let one be guessed. The salt goes among the
 /// IDs that the pin replaces, which its copies repeat.
+///
+/// A retry is given the form in which it was sent, whatever the ledger says now. Until that is known, it can't be given
+/// an ID or be refused.
 pub fn prepare(
     cx: &mut Context,
     common: &Common,
-    parts: &mut [Part],
+    (content, parts): &mut (Content, Vec<Part>),
     retry_tag: Option<RetryTag>,
 ) -> Result<(), Error> {
-    for (extension, part) in Extension::read_all(parts).into_iter().zip(parts) {
-        let Extension::Pin(mut pin) = extension else { continue };
-        if !common.seats(cx.me) || !is_ledgers(common) {
-            break;
-        }
-        vacancy::check(cx, common)?;
-        common.keys.book.may_invite(cx.me).then_some(()).ok_or(Error::NotAnAdmin)?;
-        common.quota.check_own_update(cx, &common.keys.book)?;
-        let salt = retry_tag.map(|tag| codec::hash("pin salt", &tag));
-        pin.replaces.truncate(MAX_REPLACED - 1);
-        pin.replaces.push(MessageId(salt.unwrap_or_else(|| rand::RngExt::random(&mut cx.rng))));
-        *part = Extension::Pin(pin).part();
+    if !Extension::read_all(parts).iter().any(|it| matches!(it, Extension::Pin(_))) {
+        return Ok(());
     }
+    let keyed_salt = retry_tag.map(|tag| codec::hash("pin salt", &tag));
+    if let Some((tag, salt)) = retry_tag.zip(keyed_salt) {
+        let was_sent =
+            |form: &Vec<Part>| common.mail.has_sent(&cx.records, (common.id, tag), (content, form));
+        if let Some(form) = [salted(parts, salt), parts.clone()].into_iter().find(was_sent) {
+            *parts = form;
+            return Ok(());
+        }
+    }
+    if !common.seats(cx.me) || !is_ledgers(common) {
+        return Ok(());
+    } else if retry_tag.is_some() && retries::may_repeat(cx, common) {
+        return Err(Error::Busy);
+    }
+    vacancy::check(cx, common)?;
+    common.keys.book.may_invite(cx.me).then_some(()).ok_or(Error::NotAnAdmin)?;
+    common.quota.check_own_update(cx, &common.keys.book)?;
+    *parts = salted(parts, keyed_salt.unwrap_or_else(|| rand::RngExt::random(&mut cx.rng)));
     Ok(())
+}
+
+fn salted(parts: &[Part], salt: [u8; 16]) -> Vec<Part> {
+    let salted = |(extension, part): (Extension, &Part)| {
+        let Extension::Pin(mut pin) = extension else { return part.clone() };
+        pin.replaces.truncate(MAX_REPLACED - 1);
+        pin.replaces.push(MessageId(salt));
+        Extension::Pin(pin).part()
+    };
+    Extension::read_all(parts).into_iter().zip(parts).map(salted).collect()
 }
 
 /// The brief, if the next pin that this node seals would be the first that the ledger names.

@@ -211,6 +211,18 @@ pub fn release(cx: &mut Context, common: &mut Common, people: &[PersonId]) -> Re
     Ok(())
 }
 
+/// Those whom this node is to let back in its turn: the group has answered that they stay, and a hold has crossed that.
+pub fn to_let_back(cx: &Context, common: &Common) -> Vec<PersonId> {
+    let book = &common.keys.book;
+    let mut people = Vec::from_iter(book.held_despite_answer());
+    if !people.is_empty() {
+        let (waiting, may_invite) = (common.waiting_list(cx), book.may_invite(cx.me));
+        people.retain(|it| may_invite && waiting.contains(it));
+        people.truncate(crate::api::MAX_MEMBERS - book.seats().standing().len());
+    }
+    people
+}
+
 /// The cards of these people, if each still waits, or has been let in by a quicker member.
 pub fn cards(cx: &Context, common: &Common, people: &[PersonId]) -> Result<Vec<Card>, Error> {
     let waiting = common.waiting_list(cx);

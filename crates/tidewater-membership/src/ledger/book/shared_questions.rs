@@ -81,9 +81,7 @@ impl LedgerStore {
 
     /// The open questions whose people wait outside for the answer.
     pub fn held_questions(&self) -> impl Iterator<Item = Question> {
-        self.shared
-            .open()
-            .filter(|it| !self.seats().stands(it.person) && self.is_only_held(it.person))
+        self.shared.open().filter(|it| self.is_held_for(it))
     }
 
     /// The holds for a question whose people are trusted members again, in the seats that were held.
@@ -250,7 +248,15 @@ impl LedgerStore {
             let mut people = BTreeSet::new();
             all.rows.retain(|it, state| *state != State::Closed && people.insert(it.person));
         }
+        let is_owed_back = |(question, hold): &&(Question, UpdateId)| {
+            all.rows.get(question) == Some(&State::Closed)
+                && self.is_only_held(question.person)
+                && self.has_missed_answer(*hold, question)
+        };
+        let answered = all.holds.iter().filter(is_owed_back).map(|it| it.0.person).collect();
+        let questions = all.rows.keys().copied().collect();
         self.set_shared(records, all);
+        self.follow_held(records, questions, &answered);
     }
 
     /// Notes the holds in a stretch of the past. Whoever joins during a hold may begin at a summary that hides it.
@@ -269,7 +275,11 @@ impl LedgerStore {
     fn note_holds(&self, records: &Records, all: &mut SharedQuestions, new: &[SignedUpdate]) {
         for hold in new.iter().filter(|it| !it.sets_aside().is_empty()) {
             let unclosed = all.those(&[State::Told, State::Seen, State::Answered]);
-            all.note_hold(hold, unclosed.collect());
+            let crossed = all.those(&[State::Closed]).filter(|it| {
+                hold.sets_aside().contains(&(it.person, it.generation))
+                    && self.has_missed_answer(hold.id(), it)
+            });
+            all.note_hold(hold, unclosed.chain(crossed).collect());
         }
         all.holds.retain(|(question, _)| {
             let seat =
