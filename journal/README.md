@@ -13,6 +13,7 @@ ones, and [the specification](../docs/spec/README.md) the present rules. The dev
 | | [strikes](strikes.md) | Can an ordinary removal be safe, and long splits still heal? |
 | | [shared questions](shared-questions.md) | How does a doubt about a member reach joiners, and one answer serve all? |
 | | [vouching](vouching.md) | Whose word counts for an update, and what may checking it cost? |
+| | [former admins](former-admins.md) | What becomes of a choice that was made beside the loss of the right to it? |
 | | [summaries](summaries.md) | How does a group last without its ledger growing, and how may it have admins? |
 | | [listening](listening.md) | How long does a restarted node wait before it seals? |
 | | [long splits](long-splits.md) | What if nobody is left who knew both sides? |

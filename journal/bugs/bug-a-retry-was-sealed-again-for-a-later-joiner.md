@@ -17,9 +17,17 @@ The mark of a repeat spares only those readers who have the first sealing.
 A draft with a retry key [waits until the node's own messages are back](../lost-disks.md#retries), unless its client says that it is a first try, or its holders say that it is new.
 The first fix asked two holders for each such ID, and sealed after 180 s. That leaked, and was slow ([I460](bug-a-keyed-message-waited-with-a-holder-in-reach.md), [I462](bug-one-dead-holder-stopped-keyed-messages.md)).
 
+## A request that says its age
+
+A client may say for how long it has held a request (`waited_s`), and the app does in each repeat. When a node goes on without a possible holder, it notes the time, and who is sure to be a reader of all that it lacks.
+A keyed draft that was written before that time is called `unsent` if anyone else is a member when its turn comes. That judges each request, so it covers a retry after the tap, and sends back nothing of a program that gives no age.
+To have each request name an epoch was not built: that is a new field in six routes, and a wiped node may not know the lost life's epochs.
+
+**Cost.** A new message that the app held while its node was lost goes back too, and takes one tap.
+
 ## What is left
 
-It is sealed again if the user passes over all holders, or all have left and are silent. [No node can tell](../lost-disks.md#what-no-design-tells-apart) that from a new key.
+A request with no `waited_s` is sealed again if the user passes over all holders, or all have left and are silent. [No node can tell](../lost-disks.md#what-no-design-tells-apart) that from a new key.
 
 ## Built, and not merged: it goes back to the user
 
@@ -39,4 +47,4 @@ And a *new* message of a program that follows 0.3.0's manual goes back too, with
 
 In `newest_first`: `a_retry_from_the_middle_of_a_lost_history_is_not_sealed_for_a_later_joiner`, and `a_retry_is_not_sealed_for_a_later_joiner_while_no_holder_is_in_reach`, which was the known issue. `forgetting_swarm`.
 
-`unproven_retries` has what is left, and is expected to fail.
+`unproven_retries` has the requests that say their age, of which six failed before. Its known issues are what is left.

@@ -60,7 +60,7 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Case: `upgrades/restored_box_hides_an_old_removal`.
 - **I343. A restored member or box can serve a revoked device.** That takes its not knowing the officer who signed, and hearing one colleague who lacks the revocation too. A box in doubt also gives it what has been left since the restore. Start it in reach of that officer.
   Test: `revocations::known_issue_a_restored_box_hands_nothing_to_a_device_that_an_unknown_officer_has_revoked`.
-- **I310. A retry after a lost disk can reach someone who joined later.** That takes all who hold the message being passed over, or having left the group. Let the history come back before you do.
+- **I310. A retry after a lost disk can reach someone who joined later.** That takes all who hold the message being passed over, or having left the group, and a request with no `waited_s`. The app gives it.
   Tests: `unproven_retries::known_issue_a_retry_reaches_no_later_joiner_once_its_holders_are_passed_over`, `unproven_retries::known_issue_a_retry_reaches_no_later_joiner_once_its_holder_has_left`.
 - **K48. A removed member gets the position of a member who hears nobody else.** Stop sharing while you are cut off, if that matters.
   Test: `fixes::known_issue_a_removed_member_gets_no_fix_from_a_member_who_hears_nobody_else`.

@@ -111,3 +111,9 @@ def camp(camps=("North", "South"), air=None, sheet=SHEET):
     groups = [it["id"] for it in boxes[0].groups()]
     need(lambda: all(box.is_in(it) for box in boxes for it in groups))
     return key, *boxes
+
+
+def admins(node, group):
+    view = node.view(group)
+    names = {it["id"]: it["name"] for it in view["members"]}
+    return sorted(names.get(it, it[:8]) for it in view["authority"]["admins"])
