@@ -5,6 +5,7 @@ use axum::{
     http::{HeaderName, header},
     response::IntoResponse,
 };
+use futures_util::{Stream, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_core::{
     GroupId, MessageId,
@@ -120,7 +121,12 @@ async fn file_bytes(
     api: Api,
     Path((group, id)): Path<(GroupId, MessageId)>,
 ) -> Result<impl IntoResponse, Problem> {
-    Ok((INERT, read(&api, group, id).await?))
+    ensure_shown(&api, group, id).await?;
+    // It is read twice, so that a slow client holds one piece of it, and not all.
+    let count = async |length, piece: Vec<u8>| Ok(length + piece.len());
+    let length: usize = pieces(&api, group, id).try_fold(0, count).await?;
+    let body = Body::from_stream(pieces(&api, group, id));
+    Ok((INERT, [(header::CONTENT_LENGTH, length)], body))
 }
 
 /// A file is hidden with its message, though the disk may have both for others.
@@ -134,14 +140,19 @@ pub(crate) async fn ensure_shown(api: &Api, group: GroupId, id: MessageId) -> Re
 /// All of a message's file, if it is whole.
 pub(crate) async fn read(api: &Api, group: GroupId, id: MessageId) -> Result<Vec<u8>, Problem> {
     ensure_shown(api, group, id).await?;
-    let mut bytes = Vec::new();
-    loop {
-        let offset = bytes.len() as u32;
-        match api.node.inquire(move |node, now| node.read_file(now, group, id, offset)).await? {
-            more if more.is_empty() => return Ok(bytes),
-            more => bytes.extend_from_slice(&more),
-        }
-    }
+    pieces(api, group, id).try_concat().await
+}
+
+fn pieces(
+    api: &Api,
+    group: GroupId,
+    id: MessageId,
+) -> impl Stream<Item = Result<Vec<u8>, Problem>> + use<> {
+    stream::try_unfold((api.node.clone(), 0), move |(node, offset)| async move {
+        let piece = node.inquire(move |node, now| node.read_file(now, group, id, offset)).await?;
+        let next = offset + piece.len() as u32;
+        Ok((!piece.is_empty()).then_some((piece, (node, next))))
+    })
 }
 
 /// How much of this node's disk files take, and may.

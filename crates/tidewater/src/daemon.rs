@@ -10,7 +10,6 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use axum::serve::ListenerExt;
 use futures_util::{FutureExt, future::join_all};
 use tidewater_core::{Config, Identity};
 use tokio::{
@@ -36,6 +35,7 @@ use crate::{
     server::{
         self,
         device::{Device, OwnFile},
+        listening::Room,
     },
     setup::{NewBox, opening},
     ticket::Ticket,
@@ -178,15 +178,12 @@ fn serve_api(
     listeners: &[std::net::TcpListener],
     router: &axum::Router,
     (begun, closed): (impl Future<Output = ()> + Clone + Send + 'static, &watch::Receiver<()>),
-) -> Result<Vec<JoinHandle<std::io::Result<()>>>> {
+) -> Result<Vec<JoinHandle<()>>> {
+    let room = Room::of_this_process();
     let serve = |listener: &std::net::TcpListener| {
-        let (listener, mut closed) =
-            (TcpListener::from_std(listener.try_clone()?)?, closed.clone());
-        // Without this, an event could sit for 40 ms behind the unacknowledged one before it.
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let server = axum::serve(listener, router.clone().into_make_service())
-            .with_graceful_shutdown(async move { closed.changed().await.unwrap_or_default() });
-        Ok(tokio::spawn(vital(begun.clone().then(|()| server.into_future()))))
+        let listener = TcpListener::from_std(listener.try_clone()?)?;
+        let server = room.clone().serve(listener, router.clone(), closed.clone());
+        Ok(tokio::spawn(vital(begun.clone().then(|()| server))))
     };
     listeners.iter().map(serve).collect()
 }

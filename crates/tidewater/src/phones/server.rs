@@ -37,7 +37,7 @@ const MAX_CONNECTIONS_EACH: usize = 32;
 /// For a handshake, for the head of a request, and before a silent phone is probed.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// The node often starts before the Wi-Fi that has its address.
-const RETRY_PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Marks a request that came through this server, and so from a phone or a stranger.
 #[derive(Clone)]

@@ -3,6 +3,7 @@
 pub mod device;
 pub mod gate;
 pub(crate) mod guard;
+pub mod listening;
 mod metrics;
 pub mod page;
 mod parcels;

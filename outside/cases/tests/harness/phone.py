@@ -41,12 +41,16 @@ class Phone(App, Node):
         body = [None, base64.b64encode(body).decode()] if isinstance(body, bytes) else [json.dumps(body)]
         return self.value(f"({CALL})(...{json.dumps([method, path.removeprefix('/v1'), *body])})") or [0, None]
 
-    def sleep(self, seconds):
-        """Stops the processes of its tabs. The browser lists spare ones too, which may end at any time."""
+    def tabs(self):
+        """The processes of its tabs. The browser lists spare ones too, which may end at any time."""
         session, self.session = self.session, None
         listed = self.ask("SystemInfo.getProcessInfo")["processInfo"]
-        self.session, stopped = session, []
-        for tab in (it["id"] for it in listed if it["type"] == "renderer"):
+        self.session = session
+        return [it["id"] for it in listed if it["type"] == "renderer"]
+
+    def sleep(self, seconds):
+        stopped = []
+        for tab in self.tabs():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(tab, signal.SIGSTOP)
                 stopped.append(tab)
