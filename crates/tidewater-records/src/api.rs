@@ -231,7 +231,7 @@ pub enum Error {
     )]
     NoWarrant,
     #[error(
-        "this node's data is not that with which the founder's card was made, so it can't know whether it has founded that group before"
+        "the founder's card was made with other data than this node's, which can't know whether it has founded that group before, or before it was enrolled"
     )]
     NotTheFounder,
 }

@@ -55,14 +55,16 @@ impl Node {
 
     /// Founds a planned group, unless this node has it. Only the disk that made the plan's card may: an empty
     /// one, or a copy, has another card tag, and can't know whom it has removed from the group before.
+    /// Nor may one that has been enrolled since, whose group would be in no organisation.
     pub fn create_planned_group(&mut self, now: Now, plan: PlannedGroup) -> Result<GroupId, Error> {
         self.cx.set_time(now);
         let (id, founder) = (plan.id(), plan.founder());
+        let fits = |it: &Profile| (it.person, it.card, it.certificate.is_some());
         if doubt::was_deleted(&self.cx.records, id) {
             Err(Error::NotAMember)
         } else if self.groups.get(id).is_ok() {
             Ok(id)
-        } else if (founder.person, founder.card) == (self.cx.me, self.cx.own.profile().card) {
+        } else if fits(founder) == fits(self.cx.own.profile()) {
             self.found(now, plan.0)
         } else {
             Err(Error::NotTheFounder)

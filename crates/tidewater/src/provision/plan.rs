@@ -28,6 +28,8 @@ pub struct Answers {
     pub group_ids: Vec<RosterGroup>,
     /// Whether the new groups are left without admins.
     pub has_no_admins: bool,
+    /// Whether the kit is an organisation's.
+    pub has_charter: bool,
 }
 
 #[derive(Default)]
@@ -149,6 +151,7 @@ impl Plan {
         }
         plan.check_newcomers(register, !answers.is_nobody_renamed && !answers.is_preview)?;
         plan.seat_desk(register, answers, &earlier)?;
+        plan.choose_founders(register, answers)?;
         plan.choose_admins(register, answers, &marks);
         plan.note_the_rest(register, &earlier);
         plan.ask_about_revocations(register, answers)?;
@@ -199,7 +202,30 @@ impl Plan {
         Ok(())
     }
 
-    /// Gives each new group as admins those whom the roster `marks`, or else its officers.
+    /// A group is in the organisation that its founder's card names. `charter certify` has seen a card from before
+    /// its owner was enrolled, so such a one founds none.
+    fn choose_founders(&mut self, register: &Register, answers: &Answers) -> Result<()> {
+        let may_found = |&place: &usize| {
+            let card = Card::from_text(&register.people[place].card);
+            !answers.has_charter || card.is_ok_and(|it| it.profile.certificate.is_some())
+        };
+        for name in Vec::from_iter(self.planned().map(|it| it.0.clone())) {
+            let people = &mut self.seats(&name, false).to_add;
+            let Some(at) = people.iter().position(may_found) else {
+                let who = &register.people[people[0]].name;
+                self.ask(answers, format!(
+                    "{name} would be in no organisation: the register has the card of {who} from before they \
+                     were enrolled. Give their present card to `tidewater charter DIR certify`"
+                ))?;
+                continue;
+            };
+            people[..=at].rotate_right(1);
+        }
+        Ok(())
+    }
+
+    /// Gives each new group as admins those whom the roster `marks`, or else its officers. If it marks only phones and
+    /// there is no officer, it is the founder, since only an admin can give them the office.
     fn choose_admins(
         &mut self,
         register: &Register,
@@ -223,6 +249,9 @@ impl Plan {
             seats.admins = seats.all().filter(is_marked).collect();
             if seats.admins.is_empty() {
                 seats.admins = seats.all().filter(|&it| person(it).1).collect();
+            }
+            if seats.admins.is_empty() && self.phones.iter().any(|it| it.admin_of.contains(group)) {
+                seats.admins = seats.all().take(1).collect();
             }
             open.extend(seats.admins.is_empty().then_some(group));
         }
