@@ -7,7 +7,7 @@ use crate::{
         OrderAnswer, RollCall, Version,
     },
     group::orders,
-    ids::{GroupId, MessageId},
+    ids::{GroupId, MessageId, PersonId},
     messages::{answers, oversight, roll_call, versions},
     time::Now,
 };
@@ -42,7 +42,8 @@ impl Node {
 
     /// Whether an order that holds asks the user, who has not answered it.
     pub fn awaits_answer(&self, group: GroupId, order: MessageId) -> bool {
-        self.listed(group).is_ok_and(|it| it.asking(&self.cx, order).is_ok())
+        let is_anothers = |sender| !self.own_keys(group).contains(&sender);
+        self.listed(group).is_ok_and(|it| it.asking(&self.cx, order).is_ok_and(is_anothers))
             && self.own_answer(group, order).is_none()
     }
 
@@ -113,8 +114,14 @@ impl Node {
     /// The user's latest answer to an order: true for an acknowledgement, and false for "unable".
     pub fn own_answer(&self, group: GroupId, order: MessageId) -> Option<bool> {
         let pending = self.groups.get(group).ok().and_then(|it| it.pending_answer(order));
-        let row = answers::Row { group, order, by: self.cx.me };
-        pending.or_else(|| row.word(&self.cx.records).map(|it| it.can))
+        let word = |by| answers::Row { group, order, by }.word(&self.cx.records);
+        pending.or_else(|| self.own_keys(group).into_iter().find_map(word).map(|it| it.can))
+    }
+
+    /// This node's, and then those of the lost devices that it replaces in a group.
+    fn own_keys(&self, group: GroupId) -> Vec<PersonId> {
+        let former = self.groups.get(group).map(|it| it.former_keys(self.cx.me));
+        [&[self.cx.me], former.unwrap_or_default()].concat()
     }
 
     /// What its sender has made of a message since, if anything. A correction counts once it is sealed.
