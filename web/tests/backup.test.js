@@ -124,6 +124,13 @@ test("in the Android app it is the same, and no other node gives its identity to
   old.cli("stop");
 
   await after.press("Restore a backup");
+  // On a busy device the node ends before its answer is out.
+  await after.page.route("**/me/restore", (route) =>
+    route
+      .fetch()
+      .finally(() => route.abort())
+      .catch(() => {}),
+  );
   await restore(after, file, "high water");
   await startAgain(fresh);
   await after.openGroup("River");

@@ -1,6 +1,6 @@
 //! Routes for the station's log, and for the marks that make an ICS 214 of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{
     http::{StatusCode, header},
@@ -52,6 +52,8 @@ pub struct Request {
     pub zone: Option<String>,
     /// IDs with commas between them. The default is every group but requests.
     pub groups: Option<String>,
+    /// Groups to leave out, likewise. A URL has room for about 1,500 IDs.
+    pub without: Option<String>,
     /// Which log.
     #[serde(default)]
     #[param(inline)]
@@ -86,7 +88,7 @@ async fn log(api: Api, Query(request): Query<Request>) -> Result<Response, Probl
     let clock = time::Clock::new(request.zone.as_deref(), jiff::Timestamp::now())?;
     let period = clock.period(request.from.as_deref(), request.to.as_deref())?;
     let all = api.node.read(groups::all).await?;
-    let people = People::of_each(&api, &chosen(request.groups.as_deref(), &all)?, &all).await?;
+    let people = People::of_each(&api, &chosen(&request, &all)?, &all).await?;
     let log = Log {
         form,
         heading: heading(&api, request, &people).await?,
@@ -110,12 +112,16 @@ fn write(log: Log, clock: &time::Clock, format: Format) -> Response {
     ([(header::CONTENT_TYPE, kind)], body).into_response()
 }
 
-fn chosen(groups: Option<&str>, all: &[Group]) -> Result<Vec<GroupId>, Problem> {
-    let Some(groups) = groups else {
-        return Ok(all.iter().filter(|it| !it.is_request).map(|it| it.id).collect());
+fn chosen(request: &Request, all: &[Group]) -> Result<Vec<GroupId>, Problem> {
+    let read = |name, list: &Option<String>| {
+        let ids = list.as_ref().map(|it| it.split(',').map(str::parse).collect()).transpose();
+        ids.map_err(|error| bad_query(&format!("{name}: {error}, with commas between IDs")))
     };
-    let ids: Result<_, _> = groups.split(',').map(str::parse).collect();
-    ids.map_err(|error| bad_query(&format!("groups: {error}, with commas between IDs")))
+    let accepted = || all.iter().filter(|it| !it.is_request).map(|it| it.id).collect();
+    let mut groups: Vec<GroupId> = read("groups", &request.groups)?.unwrap_or_else(accepted);
+    let without = BTreeSet::from_iter(read("without", &request.without)?.unwrap_or_default());
+    groups.retain(|it| !without.contains(it));
+    Ok(groups)
 }
 
 async fn heading(

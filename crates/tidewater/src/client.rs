@@ -81,10 +81,10 @@ impl Client {
 
     /// `GET`s a path that gives text.
     pub fn text(&self, path: &str) -> Result<String> {
-        Ok(self.request("GET", path, Vec::new())?.read_to_string()?)
+        Ok(std::io::read_to_string(self.download(path)?)?)
     }
 
-    /// The same for one of any length.
+    /// The same, to be read as it comes.
     pub fn download(&self, path: &str) -> Result<impl Read + use<>> {
         Ok(self.request("GET", path, Vec::new())?.into_reader())
     }

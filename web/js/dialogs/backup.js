@@ -4,9 +4,9 @@
 import { android } from "../android/bridge.js";
 import { api, hasOwnNode } from "../node/api.js";
 import { saveFile } from "../node/commands.js";
-import { openDialog, state } from "../state.js";
+import { closeDialog, openDialog, state } from "../state.js";
 import { t } from "../strings/index.js";
-import { html, useState } from "../ui.js";
+import { html, useEffect, useState } from "../ui.js";
 import { CommandDialog, Dialog } from "../widgets/dialog.js";
 import { FileButton } from "../widgets/file-button.js";
 import { Icon } from "../widgets/icon.js";
@@ -66,6 +66,9 @@ export const RestoreButton = () =>
 
 function Restore() {
   const [chosen, choose] = useState(null);
+  const [unused] = useState(Object(state.me).id);
+  // The node may end before its answer has come.
+  useEffect(() => void (Object(state.me).id !== unused && closeDialog()));
   /** The node starts again as that person, and the page follows it. @param {{ passphrase: string }} fields */
   async function restore({ passphrase }) {
     if (chosen.size > MOST_BYTES) throw new Error(t.errors.bad_backup);

@@ -27,6 +27,8 @@ import { isolated, sentAt } from "../words/text.js";
 
 /** So many more entries are listed with each tap. */
 const LINES_AT_A_TIME = 50;
+/** So many groups' IDs fit in a request. */
+const MOST_NAMED = 1500;
 
 /**
  * What was last typed. It is kept in memory alone, since a browser's storage is not encrypted.
@@ -65,12 +67,20 @@ function remember(form) {
 
 /** @param {HTMLFormElement} form */
 function queryOf(form) {
-  const groups = remember(form).join();
-  if (!groups) throw new Error(t.log.noGroup);
+  const groups = new Set(remember(form));
+  if (groups.size === 0) throw new Error(t.log.noGroup);
   // A browser gives half a date as none.
   if ([...form.querySelectorAll("input")].some((it) => it.validity.badInput))
     throw new Error(t.log.halfATime);
-  return { ...typed, groups, language };
+  const query = Object.entries({ ...typed, language }).filter(([name]) => name !== "groups");
+  /** @type {string[]} */
+  const others = acceptedGroups().flatMap((/** @type {{ id: string }} */ { id }) =>
+    groups.has(id) ? [] : [id],
+  );
+  // Naming them is safer, since a group may come meanwhile, but thousands fit in no URL.
+  if (groups.size <= MOST_NAMED) query.push(["groups", [...groups].join()]);
+  else if (others.length > 0) query.push(["without", others.join()]);
+  return Object.fromEntries(query);
 }
 
 /**

@@ -15,6 +15,9 @@ type Writer = quick_xml::Writer<Vec<u8>>;
 /// Cursor-on-Target's number for "not known".
 const UNKNOWN: &str = "9999999";
 
+/// What the ID of a call for help begins with.
+const SOS: &str = "sos-";
+
 /// A member or a marker.
 #[derive(Clone, PartialEq)]
 pub struct Spot {
@@ -99,11 +102,16 @@ impl Spot {
         let call = |it: &OpenSos| {
             let caller = member(it.located.as_ref()?);
             let doubt = if it.is_unconfirmed { "(MAY NO LONGER HOLD) " } else { "" };
-            let (id, name) = (format!("sos-{}", it.sos.id), format!("{doubt}SOS {}", caller.name));
+            let (id, name) = (format!("{SOS}{}", it.sos.id), format!("{doubt}SOS {}", caller.name));
             Some(Spot { id, name, symbol: Some(Symbol::Casualty), ..caller })
         };
         let marked = map.markers.iter().map(marker).chain(map.sos.iter().filter_map(call));
         map.members.iter().map(member).chain(marked).collect()
+    }
+
+    /// Whether another group's map may have it too, under the same ID.
+    pub fn may_be_shared(&self) -> bool {
+        self.symbol.is_none() || self.id.starts_with(SOS)
     }
 
     /// In a word.

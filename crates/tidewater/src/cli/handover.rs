@@ -190,6 +190,10 @@ impl Style {
         // A joiner was never asked.
         let mut message = message.clone();
         let order = message.content.acknowledge.take().map_or("", |_| "(ORDER) ");
+        let order = match message.call_off() {
+            Some(it) => format!("(CALLS OFF {}) ", super::output::short(it.of)),
+            None => order.to_owned(),
+        };
         let answer =
             message.answer().map_or("", |it| if it.can { "(CAN AFTER ALL) " } else { "(UNABLE) " });
         let time = read::time(&self.clock, Some(*sent_at_unix_s));

@@ -94,6 +94,7 @@ pub fn log(args: LogArgs, client: &Client, out: Output) -> Result<()> {
     let (zone, groups) =
         (clock.zone().map(str::to_owned), Some(groups.join(",")).filter(|it| !it.is_empty()));
     let request = Request {
+        without: None,
         from,
         to,
         zone,

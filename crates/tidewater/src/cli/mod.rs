@@ -59,7 +59,9 @@ pub fn main() -> ExitCode {
         cli = overview::parse(std::env::args_os().chain(["node".into()]));
     }
     let out = Output { json: cli.json };
-    run(cli, out).unwrap_or_else(|error| out.fail(&error))
+    // What is still buffered at the exit would fail unseen, as on a full disk.
+    let flush = |code| Ok(std::io::Write::flush(&mut std::io::stdout()).map(|()| code)?);
+    run(cli, out).and_then(flush).unwrap_or_else(|error| out.fail(&error))
 }
 
 /// Every command has a key or a token in its memory.

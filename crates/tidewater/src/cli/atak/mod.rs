@@ -61,7 +61,7 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
     std::thread::spawn(move || runtime.block_on(accept(listener, tls.into(), watcher)));
     let words = format!("Feeding ATAK on {address}. Ctrl-C ends it.");
     out.line(&if out.json { json!({ "address": address }).to_string() } else { words })?;
-    // A reader may have a member from another feed too, and this one must not take that off.
+    // A reader may have a member or an SOS from another feed too, and this one must not take that off.
     let own =
         format!("-{:08x}", u32::from_be_bytes(codec::hash("feed", &BTreeSet::from_iter(&groups))));
     loop {
@@ -69,7 +69,7 @@ pub fn run(args: &Args, client: &Client, folder: &Folder, out: Output) -> Result
         let look = Client::of(folder).and_then(|client| {
             let read = |&group| {
                 let (_, mut spots) = map::read(group, map::unix_s(), &client)?;
-                spots.iter_mut().filter(|it| it.symbol.is_none()).for_each(|it| it.id += &own);
+                spots.iter_mut().filter(|it| it.may_be_shared()).for_each(|it| it.id += &own);
                 if let Err(error) = told.add(group, &spots) {
                     out.note(&format!("A later feed will not know of these markers: {error:#}"));
                 }
