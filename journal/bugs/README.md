@@ -1302,3 +1302,17 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I1074 | fixed | [An answer that crossed a hold was lost](bug-an-answer-beside-a-hold-was-lost.md) |
 | I1075 | fixed | [After a summary, no answer brought a held member back](bug-no-answer-undid-a-hold-after-a-summary.md) |
 | I1076 | fixed | [A pin's retry was refused after a lost disk](bug-a-pins-retry-was-refused-after-a-lost-disk.md) |
+| I960 | fixed | [Idle connections stopped the node](bug-idle-connections-stopped-the-node.md) |
+| I961 | fixed | [Slow downloads ended the node](bug-slow-downloads-ended-the-node.md) |
+| I962 | fixed | [`shared` printed a call-off as an order](bug-shared-printed-a-call-off-as-an-order.md) |
+| I963 | fixed | [One feed took an open SOS off ATAK](bug-one-feed-took-an-open-sos-off-atak.md) |
+| I964 | fixed | [The app made no log in 1,600 groups](bug-the-log-failed-in-many-groups.md) |
+| I965 | fixed | [`fetch` to a full disk exited 0](bug-fetch-to-a-full-disk-exited-0.md) |
+| I966 | fixed | [A map of over 10 MB was not exported](bug-a-large-map-was-not-exported.md) |
+| I967 | fixed | [A certified founder's group was in no organisation](bug-a-certified-founders-group-had-no-organisation.md) |
+| I968 | fixed | [Without a charter, a marked phone became no admin](bug-a-marked-phone-was-no-admin.md) |
+| I969 | partly fixed | [A replacement was asked what its owner had answered](bug-a-replacement-was-asked-what-it-had-answered.md) |
+| I972 | fixed | [The dialog of a restore stayed open after it had worked](bug-the-restore-dialog-outstayed-the-restore.md) |
+| I970 | open | [Over 200 messages after a lost disk sort among older ones](bug-many-messages-after-a-wipe-sort-too-early.md) |
+| I971 | open | [Two slow uploads hold up other large ones](bug-two-slow-uploads-hold-up-others.md) |
+| I973 | open | [A browser's node holds a file of mail three times over](bug-a-phone-holds-a-stick-three-times.md) |

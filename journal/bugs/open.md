@@ -111,6 +111,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Test: `present::known_issue_a_guest_who_is_let_in_again_hears_of_a_marker_that_was_taken_off`.
 - **I876. A member lacked two handed-over markers,** in [one record](../checked-record.md#the-repeat). No test.
 - **I900. An admin's pin can take down a rival that its author has never seen.** All members agree on that. Seed 1182 of `present_swarm::all_members_agree_on_what_was_called_off_and_those_who_oversee_have_each_answer` shows it, with no test of its own yet. [The cause is from reading](../passing-on.md#on-new-seeds).
+- **I970. [Over 200 messages after a lost disk sort among older ones](bug-many-messages-after-a-wipe-sort-too-early.md),** in the app and its export, if they are written before the holders of those are back.
+  Test: the case `clients/wiped_senders_messages_sort_above_its_old_ones`.
+- **I969. [A replacement is asked again](bug-a-replacement-was-asked-what-it-had-answered.md)** for what the lost device had acknowledged. The sender's roll call is right.
+  Test: the case `orders/replacement_is_asked_what_it_has_acknowledged`.
 - **B11. A `chmod -R` passes for a restore if a kill or a power cut comes before the store's next fold.** That fold is 10 to 40 s after the next sync, which an idle node puts off for up to ten minutes. So it does after a kill, before the next start. Messages that were waiting become unsent. Send them again.
   Case: `restores/chmod_and_a_kill_pass_for_a_restore`.
 - **I330. After a lost disk, someone who is back in a group that they had deleted can be shown its old messages again.** They go once a backup holder has answered, but for any that came back after a newer message. Nothing is lost. Go by their dates.
@@ -220,6 +224,10 @@ Each test or [case](../../outside/cases/README.md) that is named demands the rig
   Tests: `camps::known_issue_what_is_owed_crosses_a_schism_in_fifteen_seconds_on_lossy_links`, `camps::known_issue_a_member_who_lost_its_disk_in_a_long_schism_has_heard_everyone_ten_seconds_after_the_heal`.
 - **I580. Files crawl across a link of 128 kbit/s that several senders share.** They get a tenth to a quarter of it, so a few photos take many minutes, and their messages stay `sent`. Small files wait behind them. Nothing is lost. Send fewer and smaller ones.
   Test: `links::known_issue_files_get_half_of_what_text_leaves_of_a_link_of_128_kbit`.
+- **I971. [Two slow uploads hold up other large ones](bug-two-slow-uploads-hold-up-others.md),** for as long as they take.
+  Test: the case `limits/slow_uploads_hold_up_others`.
+- **I973. [A browser's node holds a file of mail three times over](bug-a-phone-holds-a-stick-three-times.md).**
+  Test: the case `mail/phone_holds_a_file_of_mail_three_times`.
 - **K104. Jitter slows a link far too much.** A sender of 50 messages a second was turned away on 23 of 60 seeds, and a file gets 6 to 16% of the link. Retry a send that is refused as `busy`.
   Tests: `links::known_issue_jitter_turns_away_no_sender_of_fifty_messages_a_second`, `links::known_issue_a_lone_file_gets_half_of_a_jittery_link`.
 - **K105. A newcomer on lossy links waits 17 s to write.** That is in a group of up to 37. Roamers' messages have also taken 90 s in a split.
