@@ -1316,3 +1316,6 @@ Of these 487 IDs, 351 are fixed, 69 partly fixed and 65 open, and 2 were no bugs
 | I970 | open | [Over 200 messages after a lost disk sort among older ones](bug-many-messages-after-a-wipe-sort-too-early.md) |
 | I971 | open | [Two slow uploads hold up other large ones](bug-two-slow-uploads-hold-up-others.md) |
 | I973 | open | [A browser's node holds a file of mail three times over](bug-a-phone-holds-a-stick-three-times.md) |
+| I1077 | fixed | [To make one more admin made a thief's list stand](bug-one-more-admin-made-a-thiefs-list-stand.md) |
+| I1078 | fixed | [To make one more admin took the office from a replacement](bug-one-more-admin-took-a-replacements-office.md) |
+| I1079 | fixed | [`group admit` left a group without its admins, and called it done](bug-group-admit-left-a-group-without-admins.md) |

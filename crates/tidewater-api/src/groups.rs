@@ -76,6 +76,9 @@ pub struct Listed {
     /// Those among them whose revoked device was listed for this group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost: Vec<LostDevices>,
+    /// Those among them who become admins with their seats. If the group has never had admins, so do those who have a seat.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub admins: Vec<PersonId>,
 }
 
 /// Someone's revoked devices.
@@ -166,6 +169,9 @@ pub struct Joins {
 pub struct Newcomers {
     /// Their joins are on this node's disk. The rest of the list was passed over.
     pub invited: Vec<PersonId>,
+    /// Those who were to become admins, and whom this node may not make so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_admins: Vec<PersonId>,
 }
 
 /// Every group of a node, as it sees them now.
@@ -308,13 +314,23 @@ async fn admit(
     api: Api,
     Query(retry): Query<Retry>,
     Path(group): Path<GroupId>,
-    Json(Listed { cards, lost }): Json<Listed>,
+    Json(Listed { cards, lost, admins }): Json<Listed>,
 ) -> Reply<Newcomers> {
     let request = ("admit", group, cards.clone());
     let lost = BTreeMap::from_iter(lost.into_iter().map(|it| (it.person, it.devices)));
-    let invited = retry
-        .once(&api, request, move |node, now| node.admit_after_losses(now, group, &cards, &lost));
-    Ok(Json(Newcomers { invited: invited.await? }))
+    let marked = admins.clone();
+    // One command, so that no interruption parts a seat from its office.
+    let admit = move |node: &mut Node, now| {
+        let invited = node.admit_after_losses(now, group, &cards, &lost)?;
+        // The seats stand even if it is refused, and the answer says so.
+        _ = node.add_admins(now, group, &node.owed_offices(group, &marked, &invited)?);
+        Ok(invited)
+    };
+    let invited = retry.once(&api, request, admit).await?;
+    let answer = move |node: &mut Node, _| {
+        Ok(Newcomers { not_admins: node.owed_offices(group, &admins, &invited)?, invited })
+    };
+    Ok(Json(api.node.command(answer).await?))
 }
 
 /// Lets in people from the `waiting_list`, in one commit. It answers for every member who does not doubt this one.

@@ -81,6 +81,22 @@ impl Node {
         })
     }
 
+    /// Those of a list's `marked` members who have yet to be made admins: whoever it has just `invited`, or all if the
+    /// group has never had any. To go through the list again so undoes none of the group's later choices.
+    pub fn owed_offices(
+        &self,
+        group: GroupId,
+        marked: &[PersonId],
+        invited: &[PersonId],
+    ) -> Result<Vec<PersonId>, Error> {
+        Ok(self.groups.get(group)?.owed_offices(marked, invited))
+    }
+
+    /// Makes these members admins too.
+    pub fn add_admins(&mut self, now: Now, group: GroupId, new: &[PersonId]) -> Result<(), Error> {
+        self.command(now, group, |group, cx| group.add_admins(cx, new))
+    }
+
     /// Whether a device that this one replaces, in turn, has had a seat there. A member then confirms it, or adds it by hand.
     fn has_sat_before(&self, group: GroupId, device: PersonId) -> bool {
         let (mut line, mut next) = (BTreeSet::new(), vec![device]);

@@ -11,7 +11,11 @@ use tidewater_drill::{
 use crate::{
     admins::choose,
     expiry::{GONE_S, KEEP_S, keep},
-    has, refusal, save, secs,
+    has,
+    owners_choices::answer,
+    refusal,
+    replacements::{confirm, replace},
+    save, secs,
 };
 
 /// Five members, who are senior in that order, with a summary after every other update. Node 5 is none.
@@ -183,4 +187,71 @@ fn a_list_that_is_made_on_an_old_disk_changes_only_what_its_user_has_changed() {
 fn a_group_that_is_opened_or_closed_on_an_old_disk_stays_so() {
     assert_eq!(choose_on_a_copy(&[0, 1], &[0, 2], &[]), [0; 0]);
     assert_eq!(choose_on_a_copy(&[], &[], &[0, 3]), [0, 3]);
+}
+
+/// Nodes 0 to 3 are a group, senior in that order, and node 4 is an officer. Node 5 is a new device.
+fn organised(admins: &[NodeIndex]) -> (Script, GroupId) {
+    let mut mesh = Script::start(6);
+    mesh.enrol(0..5, [4]);
+    let group = mesh.create_group(0..1);
+    (1..5).for_each(|guest| _ = mesh.add(0, group, guest));
+    choose(&mut mesh, 0, group, admins);
+    mesh.run_for(secs(120));
+    (mesh, group)
+}
+
+#[test_matrix([false, true])]
+fn a_lost_admins_replacement_is_one_although_another_was_made_meanwhile(is_amended: bool) {
+    let (mut mesh, group) = organised(&[0, 1, 2]);
+    if is_amended {
+        mesh.partition([NodeSet::from([0, 1, 3, 4, 5]), NodeSet::from([2])]);
+        choose(&mut mesh, 2, group, &[0, 1, 2, 3]);
+        mesh.command(0, |node, now| node.rename(now, group, "one update more"));
+        choose(&mut mesh, 0, group, &[0, 1, 2]);
+        mesh.run_for(secs(60));
+    }
+    replace(&mut mesh, 1, 5);
+    if is_amended {
+        mesh.heal()
+    } else {
+        choose(&mut mesh, 0, group, &[0, 2, 3])
+    }
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, 3, group), [0, 2, 3]);
+    confirm(&mut mesh, 0, group, 5);
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, 3, group), [0, 2, 3, 5]);
+    choose(&mut mesh, 0, group, &[0, 2]);
+    mesh.run_for(secs(10));
+    assert_eq!(admins(&mesh, 3, group), [0, 2]);
+}
+
+#[test]
+fn an_admin_whom_a_thief_has_removed_comes_back_as_one_although_a_desk_has_made_another() {
+    let (mut mesh, group) = organised(&[0, 1, 2]);
+    mesh.remove(1, group, 2);
+    mesh.run_for(secs(5));
+    let new = mesh.person(3);
+    mesh.command(0, |node, now| node.add_admins(now, group, &[new]));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(30));
+    let victim = mesh.person(2);
+    mesh.command(0, |node, now| node.bring_back(now, group, &[victim]));
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, 3, group), [0, 2, 3]);
+}
+
+/// Node 1's thief puts node 3 in node 2's place. Node 0 has not heard of the theft, and makes node 4 an admin.
+#[test_matrix([false, true])]
+fn to_make_one_more_admin_does_not_make_a_thiefs_list_stand(puts_back: bool) {
+    let (mut mesh, group) = organised(&[0, 1, 2]);
+    choose(&mut mesh, 1, group, &[0, 1, 3]);
+    mesh.run_for(secs(5));
+    choose(&mut mesh, 0, group, &[0, 1, 3, 4]);
+    mesh.run_for(secs(5));
+    mesh.revoke(4, 1, 30);
+    mesh.run_for(secs(30));
+    assert_eq!(admins(&mesh, 3, group), [0, 4]);
+    answer(&mut mesh, group, puts_back);
+    assert_eq!(admins(&mesh, 3, group), if puts_back { &[0, 2, 4][..] } else { &[0, 4] });
 }

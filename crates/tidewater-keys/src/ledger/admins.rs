@@ -236,7 +236,7 @@ impl Ledger {
     /// The choice by which `me` makes [good](super::appointments) those that have lost, if it has the right.
     pub fn amendment(&self, me: PersonId) -> Option<Action> {
         self.settings.offices().iter().find(|it| it.0 == me)?;
-        let action = Action::Set(Setting::Admins(self.amended(&self.rule().admins)?));
+        let action = Action::Set(self.edited_list(self.amended(&self.rule().admins)?));
         self.may_choose(me, &action).then_some(action)
     }
 

@@ -182,11 +182,14 @@ impl Blame {
                 &Kind::Reinstated(officer, key) => blame.reinstate(case, deed, (officer, key)),
                 &Kind::Chose(topic, ref action) => {
                     let before = std::mem::replace(&mut choices[topic], action);
-                    blame.choose(case, (topic, before), thief, grounds);
+                    let is_members = thief.is_none() && grounds.is_none();
+                    if !(is_members && blame.follow_change(story, before, action)) {
+                        blame.choose(case, (topic, before), thief, grounds);
+                    }
                     if let (Some(_), Action::Set(Setting::Admins(list))) = (thief, &**action) {
                         blame.seized.clone_from(list);
                     }
-                    if thief.is_none() && grounds.is_none() {
+                    if is_members {
                         rightful[topic] = Some(at);
                     }
                     blame.displaced[topic] = rightful[topic]
@@ -318,6 +321,35 @@ impl Blame {
         if matches!(it.status, Status::Gone | Status::Mistaken(_)) {
             it.status = if is_doubted { Status::Puppet(deed.by) } else { Status::Rightful };
         }
+    }
+
+    /// Makes the changes of a member's list in the one that is due, and says whether that then still is.
+    ///
+    /// Whoever makes or unmakes an admin repeats the rest of a thief's list, and has not chosen that. A list that
+    /// changes nothing is a user's word that the thief's stands, and so is one that opens or closes the group.
+    fn follow_change(&mut self, story: &Story, before: &Action, after: &Action) -> bool {
+        let offices = |action: &Action| match action {
+            Action::Set(Setting::Admins(list)) if !list.is_empty() => {
+                Some(story.settings.with_successors(list))
+            }
+            _ => None,
+        };
+        let Some(undoing) = self.due[ADMINS].as_mut().filter(|it| !it.is_amends) else {
+            return false;
+        };
+        let [Some(due), Some(before), Some(after)] = [&undoing.action, before, after].map(offices)
+        else {
+            return false;
+        };
+        let (made, unmade) = (&after - &before, &before - &after);
+        let changed = |list: &BTreeSet<SeatId>| &(list | &made) - &unmade;
+        let due = changed(&due);
+        if before == after || due == after || due.is_empty() {
+            return false;
+        }
+        undoing.action = Action::Set(Setting::Admins(due.into_iter().collect()));
+        self.seized = changed(&story.settings.with_successors(&self.seized)).into_iter().collect();
+        true
     }
 
     fn choose(

@@ -6,7 +6,7 @@ use super::{
     Ledger,
     questions::Question,
     seats::Outcome,
-    settings::Setting,
+    settings::{Setting, Settings},
     summary::Summary,
     update::{Action, Cause, Loss, SignedUpdate, Terms},
 };
@@ -55,11 +55,38 @@ fn topic(action: &Action) -> Option<usize> {
     }
 }
 
+/// What had been chosen at a summary, or else at the founding, when the group had this name.
+fn choices_at(start: Option<&Summary>, name: String) -> [Action; TOPICS] {
+    let settings = start.map(|it| it.settings.clone()).unwrap_or_default();
+    [
+        Action::Rename(name),
+        Action::Set(Setting::Keep(settings.keep_s())),
+        Action::Set(Setting::Admins(settings.admins().unwrap_or_default().to_vec())),
+        settings.brief().map_or(Action::Merge, |it| Action::Set(Setting::Brief(it.to_vec()))),
+    ]
+}
+
+/// By depth and ID: each update's author and deed, and its predecessors unless it has been dropped.
+type Ranked = BTreeMap<(u32, UpdateId), (PersonId, Kind, Option<Vec<UpdateId>>)>;
+
+/// The deeds in that order, and the place of each.
+fn placed(ranked: Ranked) -> (Vec<Deed>, BTreeMap<UpdateId, usize>) {
+    let (mut deeds, mut places) = (Vec::new(), BTreeMap::new());
+    for ((_, id), (by, kind, after)) in ranked {
+        let parents = after.iter().flatten().filter_map(|it| places.get(it).copied()).collect();
+        places.insert(id, deeds.len());
+        deeds.push(Deed { id, by, kind, parents, is_dropped: after.is_none() });
+    }
+    (deeds, places)
+}
+
 /// Deeds in an order that is the same at every member, whenever and however it took them.
 pub struct Story {
     pub(super) deeds: Vec<Deed>,
     /// What had been chosen before them, by topic. A merge stands for a brief that the ledger did not name.
     pub(super) choices: [Action; TOPICS],
+    /// The ledger's present ones, which say what seat continues which.
+    pub(super) settings: Settings,
     /// The last join that it has from a summary.
     pub(super) summarised: Option<UpdateId>,
     /// The keys whose loss had been recorded before that summary.
@@ -142,21 +169,19 @@ impl Story {
                 ranked.insert(rank, (update.author, kind, None));
             }
         }
-        let (mut deeds, mut places) = (Vec::new(), BTreeMap::new());
-        for ((_, id), (by, kind, after)) in ranked {
-            let parents = after.iter().flatten().filter_map(|it| places.get(it).copied()).collect();
-            places.insert(id, deeds.len());
-            deeds.push(Deed { id, by, kind, parents, is_dropped: after.is_none() });
-        }
-        let settings = start.map(|it| it.settings.clone()).unwrap_or_default();
-        let choices = [
-            Action::Rename(name),
-            Action::Set(Setting::Keep(settings.keep_s())),
-            Action::Set(Setting::Admins(settings.admins().unwrap_or_default().to_vec())),
-            settings.brief().map_or(Action::Merge, |it| Action::Set(Setting::Brief(it.to_vec()))),
-        ];
+        let (deeds, places) = placed(ranked);
         let recorded = start.iter().flat_map(|it| it.official.revoked.keys()).copied().collect();
-        Story { deeds, choices, summarised: last, recorded, distrusted, removals, answers, places }
+        Story {
+            deeds,
+            choices: choices_at(start, name),
+            settings: ledger.settings.clone(),
+            summarised: last,
+            recorded,
+            distrusted,
+            removals,
+            answers,
+            places,
+        }
     }
 
     /// For each deed, whether it is one of these or leads up to one.

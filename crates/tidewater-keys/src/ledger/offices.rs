@@ -12,7 +12,10 @@ use super::{
     settings::{SeatId, Setting},
     update::{Action, SignedUpdate, Update},
 };
-use crate::ids::{PersonId, UpdateId};
+use crate::{
+    ids::{PersonId, UpdateId},
+    terms::MAX_MEMBERS,
+};
 
 impl Ledger {
     /// The succession by which the seats of a join continue those of the `ended` ones that a list has named.
@@ -45,6 +48,33 @@ impl Ledger {
         };
         let is_vacant = !self.settings.offices().iter().any(is_held);
         self.lost_offices().map(|it| it.0).filter(|_| is_vacant).collect()
+    }
+
+    /// A user's list of these admins. It keeps the offices of lost devices for their replacements.
+    pub fn chosen_list(&self, admins: Vec<SeatId>) -> Setting {
+        self.list_with(admins, self.lost_offices())
+    }
+
+    /// A list that a node makes of the present one, and that nobody has looked over. It also keeps the offices of those
+    /// who may be a thief's victims.
+    pub fn edited_list(&self, admins: Vec<SeatId>) -> Setting {
+        let may_be_victim = |&(person, generation): &SeatId| {
+            self.seats.has_ended(person, generation)
+                && self.seats.get(person).is_some_and(|it| it.generation == generation)
+                && !self.is_revoked(person)
+                && (self.is_distrusted(person)
+                    || self.removals(person, generation).any(|it| it.author != person))
+        };
+        let victims = self.settings.offices().into_iter().filter(may_be_victim);
+        self.list_with(admins, self.lost_offices().chain(victims))
+    }
+
+    /// A list that opens or closes the group owes nothing to the one before.
+    fn list_with(&self, mut admins: Vec<SeatId>, ended: impl Iterator<Item = SeatId>) -> Setting {
+        if !admins.is_empty() && !self.authority().admins.is_empty() {
+            admins.extend(ended.take(MAX_MEMBERS.saturating_sub(admins.len())));
+        }
+        Setting::Admins(admins)
     }
 
     /// A successor who has been removed for cause may have been a thief's doing, and does not count.

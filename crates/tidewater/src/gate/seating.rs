@@ -44,9 +44,8 @@ pub(super) fn seat<'a>(
         };
         group.is_left = after.members.iter().all(|it| it.id != person);
         // Only with a new seat, or a repeat would undo a later choice. An open group stays open.
-        let admins = after.authority.admins;
-        if is_new && group.is_admin && !admins.is_empty() {
-            node.choose_admins(now, id, &[admins, vec![person]].concat())?;
+        if is_new && group.is_admin && !after.authority.admins.is_empty() {
+            node.add_admins(now, id, &[person])?;
         }
     }
     Ok(())

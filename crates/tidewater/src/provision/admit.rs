@@ -14,7 +14,7 @@ use tidewater_core::{
 use super::lists::{JOINS, Join};
 use crate::{
     api::{
-        groups::{Admins, Created, Listed, LostDevices, Newcomers},
+        groups::{Created, Listed, LostDevices, Newcomers},
         node::Me,
         rosters::Planned,
     },
@@ -87,8 +87,10 @@ impl Here<'_> {
             }
         }
         let devices = |(person, devices)| LostDevices { person, devices };
-        let listed = Listed { cards, lost: lost.clone().into_iter().map(devices).collect() };
-        let Newcomers { invited } =
+        let admins = joins.iter().filter(|it| it.1.is_admin).map(|it| it.0).collect();
+        let listed =
+            Listed { cards, lost: lost.clone().into_iter().map(devices).collect(), admins };
+        let Newcomers { invited, not_admins } =
             self.client.post(&format!("/v1/groups/{id}/newcomers"), listed)?;
         for (id, Join { name, .. }) in joins {
             if invited.contains(id) {
@@ -101,16 +103,19 @@ impl Here<'_> {
                 done.passed_over.push(name.clone());
             }
         }
-        // Only a new seat gets the office, or to run the file again would undo the group's later choices.
-        let is_new = |it: &PersonId| invited.contains(it) || done.is_founded && *it == self.me;
-        let admins =
-            Vec::from_iter(joins.iter().filter(|it| it.1.is_admin).map(|it| it.0).filter(is_new));
-        if !admins.is_empty() {
-            let admins = Admins { admins: [group.authority.admins, admins].concat() };
-            let chosen = self.client.put::<Group>(&format!("/v1/groups/{id}/admins"), admins);
-            done.left = chosen.err().map(|it| format!("its admins are not chosen: {it:#}"));
+        if !not_admins.is_empty() {
+            done.left = Some(format!("its admins are not chosen; {}", self.whose_choice(&group)));
         }
         Ok(done)
+    }
+
+    /// Only the longest-standing member chooses the first admins.
+    fn whose_choice(&self, group: &Group) -> String {
+        let chooser = group.authority.chooser.filter(|&it| it != self.me);
+        match group.members.iter().find(|it| Some(it.id) == chooser) {
+            Some(it) => format!("run this on the node of {}", one_line(&it.name)),
+            None => "this node was refused; choose them with `group admins`".to_owned(),
+        }
     }
 
     /// Founds a group that the kit has planned for this node.

@@ -496,14 +496,23 @@ pub fn choose(cx: &mut Context, common: &mut Common, action: Action) -> Result<U
 
 /// Whether the ledger has this choice under the retry key that it is now asked for with, which a lost disk has forgotten.
 pub fn has_chosen(cx: &Context, common: &Common, action: &Action) -> bool {
+    let book = &common.keys.book;
+    // The ended seats in a list of admins are no part of the request.
+    let gist = |action: &Action| {
+        let mut action = action.clone();
+        if let Action::Set(Setting::Admins(list)) = &mut action {
+            list.retain(|it| !book.seats().has_ended(it.0, it.1));
+        }
+        action
+    };
     cx.retry_tag.is_some_and(|tag| {
-        let mut own = common.keys.book.updates().filter(|it| it.author == cx.me);
-        own.any(|it| it.action == *action && it.has_tag(&cx.identity, tag))
+        let mut own = book.updates().filter(|it| it.author == cx.me);
+        own.any(|it| gist(&it.action) == gist(action) && it.has_tag(&cx.identity, tag))
     })
 }
 
-/// The setting by which only these members add and remove, or with none, anyone.
-pub fn admins(cx: &Context, common: &Common, admins: &[PersonId]) -> Result<Setting, Error> {
+/// The seats of these members, for a list by which only they add and remove.
+pub fn admins(cx: &Context, common: &Common, admins: &[PersonId]) -> Result<Vec<SeatId>, Error> {
     let Authority { admins: present, .. } = common.keys.book.authority();
     let seat = |&it: &PersonId| Some((it, common.keys.book.seats().standing_seat(it)?.generation));
     let seats: Option<BTreeSet<_>> = admins.iter().map(seat).collect();
@@ -512,7 +521,7 @@ pub fn admins(cx: &Context, common: &Common, admins: &[PersonId]) -> Result<Sett
     if common.seats(cx.me) && !present.is_empty() && !present.contains(&cx.me) {
         return Err(Error::NotAnAdmin);
     }
-    Ok(Setting::Admins(seats.into_iter().collect()))
+    Ok(seats.into_iter().collect())
 }
 
 /// Tells the group this node's name and address if it has old ones, and says whether it did.
